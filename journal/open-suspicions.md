@@ -23,6 +23,4 @@ Model testers collected these from the documents, the journal and the code of 0.
 | K40 | The goal is every change in all of a shard's indexes within 5 s. A slow replica's index lags without limit and may never catch up, while it refuses queries. | stated |
 | K41 | A 3x burst makes reads fail: 0.7% in 1 of 15 runs, and 2.8% of searches and 4.1% of sorted queries on 58 machines. | stated |
 | K42 | Some memory has no budget: gRPC buffers before admission, decoded requests, peers' responses, graph traversals, and scans above their whole budget. B8 to B12 were a part of it. | suspected |
-| K44 | A batch of existing keywords gets `CAPACITY_EXCEEDED` as if they were new. | stated |
-| K45 | The backup of a full 0.3.0 cluster does not fit in 0.4.0 with the same memory. | stated |
 | K48 | A JSON Lines export changes line breaks in a payload. One operation with invalid UTF-8 fails a whole batch. Other documents disagree too. | stated |

@@ -338,3 +338,20 @@ func TestWriteBeyondTheKeywordWindowIsJudgedByItsKeywords(t *testing.T) {
 		require.Equal(t, test.allowsKeywords, !decision.Shortage.KeywordsFull, name)
 	}
 }
+
+func TestWriteIsDividedIfItsKeywordsFitInFewParts(t *testing.T) {
+	policy := Policy{KeywordWindow: 1000, KeywordBytes: 10_000, DiskWindow: 1 << 20}
+	for name, test := range map[string]struct {
+		request  Request
+		expected bool
+	}{
+		"half of the weight":   {Request{Weight: 500, KeywordBytes: 1 << 20}, false},
+		"half of the bytes":    {Request{Weight: 1 << 20, KeywordBytes: 5000}, false},
+		"few parts by weight":  {Request{Weight: 10_000, KeywordBytes: 1 << 20}, true},
+		"few parts by bytes":   {Request{Weight: 1 << 20, KeywordBytes: 5001}, true},
+		"too many parts":       {Request{Weight: 1 << 20, KeywordBytes: 1 << 20}, false},
+		"larger than the disk": {Request{Weight: 10_000, KeywordBytes: 1 << 20, Bytes: 2 << 20}, false},
+	} {
+		require.Equal(t, test.expected, policy.ShouldDivide(test.request), name)
+	}
+}

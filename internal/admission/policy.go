@@ -14,6 +14,8 @@ const (
 	elasticWindowDivisor = 5
 	// Neither waiting reads nor a minority's window limit writes to less than floorShare of the majority's drain rate.
 	floorShare = 0.5
+	// Each part of a divided write may wait for a report, and maxPartCount of them fit in a request's timeout.
+	maxPartCount = 32
 )
 
 // Report is the latest news from one replica of a shard.
@@ -82,6 +84,19 @@ func (p *Policy) getFloorRate() float64 { return floorShare * p.DrainRate }
 // short keywords many times, so a write beyond KeywordWindow is judged by their size.
 func (p *Policy) allowsKeywords(request Request) bool {
 	return request.Weight <= p.KeywordWindow || request.KeywordBytes > 0 && request.KeywordBytes <= p.KeywordBytes
+}
+
+// ShouldDivide reports whether request is too large for one part, and has at most about maxPartCount.
+// A request that exceeds DiskWindow stays whole, because the refusal of a part would hold back its later deletes.
+func (p *Policy) ShouldDivide(request Request) bool {
+	return request.getDiskBytes() <= p.DiskWindow && !p.AllowsPart(request) &&
+		p.AllowsPart(Request{Weight: request.Weight/maxPartCount + 1, KeywordBytes: request.KeywordBytes/maxPartCount + 1})
+}
+
+// AllowsPart reports whether part takes at most half of the keyword memory,
+// so that it is still allowed after a report that includes its predecessor, or other shards' writes.
+func (p *Policy) AllowsPart(part Request) bool {
+	return 2*part.Weight <= p.KeywordWindow || 2*part.KeywordBytes <= p.KeywordBytes
 }
 
 // isKeywordMemoryPending reports whether unindexed writes may take the memory that

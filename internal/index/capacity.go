@@ -13,6 +13,8 @@ const (
 	tombstonePercent = 7
 	// maxKeywordReserveBytes stays free for new keywords at full capacity.
 	maxKeywordReserveBytes = 4 << 20
+	// restoreLoanPercent of the budget covers the records that release 0.3.0 held beyond the capacity without cells.
+	restoreLoanPercent = 1
 	// minRowBytes is below the size of a row that has no field and no embedding.
 	minRowBytes = 40
 )
@@ -30,8 +32,8 @@ type Stats struct {
 	SweepInProgress bool
 	// LacksCells says that the cells are being filled or have no memory, so that filtered searches may scan.
 	LacksCells bool
-	// KeywordBytesAvailable is the room for new keywords and lists beside the present rows.
-	// GetValueCost gives a value's share.
+	// KeywordBytesAvailable is the room for new keywords and lists beside the present rows, and their cells unless
+	// those are optional. GetValueCost gives a value's share.
 	KeywordBytesAvailable int64
 	// KeywordReserveBytes is the reserve that RecordCapacity leaves for new keywords.
 	KeywordReserveBytes int64
@@ -49,14 +51,34 @@ func (x *Index) GetStats() Stats {
 	err := x.runShortRead(func() error {
 		graph := x.graph.GetStats()
 		stats = Stats{
-			RowCount: x.table.GetRowCount(), RecordCapacity: x.computeRecordCapacity(graph, !x.areCellsOptional()),
+			RowCount:       x.table.GetRowCount(),
+			RecordCapacity: x.computeRecordCapacity(graph, !x.areCellsOptional(), x.getKeywordReserveBytes()),
 			TombstoneCount: graph.TombstoneCount, SweepInProgress: graph.SweepInProgress, KeywordReserveBytes: x.getKeywordReserveBytes(),
 		}
 		_, freeBytes := x.table.GetKeywordBytes()
 		stats.LacksCells = !x.cells.isComplete && graph.LiveCount >= minCellEmbeddings
 		stats.UsedKeywordBytes, stats.RowBytes = x.table.GetUsedKeywordBytes(), x.estimateRowBytes()
 		stats.SpareSlotCount = x.countSpareSlots(graph)
-		stats.KeywordBytesAvailable = freeBytes + x.computeUnassignedBytes(graph)
+		stats.KeywordBytesAvailable = freeBytes + max(0, x.computeUnassignedBytes(graph, !x.areCellsOptional()))
+		return nil
+	})
+	if err != nil {
+		return Stats{}
+	}
+	return stats
+}
+
+// GetRestoreStats is GetStats for an index that loads a backup. The source's records may have taken the memory of
+// the cells and the keyword reserve, so these may too. The limits therefore omit the cells, and borrow the size
+// of the reserve, or restoreLoanPercent, from the slots for tombstones, which a restore leaves unallocated.
+func (x *Index) GetRestoreStats() Stats {
+	stats := x.GetStats()
+	err := x.runShortRead(func() error {
+		graph := x.graph.GetStats()
+		_, freeBytes := x.table.GetKeywordBytes()
+		loanBytes := max(stats.KeywordReserveBytes, x.config.Budget.Limit()*restoreLoanPercent/100)
+		stats.RecordCapacity = x.computeRecordCapacity(graph, false, stats.KeywordReserveBytes-loanBytes)
+		stats.KeywordBytesAvailable = freeBytes + max(0, x.computeUnassignedBytes(graph, false)+loanBytes)
 		return nil
 	})
 	if err != nil {
@@ -94,20 +116,20 @@ func (x *Index) getKeywordReserveBytes() int64 {
 	return min(maxKeywordReserveBytes, x.config.Budget.Limit()/32)
 }
 
-// computeUnassignedBytes returns the memory that neither the keywords nor the present rows may need.
-func (x *Index) computeUnassignedBytes(graph hnsw.Stats) int64 {
+// computeUnassignedBytes returns the memory that neither the keywords nor the present rows may need. It may be negative.
+func (x *Index) computeUnassignedBytes(graph hnsw.Stats, includesCells bool) int64 {
 	size, _ := x.table.GetKeywordBytes()
 	// An index that has given up its cells leaves their memory to keywords.
-	if x.cells.partition != nil || graph.LiveCount < minCellEmbeddings {
+	if includesCells && (x.cells.partition != nil || graph.LiveCount < minCellEmbeddings) {
 		size += x.estimateCellBytes(x.table.GetRowLimit())
 	}
-	return max(0, x.config.Budget.Limit()-size-x.estimateBytes(x.table.GetRowCount(), graph))
+	return x.config.Budget.Limit() - size - x.estimateBytes(x.table.GetRowCount(), graph)
 }
 
-func (x *Index) computeRecordCapacity(graph hnsw.Stats, includesCells bool) int {
+func (x *Index) computeRecordCapacity(graph hnsw.Stats, includesCells bool, reserveBytes int64) int {
 	keywordBytes, freeKeywordBytes := x.table.GetKeywordBytes()
 	return sort.Search(x.getMaxSlots()*100/(100+tombstonePercent), func(count int) bool {
-		available := x.config.Budget.Limit() - keywordBytes - x.getKeywordReserveBytes()
+		available := x.config.Budget.Limit() - keywordBytes - reserveBytes
 		if includesCells {
 			available -= x.estimateCellBytes(count + 1)
 		}
@@ -127,7 +149,7 @@ func (x *Index) computeRecordCapacity(graph hnsw.Stats, includesCells bool) int 
 // into the memory of the cells, or of rows that do not exist yet. Existing rows always get their
 // slots: a rebuild has more rows than recordCapacity if keywords use the reserve.
 func (x *Index) countSpareSlots(graph hnsw.Stats) int {
-	recordCapacity := x.computeRecordCapacity(graph, true)
+	recordCapacity := x.computeRecordCapacity(graph, true, x.getKeywordReserveBytes())
 	return graph.FreeCount + max(0, addTombstoneSlack(max(recordCapacity, x.table.GetRowCount()))-graph.SlotCount)
 }
 
@@ -164,7 +186,7 @@ func (x *Index) EstimateFieldBytes(fieldType record.FieldType) (size int64, err 
 		config, rowLimit := x.getCellConfig(), x.table.GetRowLimit()
 		tagColumns := fieldindex.ListTagColumns([]record.Field{{Type: fieldType}})
 		size = x.table.EstimateFieldBytes(fieldType)
-		if x.cells.partition != nil {
+		if x.cells.partition != nil && !x.areCellsOptional() {
 			size += config.EstimateBytes(rowLimit, 0, tagColumns) - config.EstimateBytes(rowLimit, 0, nil)
 		}
 		return nil

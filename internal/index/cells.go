@@ -136,6 +136,12 @@ func (x *Index) dropCellsIfExhausted(err error) error {
 	})
 }
 
+// DropCells gives the memory of the cells to a write that lacks it, and reports whether there were any.
+// It is a writer method.
+func (x *Index) DropCells() bool {
+	return x.cells.partition != nil && x.dropCellsIfExhausted(memory.ErrExhausted) == nil
+}
+
 // makeRoomForRows drops the cells if rowCount rows need their memory.
 func (x *Index) makeRoomForRows(rowCount int) error {
 	if x.cells.partition == nil || x.hasRoomForCells(rowCount, x.getCellMarginBytes()) {

@@ -199,7 +199,7 @@ func TestCellsGiveWayToRecordsAndReturn(t *testing.T) {
 		require.NoError(t, x.Apply(changes))
 	}
 	rowCount := 0
-	for ; rowCount+100 <= x.computeRecordCapacity(x.graph.GetStats(), true); rowCount += 50 {
+	for ; rowCount+100 <= x.computeRecordCapacity(x.graph.GetStats(), true, x.getKeywordReserveBytes()); rowCount += 50 {
 		createRows(rowCount, rowCount+50)
 	}
 	require.False(t, x.GetStats().LacksCells)

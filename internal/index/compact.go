@@ -54,7 +54,7 @@ func (x *Index) isCompactionDue() bool {
 	rowCount, graph := x.table.GetRowCount(), x.graph.GetStats()
 	_, freeBytes := x.table.GetKeywordBytes()
 	freeBytes += x.estimateBytes(rowCount, graph) - x.estimateCompactBytes(rowCount)
-	return freeBytes > x.computeUnassignedBytes(graph)*failpoint.Vary[int64](minGainEighths, 0)/8
+	return freeBytes > max(0, x.computeUnassignedBytes(graph, true))*failpoint.Vary[int64](minGainEighths, 0)/8
 }
 
 // compactKeywords changes the IDs of keywords, and so the tags of their rows. It updates those of the keywords with

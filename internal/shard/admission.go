@@ -39,6 +39,9 @@ func (r *Replica) HasServingReport() bool {
 	return r.proposer.controller.GetPolicy().HasServingReplica
 }
 
+// IsRestoring reports whether the cluster is reserved for a restore, and so refuses clients' writes.
+func (s *Set) IsRestoring() bool { return s.config.CheckWritable() != nil }
+
 // RecordRead notes that the node serves reads, to which writes yield.
 func (s *Set) RecordRead() {
 	const resolution = 100 * time.Millisecond

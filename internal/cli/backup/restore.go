@@ -136,23 +136,32 @@ func restoreExpiry(ctx context.Context, connection *client.Client, manifest *Man
 
 func restorePart(ctx context.Context, connection *client.Client, backupID string, counter *progress, data []byte) error {
 	var batch []*lagboundv1.Record
-	batchBytes := 0
+	batchBytes, maxCount := 0, restoreBatchSize
 	sendBatch := func() error {
-		_, err := connection.RestoreRecords(ctx, &lagboundv1.RestoreRecordsRequest{BackupId: backupID, Records: batch})
-		if err == nil {
-			counter.add(int64(len(batch)))
+		for batchBytes = 0; len(batch) > 0; {
+			count := min(len(batch), maxCount)
+			_, err := connection.RestoreRecords(ctx, &lagboundv1.RestoreRecordsRequest{BackupId: backupID, Records: batch[:count]})
+			switch {
+			case err == nil:
+				counter.add(int64(count))
+				batch = batch[count:]
+			case client.GetCode(err) == client.CapacityExceeded && count > 1:
+				// A request is judged as if all its keywords were new, so a smaller one may fit.
+				maxCount = count / 2
+			default:
+				return err
+			}
 		}
-		batch, batchBytes = nil, 0
-		return err
+		return nil
 	}
 	err := decodePart(data, func(message *lagboundv1.Record) error {
 		batch, batchBytes = append(batch, message), batchBytes+proto.Size(message)
-		if len(batch) < restoreBatchSize && batchBytes < restoreBatchBytes {
+		if len(batch) < maxCount && batchBytes < restoreBatchBytes {
 			return nil
 		}
 		return sendBatch()
 	})
-	if err != nil || len(batch) == 0 {
+	if err != nil {
 		return err
 	}
 	return sendBatch()

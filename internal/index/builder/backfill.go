@@ -103,7 +103,7 @@ func (r *run) setColumns(fields []record.Field) error {
 			}
 		}
 	})
-	return r.index.SetFields(fields)
+	return r.runWithCellMemory(func() error { return r.index.SetFields(fields) })
 }
 
 func (r *run) publishBackfill() {
@@ -157,7 +157,7 @@ func (r *run) fillSlice() error {
 		err = r.fillFields()
 	}
 	if errors.Is(err, memory.ErrExhausted) {
-		err = r.compactAndRetry(r.fillFields)
+		err = r.runWithCellMemory(func() error { return r.compactAndRetry(r.fillFields) })
 	}
 	if err != nil {
 		return err

@@ -149,6 +149,14 @@ func (b *Builder) GetIndexStats() index.Stats {
 	return index.Stats{}
 }
 
+// GetRestoreStats is GetIndexStats with the limits for the records of a backup.
+func (b *Builder) GetRestoreStats() index.Stats {
+	if current := b.run.Load(); current != nil {
+		return current.index.GetRestoreStats()
+	}
+	return index.Stats{}
+}
+
 // GetDrainRate returns the admission weight per second that the builder can index.
 func (b *Builder) GetDrainRate() float64 { return b.meter.GetRate() }
 

@@ -44,6 +44,16 @@ func (r *run) compactAndRetry(write func() error) error {
 	}
 }
 
+// runWithCellMemory calls write, and again without the cells if it lacks memory. Admission and EstimateField
+// offer the memory of optional cells, and a restore that of any.
+func (r *run) runWithCellMemory(write func() error) error {
+	err := write()
+	if errors.Is(err, memory.ErrExhausted) && r.index.DropCells() {
+		return write()
+	}
+	return err
+}
+
 // releaseMemory compacts and sweeps until it has released targetBytes. It reports false if it runs out of work first.
 func (r *run) releaseMemory(targetBytes int64) bool {
 	budget := r.builder.config.Index.Budget

@@ -4,19 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index"
-	"github.com/lagbound/lagbound/internal/index/fieldindex"
-	"github.com/lagbound/lagbound/internal/storage/store"
-)
-
-const (
-	// fieldReserveBytes of index memory stay free for the keywords of writes.
-	fieldReserveBytes = 2 << 20
-	// keywordSampleSize is the number of records that EstimateField reads.
-	keywordSampleSize = 4096
 )
 
 // ErrFieldIncomplete reports that the node's index lacks values of a field.
@@ -89,54 +78,4 @@ func (r *run) withStableFields(task func() error) error {
 		return ErrFieldIncomplete
 	}
 	return err
-}
-
-// EstimateField returns the index memory that field would take, and what is free
-// for it. Keywords are estimated from the first records, which are a random
-// sample because keys are hashes.
-func (b *Builder) EstimateField(field record.Field) (requiredBytes, availableBytes int64, err error) {
-	current, err := b.GetIndex()
-	if err != nil {
-		return 0, 0, err
-	}
-	if requiredBytes, err = current.EstimateFieldBytes(field.Type); err != nil {
-		return 0, 0, err
-	}
-	type keywordSample struct {
-		// firstRecord is the number of the first record with the keyword, and isShared says that another has it too.
-		firstRecord int32
-		cost        uint16
-		isShared    bool
-	}
-	stats, recordCount, listBytes, samples := current.GetStats(), 0, int64(0), map[uint64]keywordSample{}
-	err = b.config.Store.WithView(func(view *store.View) error {
-		return view.ScanRecords(record.FullRange, record.Key{}, func(_ record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
-			value := stored.Fields.Get(field.ID)
-			for keyword := range value.Keywords() {
-				hash := xxhash.Sum64(keyword)
-				sample, exists := samples[hash]
-				if !exists {
-					sample = keywordSample{firstRecord: int32(recordCount), cost: uint16(fieldindex.GetKeywordCost(len(keyword)))}
-				}
-				sample.isShared = sample.firstRecord != int32(recordCount)
-				samples[hash] = sample
-			}
-			listBytes += int64(fieldindex.GetListCost(value.CountElements()))
-			recordCount++
-			return recordCount < keywordSampleSize && len(samples) < 8*keywordSampleSize, nil
-		})
-	})
-	if err != nil {
-		return 0, 0, fmt.Errorf("sample the values of field %d: %w", field.ID, err)
-	}
-	requiredBytes += listBytes * int64(stats.RowCount) / int64(max(1, recordCount))
-	for _, sample := range samples {
-		cost := int64(sample.cost)
-		if !sample.isShared {
-			// Values of a single record give the rate at which further records bring new ones.
-			cost = cost * int64(max(stats.RowCount, recordCount)) / int64(recordCount)
-		}
-		requiredBytes += cost
-	}
-	return requiredBytes, max(stats.KeywordBytesAvailable-fieldReserveBytes, 0), nil
 }

@@ -178,9 +178,9 @@ func (r *run) readSteps(target *batch, steps []replayStep, limits batchLimits) (
 	return weight, err
 }
 
-// applyChanges returns memory.ErrExhausted only if live rows fill the index without their pending fields.
+// applyChanges returns memory.ErrExhausted only if live rows fill the index without their cells and pending fields.
 func (r *run) applyChanges(changes []index.Change) error {
-	err := r.reclaimAndApply(changes)
+	err := r.runWithCellMemory(func() error { return r.reclaimAndApply(changes) })
 	if !errors.Is(err, memory.ErrExhausted) || !r.backfill.holdsMemory() {
 		return err
 	}

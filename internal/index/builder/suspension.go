@@ -18,7 +18,7 @@ const (
 
 // suspension says when a backfill that has released its memory starts again.
 type suspension struct {
-	releasedBytes int64
+	releasedBytes, reserveBytes int64
 	// These are the results of estimatePendingBytes at the failure, and at the latest check.
 	initialPendingBytes, pendingBytes int64
 	nextCheckAt                       time.Time
@@ -28,7 +28,7 @@ type suspension struct {
 func (s *suspension) getRequiredBytes() int64 {
 	remainingShare := min(1, float64(s.pendingBytes+1)/float64(s.initialPendingBytes+1))
 	size := int64(remainingShare * float64(s.releasedBytes))
-	return size + size/retryGrowthDivisor + fieldReserveBytes
+	return size + size/retryGrowthDivisor + s.reserveBytes
 }
 
 // suspendBackfill drops the columns of the pending fields. To stop the pass would not stop their growth: every
@@ -42,15 +42,19 @@ func (r *run) suspendBackfill() error {
 	pendingBytes, err := r.estimatePendingBytes()
 	*pass = backfill{schema: pass.schema, backfillPosition: backfillPosition{Fields: pass.Fields}, suspension: &suspension{
 		releasedBytes:       r.index.GetStats().KeywordBytesAvailable - previousBytes,
+		reserveBytes:        getFieldReserveBytes(r.index.GetStats()),
 		initialPendingBytes: pendingBytes, pendingBytes: pendingBytes, nextCheckAt: time.Now().Add(suspensionCheckInterval),
 	}}
 	r.publishBackfill()
 	return err
 }
 
-// suspendBackfillIfFull keeps half of fieldReserveBytes for writes.
+// suspendBackfillIfFull keeps half of getFieldReserveBytes for writes.
 func (r *run) suspendBackfillIfFull() error {
-	if r.backfill.holdsMemory() && r.index.GetStats().KeywordBytesAvailable < fieldReserveBytes/2 {
+	if !r.backfill.holdsMemory() {
+		return nil
+	}
+	if stats := r.index.GetStats(); stats.KeywordBytesAvailable < getFieldReserveBytes(stats)/2 {
 		return r.suspendBackfill()
 	}
 	return nil

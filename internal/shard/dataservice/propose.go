@@ -10,11 +10,15 @@ import (
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
-func (s *Service) propose(replica *shard.Replica, command statemachine.Command, elastic bool) *shard.Proposal {
+// refreshPolicy replaces reports that are older than the replica's recovery, by which a write would be refused.
+func (s *Service) refreshPolicy(replica *shard.Replica) {
 	if !replica.HasServingReport() && replica.GetIndexStatus().Serving {
-		// The reports are older than the replica's recovery, so the write would be refused.
 		s.exchange.updatePolicies(skipPoll)
 	}
+}
+
+func (s *Service) propose(replica *shard.Replica, command statemachine.Command, elastic bool) *shard.Proposal {
+	s.refreshPolicy(replica)
 	return replica.Propose(command, elastic)
 }
 
@@ -40,7 +44,7 @@ func (s *Service) execute(
 	return refusal
 }
 
-// writeProposal is a write that was divided by the operation limit of its replica.
+// writeProposal is a write that its replica may divide into parts.
 type writeProposal struct {
 	replica   *shard.Replica
 	isElastic bool
@@ -48,8 +52,9 @@ type writeProposal struct {
 }
 
 func (s *Service) proposeWrite(replica *shard.Replica, write *statemachine.Write, isElastic bool) *writeProposal {
-	part := write.TakeNextPart(&statemachine.Result{}, replica.GetOperationLimit())
-	return &writeProposal{replica, isElastic, s.propose(replica, part, isElastic)}
+	s.refreshPolicy(replica)
+	part := replica.TakeNextPart(write, &statemachine.Result{})
+	return &writeProposal{replica, isElastic, replica.Propose(part, isElastic)}
 }
 
 // waitForWrite proposes each later part once its predecessor is applied, so that a refusal cannot reorder operations.
@@ -63,7 +68,7 @@ func (s *Service) waitForWrite(
 	}
 	operationCount := statemachine.CountOperations(write)
 	for len(result.Versions) < operationCount && !result.IsTruncated() && ctx.Err() == nil {
-		part := write.TakeNextPart(&result, proposal.replica.GetOperationLimit())
+		part := proposal.replica.TakeNextPart(write, &result)
 		if part == nil {
 			break
 		}

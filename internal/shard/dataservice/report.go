@@ -80,6 +80,10 @@ func (s *Service) newReport() *peerpb.NodeReport {
 	report.BackfillBlockedReason = data.Builder.GetFieldStatus().BlockedReason
 	report.KeywordsFull = stats.RecordCapacity > 0 && stats.KeywordBytesAvailable < minKeywordBytes
 
+	// During a restore, the replicas' limits apply only to the records of the backup.
+	if data.Replicas.IsRestoring() {
+		stats = data.Builder.GetRestoreStats()
+	}
 	// Keys are hashed, so a shard's share of records and of work follows its range.
 	totalFraction, workRates := 0.0, data.Builder.GetWorkRates()
 	for _, replica := range replicas {

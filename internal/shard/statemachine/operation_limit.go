@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
@@ -56,6 +57,19 @@ func (w *Write) TakeNextPart(result *Result, operationLimit int) *Write {
 	part.Deadline, part.savesFullResults = w.Deadline, w.savesFullResults
 	part.hasSuccessors = sliceOptional(w.hasSuccessors, start, end)
 	return part
+}
+
+// CountFittingOperations returns how many operations from start fit together, given their weight and keyword costs.
+func (w *Write) CountFittingOperations(start int, getCost func(record.Value) int, fits func(admission.Request) bool) int {
+	var part admission.Request
+	for i := start; i < len(w.operations); i++ {
+		part.Weight += computeWeight(&w.operations[i])
+		part.KeywordBytes += sumValueCosts(&w.operations[i], getCost)
+		if !fits(part) {
+			return i - start
+		}
+	}
+	return len(w.operations) - start
 }
 
 // sliceOptional returns the elements from start to end that values has.

@@ -55,9 +55,7 @@ func NewWrite(encoded, idempotencyKey []byte, ordinals []uint32) (*Write, error)
 		write.ends[i] = len(encoded) - len(decoder.Remaining())
 		write.weight += computeWeight(&write.operations[i])
 		for _, value := range write.operations[i].Fields.All() {
-			if value.Type == record.KeywordList {
-				write.weight, write.hasLists = write.weight+admission.ComputeListWeight(value.CountElements()), true
-			}
+			write.hasLists = write.hasLists || value.Type == record.KeywordList
 		}
 		write.hasPatchOptions = write.hasPatchOptions || write.operations[i].HasPatchOptions()
 	}
@@ -209,5 +207,11 @@ func (w *Write) applyTo(t *transaction) (Result, error) {
 }
 
 func computeWeight(operation *record.Operation) uint64 {
-	return admission.ComputeWeight(operation.Kind == record.Delete, len(operation.Embedding) > 0, len(operation.Fields))
+	weight := admission.ComputeWeight(operation.Kind == record.Delete, len(operation.Embedding) > 0, len(operation.Fields))
+	for _, value := range operation.Fields.All() {
+		if value.Type == record.KeywordList {
+			weight += admission.ComputeListWeight(value.CountElements())
+		}
+	}
+	return weight
 }

@@ -1,0 +1,50 @@
+package index
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/storage/keydir"
+)
+
+// The expected capacities are those that an empty node of release 0.3.0 reports.
+func TestRestoreHasTheCapacityOfRelease030(t *testing.T) {
+	for _, test := range []struct{ limitMebibytes, dimensions, expectedCapacity int }{
+		{128, 64, 103_357}, {128, 768, 26_078}, {256, 64, 568_463}, {256, 768, 145_863}, {512, 64, 1_521_644},
+		{512, 768, 390_459}, {2048, 64, 5_725_727}, {2048, 768, 1_863_297}, {8192, 64, 23_718_519}, {8192, 768, 7_257_958},
+		{32768, 64, 95_404_032}, {32768, 768, 29_278_208},
+	} {
+		plan, err := memory.NewPlan(int64(test.limitMebibytes) << 20)
+		require.NoError(t, err)
+		config := newConfig(t, test.dimensions, plan.Records)
+		config.Schema.Metric, config.ReservedBytesPerRecord = vector.Cosine, keydir.BytesPerEntry
+		x := newIndex(t, config)
+		require.Less(t, x.GetStats().RecordCapacity, test.expectedCapacity, "%+v", test)
+		require.GreaterOrEqual(t, x.GetRestoreStats().RecordCapacity, test.expectedCapacity, "%+v", test)
+	}
+}
+
+func TestMeanRecordSizePredictsTheFinalCapacity(t *testing.T) {
+	t.Parallel()
+	x, c := newIndex(t, newConfig(t, 16, 28<<20)), newCatalog(1000, 16)
+	expectedCount := 0
+	for stats := x.GetStats(); stats.RowCount < stats.RecordCapacity; stats = x.GetStats() {
+		if stats.RowCount == 1000 {
+			freeBytes := int64(stats.RecordCapacity-1000) * stats.RowBytes
+			expectedCount = 1000 + int(freeBytes/(stats.RowBytes+stats.UsedKeywordBytes/1000))
+		}
+		var changes []Change
+		for number := stats.RowCount; number < stats.RowCount+50; number++ {
+			change := c.generateListing(number, true)
+			change.Fields = record.Fields{}.Append(sellerField, record.NewKeyword(fmt.Sprintf("%250d", number)))
+			changes = append(changes, change)
+		}
+		require.NoError(t, x.Apply(changes))
+	}
+	require.InEpsilon(t, expectedCount, x.GetStats().RowCount, 0.02)
+}
