@@ -1,5 +1,6 @@
 """Retries and failover, through a proxy that injects faults in front of a real node."""
 
+import itertools
 import os
 import signal
 import socket
@@ -157,6 +158,22 @@ def test_attempts_of_an_administrative_call_share_one_key(proxy: FaultProxy) -> 
         proxied.clear_expiry()
     keys = proxy.idempotency_keys
     assert keys[0] == keys[1] != keys[-1]
+
+
+@pytest.mark.parametrize("is_write", [False, True])
+def test_call_tries_every_endpoint_before_it_repeats_one(
+    proxy: FaultProxy, cluster: Cluster, monkeypatch: pytest.MonkeyPatch, is_write: bool
+) -> None:
+    # Each failure is forgotten before the next attempt, and the rotation never advances.
+    monkeypatch.setattr("lagbound._transport._DOWN_INTERVAL", 0.0)
+    proxy.faults = ["bad_gateway"]
+    with Client([proxy.address, proxy.address, cluster.http_addresses[0]]) as mixed:
+        monkeypatch.setattr(mixed._transport, "_rotation", itertools.repeat(0))
+        if is_write:
+            mixed.put("a")
+        else:
+            mixed.count()
+    assert len(proxy.client_ports) >= 2
 
 
 def test_verify_ends_at_a_silent_endpoint(proxy: FaultProxy) -> None:

@@ -118,8 +118,9 @@ class Transport:
         for endpoint in self._endpoints:
             endpoint.close()
 
-    def _select_endpoint(self, affinity: Affinity | None) -> Endpoint:
-        threshold = time.monotonic() - _DOWN_INTERVAL
+    def _select_endpoint(self, affinity: Affinity | None, started_at: float) -> Endpoint:
+        # An attempt may outlast _DOWN_INTERVAL, so a failure also counts for the rest of the call.
+        threshold = min(time.monotonic() - _DOWN_INTERVAL, started_at)
         healthy = [endpoint for endpoint in self._endpoints if endpoint.failed_at < threshold]
         if not healthy:
             return min(self._endpoints, key=lambda endpoint: endpoint.failed_at)
@@ -139,9 +140,10 @@ class Transport:
         wait: float = 0.0,
         parse: Parser = decode_json,
         affinity: Affinity | None = None,
+        started_at: float,
     ) -> dict[str, Any]:
-        """Make one attempt, and raise LagboundError if it fails."""
-        endpoint = self._select_endpoint(affinity)
+        """Make one attempt of the call that began at `started_at`, or raise LagboundError."""
+        endpoint = self._select_endpoint(affinity, started_at)
         if affinity:
             affinity.endpoint = endpoint
         is_mutation = policy in (Policy.IDEMPOTENT, Policy.AT_MOST_ONCE)
@@ -204,6 +206,7 @@ class Transport:
                     wait=wait,
                     parse=parse,
                     affinity=affinity,
+                    started_at=schedule.started_at,
                 )
             except LagboundError as error:
                 failure, schedule.retry_after = error, error.retry_after
@@ -228,6 +231,7 @@ class RetrySchedule:
         self._transport = transport
         self._timeout = timeout
         self.retry_after = 0.0
+        self.started_at = time.monotonic()
 
     def __iter__(self) -> Iterator[float]:
         start, wall_start = time.monotonic(), time.time()

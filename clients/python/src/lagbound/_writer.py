@@ -138,7 +138,9 @@ class Writer:
         timeout = min(self._transport.timeouts.total, _MAX_WRITE_TIMEOUT)
         schedule = RetrySchedule(self._transport, timeout)
         for attempt_timeout in schedule:
-            request_error = self._attempt_entries(key, entries, attempt_timeout)
+            request_error = self._attempt_entries(
+                key, entries, attempt_timeout, schedule.started_at
+            )
             first_errors: dict[str, LagboundError] = {}
             for entry in entries:
                 if entry.result.error is not None:
@@ -153,14 +155,20 @@ class Writer:
         self._fatal_error = self._fatal_error or request_error
 
     def _attempt_entries(
-        self, key: str, entries: list[_Entry], timeout: float
+        self, key: str, entries: list[_Entry], timeout: float, started_at: float
     ) -> LagboundError | None:
         """Record one attempt in `entries`, and return its error if the whole request failed."""
         body = self._prefix + b",".join([entry.encoded for entry in entries]) + b"]}"
         request_error = None
         try:
             outcomes: list[dict[str, Any]] = self._transport.send_once(
-                "POST", "/v1/write", body, Policy.IDEMPOTENT, timeout, {"Idempotency-Key": key}
+                "POST",
+                "/v1/write",
+                body,
+                Policy.IDEMPOTENT,
+                timeout,
+                {"Idempotency-Key": key},
+                started_at=started_at,
             ).get("results", [])
             if len(outcomes) != len(entries):
                 raise OutcomeUnknownError(f"{len(outcomes)} results for {len(entries)} operations")
