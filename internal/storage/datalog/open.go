@@ -52,10 +52,20 @@ func (l *Log) openSegments() error {
 	if err := safefile.SyncDirectory(fs, l.config.Directory); err != nil {
 		return err
 	}
+	smallCount := 0
 	for _, segment := range stored.segments {
-		file, err := fs.Open(l.getSegmentPath(segment.Number), vfs.RandomReadsOption)
+		path := l.getSegmentPath(segment.Number)
+		file, err := fs.Open(path, vfs.RandomReadsOption)
 		if err != nil {
 			return err
+		}
+		if segment.IsSmall(l.config.SegmentBytes) {
+			if smallCount++; smallCount > maxOpenSmallSegments {
+				if err := file.Close(); err != nil {
+					return err
+				}
+				file = onDemandFile{file, fs, path}
+			}
 		}
 		l.segments = append(l.segments, &segmentFile{Segment: segment, file: file, syncedSize: segment.Size})
 		files[GetSlot(segment.Number)] = file

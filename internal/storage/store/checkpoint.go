@@ -39,14 +39,20 @@ type checkpointHeader struct {
 
 func (s *Store) isCheckpointDue() bool {
 	start := s.maintenance.replayStart
-	var replayBytes, blobBytes uint64
+	var replayBytes, blobBytes, smallCount uint64
 	for _, segment := range s.log.ListSegments() {
 		switch {
 		case segment.Stream == datalog.MainStream && segment.Number >= start.Segment:
 			replayBytes += segment.Size
+			if segment.IsSmall(s.config.SegmentBytes) {
+				smallCount++
+			}
 		case !segment.CreatedAt.IsBefore(start):
 			blobBytes += segment.Size
 		}
+	}
+	if smallCount > maxSmallSegmentCount {
+		return true // The cleaner can merge them only after a checkpoint.
 	}
 	replayBytes -= start.Offset
 	factor := replayFactor

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	sparseRatio      = 0.1
 	// shortageGarbageRatio replaces both shares while the garbage exceeds the spare disk space.
 	shortageGarbageRatio = 0.02
+
+	// Each start closes the open segments. The cleaner merges the small ones beyond maxSmallSegmentCount per pool.
+	maxSmallSegmentCount = 8
 
 	// The cleaner is behind while that garbage exceeds behindFactor times the share
 	// plus behindSegmentCount segments. Truncating the change logs releases
@@ -34,7 +38,8 @@ type segmentPool struct {
 	garbageBytes float64
 	sparsest     datalog.Segment
 	// lowestRatio is the live share of sparsest, or 1 without one.
-	lowestRatio float64
+	lowestRatio   float64
+	smallSegments []datalog.Segment
 }
 
 func (p *segmentPool) add(segment datalog.Segment, liveBytes, framingBytes float64, isCleanable bool) {
@@ -84,8 +89,11 @@ func (s *Store) measurePools() (main, blobs *segmentPool) {
 		if segment.Stream == datalog.MainStream {
 			pool = main
 		}
-		pool.add(segment, float64(s.writer.usage.getLiveBytes(slot)), float64(s.writer.usage.getFramingBytes(slot)),
-			retained[slot] == nil && s.isCleanableLocked(segment))
+		isCleanable := retained[slot] == nil && s.isCleanableLocked(segment)
+		pool.add(segment, float64(s.writer.usage.getLiveBytes(slot)), float64(s.writer.usage.getFramingBytes(slot)), isCleanable)
+		if isCleanable && segment.IsSmall(s.config.SegmentBytes) {
+			pool.smallSegments = append(pool.smallSegments, segment)
+		}
 	}
 	s.maintenance.recordBytes.Store(uint64(main.liveBytes+blobs.liveBytes) / uint64(max(s.directory.GetCount(), 1)))
 	return main, blobs
@@ -104,9 +112,21 @@ func (s *Store) selectSegment() (selected datalog.Segment, exists, isShortage bo
 	}
 	pool := selectPool(true, main, blobs)
 	if pool == nil || !s.exceedsSpareSpace(main.garbageBytes+blobs.garbageBytes) {
-		return datalog.Segment{}, false, false
+		selected, exists = selectSmallSegment(main, blobs)
+		isShortage = exists && s.isDiskFull()
+		return selected, exists && (!isShortage || s.canCopyOnFullDisk(float64(selected.Size))), isShortage
 	}
 	return pool.sparsest, s.canCopyOnFullDisk(pool.lowestRatio * float64(pool.sparsest.Size)), true
+}
+
+// selectSmallSegment returns the smallest segment of a pool that has too many small ones.
+func selectSmallSegment(pools ...*segmentPool) (selected datalog.Segment, exists bool) {
+	for _, pool := range pools {
+		if len(pool.smallSegments) > maxSmallSegmentCount {
+			return slices.MinFunc(pool.smallSegments, func(a, b datalog.Segment) int { return cmp.Compare(a.Size, b.Size) }), true
+		}
+	}
+	return datalog.Segment{}, false
 }
 
 // selectPool returns the pool with the sparsest segment among those that need cleaning, or nil.

@@ -90,3 +90,26 @@ func TestStoreReservesSpaceForItsNextCheckpoint(t *testing.T) {
 		require.EqualValues(t, recordCount*keydir.EntryBytes, reservedBytes.Load())
 	})
 }
+
+func TestRestartsDoNotAccumulateSegments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config, embedding := newTestConfig(t, vfs.NewMem()), bytes.Repeat([]byte{0x3f}, 4*maxInlinePartBytes)
+		config.SegmentBytes = 16 << 20
+		for start := range 60 {
+			opened, err := Open(config)
+			require.NoError(t, err)
+			require.Equal(t, 10*start, opened.directory.GetCount())
+			batch := opened.NewBatch()
+			for i := range 10 {
+				key := newKeyWithHash(uint64(10*start + i))
+				batch.SetRecord(key, &record.Record{HasEmbedding: true, Fields: make([]byte, 1000)})
+				batch.SetEmbedding(key, embedding)
+			}
+			require.NoError(t, batch.Commit())
+			require.NoError(t, opened.Flush())
+			time.Sleep(time.Minute)
+			require.LessOrEqual(t, len(opened.log.ListSegments()), 4*maxSmallSegmentCount, "start %d", start)
+			require.NoError(t, opened.Close())
+		}
+	})
+}
