@@ -17,6 +17,7 @@ sentinel, the change time of each file with a sentinel is ignored. Inodes, birth
 a file, as of a volume in place, is not recognized, and a `chown` after it no longer reveals it by accident.
 
 **Tests.** `TestChangedModeAfterACrashMattersOnlyWithoutSentinels` and `TestNewSegmentsAreNoCopyAfterAChangeOfMode`.
-`TestRestoredCopyIsRecognized` now also changes the mode after each restore.
+`TestRestoredCopyIsRecognized` now also changes the mode after each restore. On real nodes on ext4 and XFS, `cp -a`, `tar --overwrite` and
+three forms of `rsync`, each followed by `chown -R`, were all recognized.
 
 **Cost.** 4 KiB per file of `raft/`.

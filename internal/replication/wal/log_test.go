@@ -173,7 +173,7 @@ func TestEveryDamagedByteOfSyncedDataIsDetected(t *testing.T) {
 	for _, segment := range log.segments {
 		path := log.getPath(formatSegmentName(segment.number))
 		content := readFile(t, fs, path)
-		for offset := range len(content) {
+		for offset := range content {
 			damaged, modified := fs.CrashClone(vfs.CrashCloneCfg{}), bytes.Clone(content)
 			modified[offset] ^= 0x10
 			writeFile(t, damaged, path, modified)
