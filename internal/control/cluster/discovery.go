@@ -213,7 +213,7 @@ func (m *Manager) exchangeAddresses(ctx context.Context, state *State, address s
 	case response.ClusterId == state.ClusterID:
 		m.addresses.addAddresses(response.PeerAddresses...)
 		if len(response.State) > 0 {
-			err = m.adoptBytes(response.State)
+			err = m.adoptBytes(ctx, response.State)
 		}
 		if m.GetState().FindNode(peer.ID) != nil {
 			m.config.Transport.SetAddress(peer.ID, peer.PeerAddress)

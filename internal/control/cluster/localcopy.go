@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -128,13 +129,32 @@ func (m *Manager) deliverStoredState() error {
 	return nil
 }
 
-// adoptBytes is adoptState for an encoded state.
-func (m *Manager) adoptBytes(data []byte) error {
+// adoptBytes is adoptState for an encoded state, but waits for the disk only until ctx ends.
+// An adoption that has started continues.
+func (m *Manager) adoptBytes(ctx context.Context, data []byte) error {
 	state, err := decodeState(data)
 	if err != nil {
 		return err
 	}
-	return m.adoptState(state)
+	if current := m.GetState(); current != nil && current.ClusterID == state.ClusterID && current.Version >= state.Version {
+		return nil
+	}
+	select {
+	case m.adoptionToken <- struct{}{}:
+		done := make(chan error, 1)
+		go func() {
+			defer func() { <-m.adoptionToken }()
+			done <- m.adoptState(state)
+		}()
+		select {
+		case err := <-done:
+			return err
+		case <-ctx.Done():
+		}
+	case <-ctx.Done():
+	}
+	return fmt.Errorf("node %s has not stored metadata version %d, so its disk may be full or hung: %w",
+		m.config.Self.Name, state.Version, ctx.Err())
 }
 
 // adoptState makes a committed state the local copy, unless that is newer.

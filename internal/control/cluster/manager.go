@@ -115,6 +115,8 @@ type Manager struct {
 	lastDiscoveryWarning atomic.Pointer[time.Time]
 	// updateToken admits one Update at a time, so that they do not conflict.
 	updateToken chan struct{}
+	// adoptionToken admits one goroutine of adoptBytes at a time, so that a hung disk does not accumulate them.
+	adoptionToken chan struct{}
 
 	lifetime    context.Context
 	cancel      context.CancelFunc
@@ -138,6 +140,7 @@ func Open(config Config) (*Manager, error) {
 	config.ReplaceAfter = cmp.Or(config.ReplaceAfter, defaultReplaceAfter)
 	config.PollInterval = cmp.Or(config.PollInterval, defaultPollInterval)
 	m := &Manager{config: config, registerChanged: make(chan struct{}, 1), updateToken: make(chan struct{}, 1)}
+	m.adoptionToken = make(chan struct{}, 1)
 	if err := errors.Join(m.loadLocalCopy(), m.loadRegister()); err != nil {
 		return nil, err
 	}

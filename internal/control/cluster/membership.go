@@ -64,7 +64,7 @@ func (m *Manager) joinCluster(address string) {
 	defer cancel()
 	response, err := m.getClientByAddress(address).Join(ctx, &peerpb.JoinRequest{Node: newDescriptor(m.config.Self)})
 	if err == nil {
-		err = m.adoptBytes(response.State)
+		err = m.adoptBytes(m.lifetime, response.State)
 	}
 	if err == nil || m.lifetime.Err() != nil {
 		return

@@ -118,9 +118,9 @@ func newPublishRequest(state *encodedState) *peerpb.PublishRequest {
 	return &peerpb.PublishRequest{StateVersion: state.Version, State: state.data}
 }
 
-func (m *Manager) servePublish(_ context.Context, request *peerpb.PublishRequest) (*peerpb.PublishResponse, error) {
+func (m *Manager) servePublish(ctx context.Context, request *peerpb.PublishRequest) (*peerpb.PublishResponse, error) {
 	if request.StateVersion > m.getStateVersion() {
-		if err := m.adoptBytes(request.State); err != nil {
+		if err := m.adoptBytes(ctx, request.State); err != nil {
 			return nil, err
 		}
 	}

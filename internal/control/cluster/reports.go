@@ -45,7 +45,7 @@ func (m *Manager) refreshIfStale(ctx context.Context, responses map[transport.No
 	defer cancel()
 	response, _, err := m.callExchange(ctx, leader, &peerpb.ExchangeRequest{StateVersion: version})
 	if err == nil && len(response.State) > 0 {
-		err = m.adoptBytes(response.State)
+		err = m.adoptBytes(ctx, response.State)
 	}
 	if err != nil {
 		m.config.Logger.Debug("could not refresh the cluster state", "version", version, "error", err)

@@ -135,7 +135,7 @@ func (m *Manager) exchangeWithLeader(ctx context.Context, request *peerpb.Exchan
 				continue
 			}
 			if len(response.State) > 0 {
-				if err := m.adoptBytes(response.State); err != nil {
+				if err := m.adoptBytes(ctx, response.State); err != nil {
 					return nil, apierror.From(err, code)
 				}
 			}

@@ -34,7 +34,7 @@ func TestRequestsEndOnlyOnceTheNodeIsIsolated(t *testing.T) {
 		state, lastFrame := newRingState(3), time.Now().Add(time.Minute)
 		state.ReplicaCount = 3
 		router := newTestRouter(t, state)
-		router.transport, router.local = silentNode{lastFrame: lastFrame}, localClient{peerpb.UnimplementedDataServer{}}
+		router.transport, router.local.server = silentNode{lastFrame: lastFrame}, peerpb.UnimplementedDataServer{}
 		ctx, stop, err := router.GuardIsolation(t.Context())
 		require.NoError(t, err)
 		defer stop()
@@ -63,7 +63,7 @@ func TestSoleVoterIsNeverIsolated(t *testing.T) {
 		state := newRingState(3)
 		state.ReplicaCount, state.Shards[0].Members = 3, nodeList{1}
 		router := newTestRouter(t, state)
-		router.transport, router.local = silentNode{lastFrame: time.Now()}, localClient{peerpb.UnimplementedDataServer{}}
+		router.transport, router.local.server = silentNode{lastFrame: time.Now()}, peerpb.UnimplementedDataServer{}
 		ctx, stop, err := router.GuardIsolation(t.Context())
 		require.NoError(t, err)
 		defer stop()

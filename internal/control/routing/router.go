@@ -38,7 +38,7 @@ type Router struct {
 	getState            func() *cluster.State
 	transport           Transport
 	self                transport.NodeID
-	local               peerpb.DataClient
+	local               *localClient
 
 	// tableMutex serializes replacements of table.
 	tableMutex sync.Mutex
@@ -60,14 +60,18 @@ type Router struct {
 // the node itself go to localData without serialization.
 func NewRouter(getState func() *cluster.State, peers Transport, localData peerpb.DataServer) *Router {
 	probes := concurrent.NewGroup()
+	callers := concurrent.NewPool(probes.Context())
 	return &Router{
 		getState: getState, transport: peers, self: peers.NodeID(),
-		local: localClient{localData}, probes: probes, callers: concurrent.NewPool(probes.Context()),
+		local: &localClient{server: localData, callers: callers}, probes: probes, callers: callers,
 	}
 }
 
-// Close stops the router's background probes.
-func (r *Router) Close() { r.probes.Stop() }
+// Close stops the router's background probes, and waits for its abandoned calls to this node.
+func (r *Router) Close() {
+	r.probes.Stop()
+	r.local.waitForAbandonedCalls()
+}
 
 // GetTable returns the current table, or nil before the cluster is initialized.
 func (r *Router) GetTable() *Table {

@@ -2,6 +2,7 @@ package schemachange
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -15,6 +16,8 @@ import (
 const (
 	pollInterval = 100 * time.Millisecond
 	pollTimeout  = 500 * time.Millisecond
+	// A node that still has an older schema after schemaDeliveryTimeout cannot store the new one, and counts as silent.
+	schemaDeliveryTimeout = 5 * time.Second
 )
 
 // reports holds the progress of the nodes that answered.
@@ -42,6 +45,13 @@ func (m *Manager) collectReports(ctx context.Context, state *cluster.State) repo
 	return collected
 }
 
+// removeOutdated removes the nodes that have an older schema.
+func (r reports) removeOutdated(state *cluster.State) {
+	maps.DeleteFunc(r, func(_ transport.NodeID, report *peerpb.GetProgressResponse) bool {
+		return report.GetSchemaVersion() < state.Schema.Version
+	})
+}
+
 // findCompleteFields returns the fields being built that are complete on every
 // node that answered, if those hold a majority of each shard.
 func (r reports) findCompleteFields(state *cluster.State) record.FieldSet {
@@ -64,12 +74,21 @@ func (r reports) findCompleteFields(state *cluster.State) record.FieldSet {
 }
 
 func (m *Manager) superviseBackfills(ctx context.Context) {
+	var polledSchema *record.Schema
+	var firstPolledAt time.Time
 	for concurrent.WaitForTick(ctx, pollInterval) {
 		polled := m.cluster.GetState()
 		if polled == nil || polled.Schema.Building == 0 || !m.cluster.IsLeader() {
 			continue
 		}
-		complete := m.collectReports(ctx, polled).findCompleteFields(polled)
+		if polledSchema == nil || polledSchema.Version != polled.Schema.Version {
+			polledSchema, firstPolledAt = polled.Schema, time.Now()
+		}
+		collected := m.collectReports(ctx, polled)
+		if time.Since(firstPolledAt) > schemaDeliveryTimeout {
+			collected.removeOutdated(polled)
+		}
+		complete := collected.findCompleteFields(polled)
 		if complete == 0 {
 			continue
 		}

@@ -27,8 +27,8 @@ type BackupServer struct {
 	peerpb.UnimplementedBackupServer
 	service *Service
 
-	// openMutex is held while a snapshot is opened, which takes time, and by Close.
-	openMutex sync.Mutex
+	// openToken is held while a snapshot is opened, which writes to the disk, and by Close.
+	openToken chan struct{}
 	// mutex guards leases, which is nil after Close.
 	mutex  sync.Mutex
 	leases map[uint64]*lease
@@ -45,13 +45,13 @@ type lease struct {
 
 // NewBackupServer returns a server that must be closed before the store is.
 func NewBackupServer(service *Service) *BackupServer {
-	return &BackupServer{service: service, leases: map[uint64]*lease{}}
+	return &BackupServer{service: service, openToken: make(chan struct{}, 1), leases: map[uint64]*lease{}}
 }
 
 // Close ends every lease.
 func (b *BackupServer) Close() error {
-	b.openMutex.Lock()
-	defer b.openMutex.Unlock()
+	b.openToken <- struct{}{}
+	defer func() { <-b.openToken }()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	var err error
@@ -92,7 +92,7 @@ func (b *BackupServer) OpenSnapshot(ctx context.Context, request *peerpb.OpenSna
 	var response *peerpb.OpenSnapshotResponse
 	_, err := replica.ReadBarrier(ctx)
 	if err == nil {
-		response, err = b.startLease(replica.GetState().ID, keyRange)
+		response, err = b.startLease(ctx, replica.GetState().ID, keyRange)
 	}
 	if err != nil {
 		return &peerpb.OpenSnapshotResponse{Refusal: b.service.refuse(keyRange, err)}, nil
@@ -100,9 +100,15 @@ func (b *BackupServer) OpenSnapshot(ctx context.Context, request *peerpb.OpenSna
 	return response, nil
 }
 
-func (b *BackupServer) startLease(shardID uint64, keyRange record.Range) (*peerpb.OpenSnapshotResponse, error) {
-	b.openMutex.Lock()
-	defer b.openMutex.Unlock()
+func (b *BackupServer) startLease(
+	ctx context.Context, shardID uint64, keyRange record.Range,
+) (*peerpb.OpenSnapshotResponse, error) {
+	select {
+	case b.openToken <- struct{}{}:
+		defer func() { <-b.openToken }()
+	case <-ctx.Done():
+		return nil, fmt.Errorf("wait for the opening of another snapshot: %w", ctx.Err())
+	}
 	b.mutex.Lock()
 	isClosed, leaseCount := b.leases == nil, len(b.leases)
 	b.mutex.Unlock()
