@@ -30,6 +30,8 @@ type backfill struct {
 	// feeds have reached these states, and so replaced the rows that it skipped.
 	targets   []*store.ShardState
 	isScanned bool
+	// hasUnmeasuredChanges says that the index has received changes since the pass or the last measurement began.
+	hasUnmeasuredChanges bool
 	// suspension is not nil while the index has no columns for Fields, for lack of memory.
 	suspension *suspension
 }
@@ -124,7 +126,7 @@ func (r *run) advanceBackfill() (hasWorked bool, err error) {
 	case pass.Fields == 0:
 		return false, nil
 	case pass.suspension != nil:
-		return r.restartBackfillIfPossible()
+		return r.advanceSuspension()
 	case pass.isScanned:
 		if !r.builder.hasReached(pass.targets) {
 			return false, nil

@@ -186,6 +186,38 @@ func TestWaitingBackfillResumesWhenItsValuesShrink(t *testing.T) {
 	node.requireConsistent()
 }
 
+func TestWaitingBackfillResumesWhenItsValuesBecomeEqual(t *testing.T) {
+	const recordCount = 14_000
+	node := startNodeWithWaitingBackfill(t, recordCount)
+	defer node.close()
+	puts := newKeywordPuts(recordCount)
+	for i := range puts {
+		puts[i].Fields = puts[0].Fields
+	}
+	node.applyInBatches(puts)
+	node.waitUntilFieldsComplete()
+	node.requireConsistent()
+}
+
+// A failing attempt would take the memory of writes.
+func TestChangesDoNotRestartABackfillThatCannotFit(t *testing.T) {
+	node := startNodeWithWaitingBackfill(t, 20_000)
+	defer node.close()
+	var sliceCount atomic.Int64
+	defer failpoint.SetHook(func(name string) {
+		if name == "builder/after-backfill" {
+			sliceCount.Add(1)
+		}
+	})()
+	unmeasuredReason := node.builder.GetFieldStatus().BlockedReason
+	node.applyInBatches(newDeletes(0, 100))
+	require.Eventually(t, func() bool { return node.builder.GetFieldStatus().BlockedReason != unmeasuredReason }, waitTimeout, time.Millisecond)
+	node.applyInBatches(newDeletes(100, 200))
+	node.waitUntilIndexed()
+	require.NotEmpty(t, node.builder.GetFieldStatus().BlockedReason)
+	require.Zero(t, sliceCount.Load())
+}
+
 func TestUnchangedFieldsDoNotRestartAWaitingBackfill(t *testing.T) {
 	node := startNodeWithWaitingBackfill(t, 20_000)
 	defer node.close()

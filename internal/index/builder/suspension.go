@@ -5,48 +5,57 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 const (
-	// suspensionCheckInterval separates the checks of whether a backfill that lacks memory may start again.
-	suspensionCheckInterval = time.Second
-	// Each attempt starts with a part in retryGrowthDivisor more memory per stored value, so that there are few.
+	// An attempt needs a part in retryGrowthDivisor more memory than its values take, so that few attempts fail.
 	retryGrowthDivisor = 16
+	// The delay after a measurement is measurementDelayFactor times its duration, within these limits.
+	measurementDelayFactor                   = 10
+	minMeasurementDelay, maxMeasurementDelay = time.Second, 5 * time.Minute
 )
 
-// suspension says when a backfill that has released its memory starts again.
+// suspension says when a backfill that has released its memory starts again. An attempt that fails takes the memory
+// of writes for a while, and the removal of values frees no index memory, so the stored values are measured instead.
 type suspension struct {
-	releasedBytes, reserveBytes int64
-	// These are the results of estimatePendingBytes at the failure, and at the latest check.
-	initialPendingBytes, pendingBytes int64
-	nextCheckAt                       time.Time
+	// valueBytes is the size of the pending fields by the latest measurement, or else what the attempt had reached.
+	valueBytes, reserveBytes int64
+	// measurement is nil between two measurements.
+	measurement       *measurement
+	nextMeasurementAt time.Time
 }
 
-// getRequiredBytes falls with the stored values, whose removal frees no index memory during a suspension.
 func (s *suspension) getRequiredBytes() int64 {
-	remainingShare := min(1, float64(s.pendingBytes+1)/float64(s.initialPendingBytes+1))
-	size := int64(remainingShare * float64(s.releasedBytes))
-	return size + size/retryGrowthDivisor + s.reserveBytes
+	return s.valueBytes + s.valueBytes/retryGrowthDivisor + s.reserveBytes
 }
+
+// measurement is a pass over all records, in slices.
+type measurement struct {
+	fields []record.Field
+	// samples has an element for each field.
+	samples  []keywordSample
+	cursor   record.Key
+	busyTime time.Duration
+}
+
+func (b *backfill) isPending(field record.Field) bool { return b.Fields.Contains(field.ID) }
 
 // suspendBackfill drops the columns of the pending fields. To stop the pass would not stop their growth: every
 // change brings its record's stored values, for which admission has not charged it.
 func (r *run) suspendBackfill() error {
 	pass, previousBytes := &r.backfill, r.index.GetStats().KeywordBytesAvailable
-	isPending := func(field record.Field) bool { return pass.Fields.Contains(field.ID) }
-	if err := r.setColumns(slices.DeleteFunc(pass.schema.ListIndexedFields(), isPending)); err != nil {
+	if err := r.setColumns(slices.DeleteFunc(pass.schema.ListIndexedFields(), pass.isPending)); err != nil {
 		return err
 	}
-	pendingBytes, err := r.estimatePendingBytes()
-	*pass = backfill{schema: pass.schema, backfillPosition: backfillPosition{Fields: pass.Fields}, suspension: &suspension{
-		releasedBytes:       r.index.GetStats().KeywordBytesAvailable - previousBytes,
-		reserveBytes:        getFieldReserveBytes(r.index.GetStats()),
-		initialPendingBytes: pendingBytes, pendingBytes: pendingBytes, nextCheckAt: time.Now().Add(suspensionCheckInterval),
-	}}
+	stats := r.index.GetStats()
+	pass.Cursor, pass.targets, pass.isScanned = record.Key{}, nil, false
+	pass.suspension = &suspension{
+		valueBytes: stats.KeywordBytesAvailable - previousBytes, reserveBytes: getFieldReserveBytes(stats),
+		nextMeasurementAt: time.Now().Add(minMeasurementDelay),
+	}
 	r.publishBackfill()
-	return err
+	return nil
 }
 
 // suspendBackfillIfFull keeps half of getFieldReserveBytes for writes.
@@ -60,37 +69,58 @@ func (r *run) suspendBackfillIfFull() error {
 	return nil
 }
 
-// restartBackfillIfPossible ends the suspension if its required memory is free.
-func (r *run) restartBackfillIfPossible() (hasRestarted bool, err error) {
-	s := r.backfill.suspension
-	if time.Now().Before(s.nextCheckAt) {
-		return false, nil
-	}
-	if s.pendingBytes, err = r.estimatePendingBytes(); err != nil {
-		return false, err
-	}
+// advanceSuspension ends the suspension if its required memory is free, or else measures a slice of the records.
+func (r *run) advanceSuspension() (hasWorked bool, err error) {
+	pass, s := &r.backfill, r.backfill.suspension
 	if r.index.GetStats().KeywordBytesAvailable >= s.getRequiredBytes() {
-		return true, r.indexFields(r.backfill.schema)
+		return true, r.indexFields(pass.schema)
 	}
-	s.nextCheckAt = time.Now().Add(suspensionCheckInterval)
-	r.publishBackfill()
-	return false, nil
+	if s.measurement == nil {
+		if !pass.hasUnmeasuredChanges || time.Now().Before(s.nextMeasurementAt) {
+			return false, nil
+		}
+		pass.hasUnmeasuredChanges, s.measurement = false, &measurement{}
+		for _, field := range pass.schema.ListIndexedFields() {
+			if pass.isPending(field) {
+				s.measurement.fields = append(s.measurement.fields, field)
+				s.measurement.samples = append(s.measurement.samples, keywordSample{keywords: map[uint64]sampledKeyword{}})
+			}
+		}
+	}
+	if isFinal, err := s.measurement.readSlice(r.builder.config.Store); !isFinal || err != nil {
+		return true, err
+	}
+	return true, r.finishMeasurement()
 }
 
-// estimatePendingBytes returns the memory that the pending fields would take if all their keywords were distinct.
-// Its sample is the first slice of a backfill.
-func (r *run) estimatePendingBytes() (int64, error) {
-	var recordCount, fieldBytes, cost int
-	err := r.builder.config.Store.WithView(func(view *store.View) error {
-		return view.ScanRecords(record.FullRange, record.Key{}, func(_ record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
-			for id, value := range stored.Fields.All() {
-				if r.backfill.Fields.Contains(id) {
-					cost += index.GetValueCost(value)
-				}
+func (m *measurement) readSlice(source *store.Store) (isFinal bool, err error) {
+	start, recordCount, fieldBytes, isFinal := time.Now(), 0, 0, true
+	err = source.WithView(func(view *store.View) error {
+		return view.ScanRecords(record.FullRange, m.cursor, func(key record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
+			for i, field := range m.fields {
+				m.samples[i].addRecord(stored.Fields.Get(field.ID))
 			}
-			recordCount, fieldBytes = recordCount+1, fieldBytes+len(stored.Fields)
-			return recordCount < sliceKeyCount && fieldBytes < maxBatchBytes/2, nil
+			m.cursor, recordCount, fieldBytes = key, recordCount+1, fieldBytes+len(stored.Fields)
+			isFinal = recordCount < sliceKeyCount && fieldBytes < maxBatchBytes/2
+			return isFinal, nil
 		})
 	})
-	return int64(cost) * int64(r.index.GetStats().RowCount) / int64(max(1, recordCount)), err
+	m.busyTime += time.Since(start)
+	return isFinal, err
+}
+
+func (r *run) finishMeasurement() error {
+	s, m := r.backfill.suspension, r.backfill.suspension.measurement
+	s.valueBytes, s.measurement = 0, nil
+	s.nextMeasurementAt = time.Now().Add(min(max(measurementDelayFactor*m.busyTime, minMeasurementDelay), maxMeasurementDelay))
+	for i, field := range m.fields {
+		columnBytes, err := r.index.EstimateFieldBytes(field.Type)
+		if err != nil {
+			return err
+		}
+		keywordBytes, _ := m.samples[i].estimateBytes(m.samples[i].recordCount)
+		s.valueBytes += columnBytes + keywordBytes
+	}
+	r.publishBackfill()
+	return nil
 }
