@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -94,6 +95,10 @@ func (t *transaction) computeFields(operation *record.Operation, target *row) re
 		base = target.record.Fields
 	}
 	start := len(t.arena)
+	if size := len(base) + len(operation.Fields); start+size > cap(t.arena) {
+		// Earlier rows keep every smaller arena alive, so it grows in few steps.
+		t.arena = slices.Grow(t.arena, start+size)
+	}
 	t.arena = record.Fields(t.arena).AppendPatched(base, operation.Fields)
 	return t.arena[start:]
 }

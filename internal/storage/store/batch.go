@@ -25,6 +25,8 @@ type Batch struct {
 	blobFramingBytes int64
 	// arena holds the bytes of writes and chunks.
 	arena []byte
+	// previousArenaBytes sums the lengths of the arenas that reserveArena has replaced.
+	previousArenaBytes int
 	// edit holds everything else, and the commit completes it.
 	edit   edit
 	digest digestEdit
@@ -73,7 +75,16 @@ func (b *Batch) release() {
 }
 
 // GetSize returns the bytes that the batch has copied or read.
-func (b *Batch) GetSize() int { return len(b.arena) }
+func (b *Batch) GetSize() int { return b.previousArenaBytes + len(b.arena) }
+
+// reserveArena makes room for size bytes. Writes point into the arena, so an append that
+// copied it would keep every smaller copy alive, which together are four times as large.
+func (b *Batch) reserveArena(size int) {
+	if len(b.arena)+size > cap(b.arena) {
+		b.previousArenaBytes += len(b.arena)
+		b.arena = make([]byte, 0, max(size, min(2*cap(b.arena), maxRetainedBytes/2)))
+	}
+}
 
 // getWrite returns a pointer that is valid until the next call.
 func (b *Batch) getWrite(key record.Key) *write {
@@ -90,6 +101,7 @@ func (b *Batch) copyValue(value []byte) []byte {
 	if len(value) == 0 {
 		return nil
 	}
+	b.reserveArena(len(value))
 	b.arena = append(b.arena, value...)
 	return b.arena[len(b.arena)-len(value):]
 }
@@ -101,6 +113,7 @@ func (b *Batch) SetRecord(key record.Key, value *record.Record) {
 		target.record, target.parts, target.hasParts = nil, [partCount][]byte{}, [partCount]bool{true, true}
 		return
 	}
+	b.reserveArena(datalog.MaxLocationBytes)
 	start := len(b.arena)
 	b.arena = value.Append(b.arena)
 	target.record = b.arena[start:]

@@ -112,6 +112,7 @@ func (b *Batch) listBlobs() error {
 		w := &b.writes[i]
 		for index, value := range w.parts {
 			if stored := &w.previous.parts[index]; b.relocatesBlob(stored) {
+				b.reserveArena(stored.pointer.GetContentSize())
 				content, err := b.store.readPart(&b.arena, stored)
 				if err != nil {
 					return err

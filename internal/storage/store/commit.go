@@ -118,6 +118,7 @@ func (s *Store) refreshPrevious(b *Batch, w *write) error {
 	if slices.Contains(s.writer.entries, known) {
 		return nil
 	}
+	b.reserveArena(datalog.MaxLocationBytes)
 	return s.findItem(&b.arena, w.previous.key, s.writer.entries, &w.previous)
 }
 

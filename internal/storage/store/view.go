@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/storage/datalog"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
 	"github.com/lagbound/lagbound/internal/storage/resultstore"
 )
@@ -108,6 +109,7 @@ func (v *View) GetRecord(key record.Key) ([]byte, error) {
 // the commit a read. It also lets a replacing blob go to its own stream. The result is valid until that commit.
 func (v *View) GetRecordForUpdate(batch *Batch, key record.Key) ([]byte, error) {
 	previous := &batch.getWrite(key).previous
+	batch.reserveArena(datalog.MaxLocationBytes)
 	err := v.findItem(&batch.arena, key, previous)
 	return previous.record, err
 }
