@@ -37,6 +37,9 @@ func (n *node) openStorage() error {
 		return err
 	}
 	n.config.Logger.Info("opened the storage", "store_duration", durations[0], "raft_log_duration", durations[1])
+	if err := n.reserveDirectoryOverflow(); err != nil {
+		return err
+	}
 	return n.checkLineage()
 }
 
@@ -56,6 +59,7 @@ func (n *node) openStore() (err error) {
 	n.store, err = store.Open(store.Config{
 		FS: n.config.FS, Directory: n.directory.getPath(storeName), MustExist: !n.directory.isNew,
 		Budget: n.metrics.NewBudget("store", n.plan.Directory), IsDiskFull: n.isDiskFull,
+		MaxRecordCount:     getMaxRecordCount(n.plan),
 		GetSpareBytes:      func() int64 { return n.disk.GetSpareBytes(diskspace.ClientWrites) },
 		SetCheckpointBytes: n.disk.SetCheckpointBytes,
 		GetAvailableBytes:  func() int64 { return n.disk.GetSpareBytes(diskspace.Maintenance) },

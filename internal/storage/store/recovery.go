@@ -23,6 +23,11 @@ func (s *Store) recoverState() error {
 	if s.directory, err = keydir.New(s.config.Budget); err != nil {
 		return err
 	}
+	if info, err := s.config.FS.Stat(s.getPath(checkpointName)); err != nil {
+		return err
+	} else if err := s.checkRecordCount(int(info.Size() / keydir.EntryBytes)); err != nil {
+		return err
+	}
 	var checkpointStamp lineage.Stamp
 	load := func(reader io.Reader) error { return s.loadCheckpoint(reader, &checkpointStamp) }
 	if err := safefile.Read(s.config.FS, s.getPath(checkpointName), checkpointFormat, load); err != nil {
@@ -39,10 +44,21 @@ func (s *Store) recoverState() error {
 	} else if err != nil {
 		return err
 	}
+	if err := s.checkRecordCount(s.directory.GetCount()); err != nil {
+		return err
+	}
 	if count := s.directory.GetCount(); count > s.GetRecordCapacity() {
 		s.config.Logger.Warn("the store has more records than its memory budget allows", "record_count", count, "record_capacity", s.GetRecordCapacity())
 	}
 	return errors.Join(s.log.RemoveUnlisted(), s.removeUnusedTables())
+}
+
+func (s *Store) checkRecordCount(recordCount int) error {
+	if maxCount := s.config.MaxRecordCount; maxCount > 0 && recordCount > maxCount {
+		return fmt.Errorf("the store has about %d records, and --memory-limit leaves room for the keys of %d; raise the limit",
+			recordCount, maxCount)
+	}
+	return nil
 }
 
 // openFiles creates the checkpoint last, so a store exists exactly if it has one.

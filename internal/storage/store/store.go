@@ -63,6 +63,8 @@ type Config struct {
 	// SetCheckpointBytes, which may be nil, is told the disk space that the next checkpoint still needs.
 	SetCheckpointBytes func(int64)
 	Logger             *slog.Logger
+	// MaxRecordCount, unless 0, makes Open refuse a store with more records.
+	MaxRecordCount int
 	// OnFailure is called when the store finds corruption or cannot continue.
 	OnFailure func(error)
 }
@@ -154,6 +156,13 @@ func (s *Store) checkError(err error) error {
 // GetRecordCapacity returns the number of records whose directory entries fit in
 // Config.Budget. A commit beyond it succeeds, and takes Go heap.
 func (s *Store) GetRecordCapacity() int { return int(s.config.Budget.Limit() / keydir.BytesPerEntry) }
+
+// GetRecordCount returns the number of records of all shards.
+func (s *Store) GetRecordCount() int {
+	s.directoryMutex.RLock()
+	defer s.directoryMutex.RUnlock()
+	return s.directory.GetCount()
+}
 
 // Load describes the store's size and backlog.
 type Load struct {
