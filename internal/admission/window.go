@@ -9,6 +9,9 @@ const (
 	// graphWindowFraction sizes the window of GraphWork for the costliest embeddings. A leader cannot
 	// tell which get an extended code, whose insert takes up to 6 times as long as the measured ones.
 	graphWindowFraction = 0.5
+	// entryWindowFraction does the same for the windows of changed entries and long keywords, whose
+	// time varies by a factor of about 4 with the values.
+	entryWindowFraction = 0.5
 	// minWindow keeps writes moving when the rate estimate is very low.
 	minWindow = 500
 	// indexBytesPerWeight is the index memory allowed for each unit of weight. A create
@@ -41,6 +44,8 @@ func (l Load) getBacklogSeconds() float64 {
 // beyond what the replica has indexed. Each amount is at least 1.
 func ComputeWorkWindow(load Load) (window Work) {
 	load.WorkRates[GraphWork] *= graphWindowFraction
+	load.WorkRates[ChangedEntryWork] *= entryWindowFraction
+	load.WorkRates[LongKeywordWork] *= entryWindowFraction
 	for kind, rate := range load.WorkRates {
 		window[kind] = max(uint64(rate*load.getBacklogSeconds()), 1)
 	}

@@ -16,11 +16,17 @@ const (
 	ChangedEntryWork
 	// UnchangedEntryWork is the comparison of the other entries of a changed record, by ComputeEntryWork.
 	UnchangedEntryWork
+	// LongKeywordWork is what long keywords add to their entries, by ComputeLongKeywordWork. Only new keywords
+	// measure its rate, because a repeated one takes down to a twentieth of the time.
+	LongKeywordWork
 	workKindCount
 )
 
 // These divisors make initialRate low enough for each kind.
-const dimensionsPerWork, entriesPerWork = 8, 4
+const dimensionsPerWork, entriesPerWork, keywordBytesPerWork = 8, 4, 128
+
+// MaxShortKeywordBytes is the length up to which the index compares a keyword in one step.
+const MaxShortKeywordBytes = 18
 
 // Work holds an amount of each kind.
 type Work [workKindCount]uint64
@@ -63,6 +69,24 @@ func CountEntries(value record.Value) int {
 		return 0
 	}
 	return max(value.CountElements(), 1)
+}
+
+// ComputeLongKeywordWork returns the work of long keywords that total byteCount.
+func ComputeLongKeywordWork(byteCount int) uint64 {
+	return uint64(byteCount+keywordBytesPerWork-1) / keywordBytesPerWork
+}
+
+// SumLongKeywordBytes adds the lengths of the keywords of value that exceed MaxShortKeywordBytes.
+func SumLongKeywordBytes(value record.Value) (byteCount int) {
+	if len(value.Keyword) <= MaxShortKeywordBytes {
+		return 0
+	}
+	for keyword := range value.Keywords() {
+		if len(keyword) > MaxShortKeywordBytes {
+			byteCount += len(keyword)
+		}
+	}
+	return byteCount
 }
 
 // computeUsage returns the fraction of window that w fills. The kinds share the index's time, so their

@@ -70,9 +70,10 @@ func (x *Index) writeRows(changes []netChange) error {
 		return nil
 	}
 	start, previousListChangeCount := time.Now(), x.CountListChanges()
-	entryCount, createdCount := len(changes), 0
+	entryCount, createdCount, longBytes, previousAddedBytes := len(changes), 0, 0, x.table.SumAddedLongBytes()
 	for _, net := range changes {
 		for _, value := range x.batch.changes[net.last].Fields.All() {
+			longBytes += admission.SumLongKeywordBytes(value)
 			count := admission.CountEntries(value)
 			if entryCount += count; net.row == noRow {
 				createdCount += count
@@ -88,6 +89,11 @@ func (x *Index) writeRows(changes []netChange) error {
 	busy := time.Since(start)
 	if changedCount*minSampleDivisor >= entryCount {
 		x.meters[admission.ChangedEntryWork].Record(admission.ComputeEntryWork(changedCount), busy)
+	}
+	// The new keywords must be enough of the long ones, and of all entries.
+	addedBytes := x.table.SumAddedLongBytes() - previousAddedBytes
+	if addedBytes*minSampleDivisor >= max(longBytes, entryCount*admission.MaxShortKeywordBytes) {
+		x.meters[admission.LongKeywordWork].Record(admission.ComputeLongKeywordWork(addedBytes), busy)
 	}
 	x.meters[admission.UnchangedEntryWork].Record(admission.ComputeEntryWork(max(entryCount, changedCount)), busy)
 	return nil

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,4 +54,15 @@ func TestLoadedIndexMeasuresChangedScalars(t *testing.T) {
 
 	require.NoError(t, loaded.Apply(newChange(2)))
 	require.NotZero(t, loaded.GetWorkRates()[admission.ChangedEntryWork]-initialRate)
+}
+
+func TestOnlyNewLongKeywordsMeasureTheirRate(t *testing.T) {
+	x := newIndex(t, newConfig(t, 4, 16<<20))
+	fields := record.Fields{}.Append(sellerField, record.NewKeyword(strings.Repeat("k", record.MaxKeywordBytes)))
+	initialRate := x.GetWorkRates()[admission.LongKeywordWork]
+	require.NoError(t, x.Apply([]Change{{Key: record.NewKey("a"), Fields: fields}}))
+	measuredRate := x.GetWorkRates()[admission.LongKeywordWork]
+	require.NotZero(t, measuredRate-initialRate)
+	require.NoError(t, x.Apply([]Change{{Key: record.NewKey("b"), Fields: fields}}))
+	require.Zero(t, x.GetWorkRates()[admission.LongKeywordWork]-measuredRate)
 }

@@ -69,9 +69,10 @@ func TestAbruptChangesOfTheWorkload(t *testing.T) {
 		if *isLong {
 			phaseCount, phaseDuration = 14, 4*time.Second
 		}
-		phaseNames := []string{r.runPhase(0, phase{fullPuts, 4, 100, 1000}, phaseDuration)}
-		for i := 1; i < phaseCount; i++ {
-			phaseNames = append(phaseNames, r.runPhase(i, generatePhase(r.random), phaseDuration))
+		var phaseNames []string
+		for i, current := 0, (phase{fullPuts, 4, 100, 3}); i < phaseCount; i++ {
+			phaseNames = append(phaseNames, r.runPhase(i, current, phaseDuration))
+			current = generatePhase(r.random, current)
 		}
 		assert.Eventually(t, func() bool { return len(r.probes.listPendingValues()) == 0 },
 			clustertest.WaitTimeout, clustertest.PollInterval, "a search returns every probe")
@@ -111,11 +112,12 @@ func (r *run) startCluster() *localcluster.Cluster {
 // runPhase returns the name under which the lags of the phase are recorded.
 func (r *run) runPhase(index int, current phase, duration time.Duration) (name string) {
 	name = fmt.Sprintf("phase %d %+v", index, current)
-	r.startAdministration(current.kind)
 	ctx, cancel := context.WithTimeout(r.t.Context(), duration)
 	defer cancel()
 	var writers sync.WaitGroup
 	var appliedCount atomic.Int64
+	administrationRandom := rand.New(rand.NewPCG(r.random.Uint64(), 0))
+	writers.Go(func() { r.startAdministration(current.kind, administrationRandom) })
 	for range current.writerCount {
 		g := &generator{r.workload, current, rand.New(rand.NewPCG(r.random.Uint64(), 0))}
 		writers.Go(func() {
@@ -136,13 +138,13 @@ func (r *run) runPhase(index int, current phase, duration time.Duration) (name s
 }
 
 // startAdministration does not wait for the work that it starts.
-func (r *run) startAdministration(kind writeKind) {
+func (r *run) startAdministration(kind writeKind, random *rand.Rand) {
 	var err error
 	if kind == purge {
-		filter := client.Filter{"group": client.LessThan(1 + r.random.IntN(groupCount))}
+		filter := client.Filter{"group": client.LessThan(1 + random.IntN(groupCount))}
 		_, err = r.client.CreatePurge(r.t.Context(), &lagboundv1.CreatePurgeRequest{Filter: filter})
 	} else if kind == rebuild {
-		field := chooseValue(r.random, "keyword_0", "keyword_list_0")
+		field := chooseValue(random, "keyword_0", "keyword_list_0")
 		if r.workload.listCount == 0 {
 			field = "keyword_0"
 		}

@@ -77,13 +77,18 @@ type phase struct {
 	writerCount, batchSize, valueCount int
 }
 
-func generatePhase(random *rand.Rand) phase {
-	return phase{
+// generatePhase often keeps the kind, because the values alone change the cost of a write.
+func generatePhase(random *rand.Rand, previous phase) phase {
+	next := phase{
 		kind: chooseValue(random, fullPuts, fullPuts, fullPuts, putsOfFields, putsOfEmbeddings, repeatedEmbedding,
 			pricePatches, scalarPatches, listPatches, embeddingPatches, payloadPatches, deletes, purge, rebuild),
 		writerCount: chooseValue(random, 2, 8, 16), batchSize: chooseValue(random, 10, 100, 999, 999),
 		valueCount: chooseValue(random, 3, 1000, 10_000_000),
 	}
+	if random.IntN(3) == 0 {
+		next.kind = previous.kind
+	}
+	return next
 }
 
 // generator makes the batches of one writer.

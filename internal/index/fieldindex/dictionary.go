@@ -51,7 +51,9 @@ type dictionary struct {
 	buckets      *memory.Array[uint32]
 	bucketCount  int
 	keywordCount int
-	seed         maphash.Seed
+	// addedLongBytes sums the lengths of all keywords that were added and took several cells.
+	addedLongBytes int
+	seed           maphash.Seed
 	// epoch changes whenever an ID is assigned or freed.
 	epoch uint64
 	// idChanges is the end of the log of freed and renumbered IDs.
@@ -167,6 +169,16 @@ func (d *dictionary) find(keyword []byte) uint32 {
 	return id
 }
 
+// SumAddedLongBytes returns a counter of the bytes of the new keywords that took several cells. It is a writer method.
+func (t *Table) SumAddedLongBytes() (byteCount int) {
+	for _, c := range t.columns {
+		if c.dictionary != nil {
+			byteCount += c.dictionary.addedLongBytes
+		}
+	}
+	return byteCount
+}
+
 // acquire returns the ID of keyword, adding it if necessary, with one more reference.
 func (d *dictionary) acquire(keyword []byte) (uint32, error) {
 	if id := d.find(keyword); id != noKeyword {
@@ -189,6 +201,9 @@ func (d *dictionary) acquire(keyword []byte) (uint32, error) {
 	}
 	head := d.cells.get(id)
 	head.referenceCount, head.length = 1, uint16(len(keyword))
+	if cellCount > 1 {
+		d.addedLongBytes += len(keyword)
+	}
 	d.linkToBucket(id)
 	d.epoch++
 	if d.keywordCount++; d.keywordCount > d.bucketCount {

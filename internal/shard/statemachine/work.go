@@ -32,6 +32,7 @@ func EstimateCost(command Command, schema *record.Schema, source *store.Store) (
 	}
 	e.Work[admission.ChangedEntryWork] = admission.ComputeEntryWork(e.changedCount)
 	e.Work[admission.UnchangedEntryWork] = admission.ComputeEntryWork(e.unchangedCount)
+	e.Work[admission.LongKeywordWork] = admission.ComputeLongKeywordWork(e.longKeywordBytes)
 	return e.Estimate, err
 }
 
@@ -43,6 +44,8 @@ type estimator struct {
 	view *store.View
 	// changedCount and unchangedCount count index entries.
 	changedCount, unchangedCount int
+	// longKeywordBytes sums the long keywords of the changed entries.
+	longKeywordBytes int
 	// entryFieldBytes is that of a transaction in which the command has an entry to itself.
 	entryFieldBytes int
 }
@@ -93,21 +96,26 @@ func (e *estimator) addOperation(operation *record.Operation, stored record.Fiel
 		if keepsFields {
 			e.RewrittenBytes += uint64(e.maxFieldsBytes)
 		}
+		for _, value := range operation.Fields.All() {
+			e.longKeywordBytes += admission.SumLongKeywordBytes(value)
+		}
 		return
 	}
 	e.entryFieldBytes += getCountedFieldBytes(stored)
-	omittedCount := 0
+	omittedCount, omittedLongBytes := 0, 0
 	for _, value := range stored.All() {
 		omittedCount += admission.CountEntries(value)
+		omittedLongBytes += admission.SumLongKeywordBytes(value)
 	}
 	for id, value := range operation.Fields.All() {
 		previous := stored.Get(id)
-		previousCount := admission.CountEntries(previous)
-		omittedCount -= previousCount
+		previousCount, previousLongBytes := admission.CountEntries(previous), admission.SumLongKeywordBytes(previous)
+		omittedCount, omittedLongBytes = omittedCount-previousCount, omittedLongBytes-previousLongBytes
 		if value.Type == previous.Type && value.Int64 == previous.Int64 && bytes.Equal(value.Keyword, previous.Keyword) {
 			e.unchangedCount += previousCount
 		} else {
 			e.changedCount += previousCount + admission.CountEntries(value)
+			e.longKeywordBytes += previousLongBytes + admission.SumLongKeywordBytes(value)
 		}
 	}
 	if keepsFields {
@@ -115,5 +123,6 @@ func (e *estimator) addOperation(operation *record.Operation, stored record.Fiel
 		e.RewrittenBytes += uint64(len(stored))
 	} else {
 		e.changedCount += omittedCount
+		e.longKeywordBytes += omittedLongBytes
 	}
 }

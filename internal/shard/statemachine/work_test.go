@@ -2,6 +2,7 @@ package statemachine_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,5 +53,31 @@ func TestCommandsAreChargedForTheRecordsThatTheyTouch(t *testing.T) {
 	write := machinetest.NewWrite(t, "", put)
 	for _, command := range []statemachine.Command{write, &statemachine.Restore{Records: write}} {
 		require.Equal(t, admission.ComputeGraphWork(768), estimateCost(command).Work[admission.GraphWork])
+	}
+}
+
+func TestLongKeywordsAreChargedByTheirLength(t *testing.T) {
+	const listLength, keywordBytes = 10, record.MaxKeywordBytes
+	keyword := strings.Repeat("k", keywordBytes)
+	shard, put := newTestShard(t), newListOperation(record.Put, "a", slices.Repeat([]string{keyword}, listLength)...)
+	shard.write("", put)
+	scalarPut := machinetest.NewOperation(record.Put, "b")
+	scalarPut.Fields = scalarPut.Fields.Append(1, record.NewKeyword(keyword))
+	wide := &record.Schema{Fields: []record.Field{{Type: record.Int64}, {Type: record.Keyword}, {Type: record.KeywordList}}}
+	for name, test := range map[string]struct {
+		schema        *record.Schema
+		operation     record.Operation
+		expectedCount int
+	}{
+		"narrow schema": {machinetest.Schema, scalarPut, 1},
+		"create":        {wide, scalarPut, 1},
+		"repeated put":  {wide, put, 0},
+		"price patch":   {wide, newPriceOperation(record.Patch, "a", 1), 0},
+		"list patch":    {wide, newListOperation(record.Patch, "a", keyword, "short"), listLength + 1},
+		"delete":        {wide, newDelete("a"), listLength},
+	} {
+		estimate, err := statemachine.EstimateCost(machinetest.NewWrite(t, "", test.operation), test.schema, shard.store)
+		require.NoError(t, err)
+		require.Equal(t, admission.ComputeLongKeywordWork(test.expectedCount*keywordBytes), estimate.Work[admission.LongKeywordWork], name)
 	}
 }
