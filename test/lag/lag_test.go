@@ -140,10 +140,11 @@ func (r *run) runPhase(index int, current phase, duration time.Duration) (name s
 // startAdministration does not wait for the work that it starts.
 func (r *run) startAdministration(kind writeKind, random *rand.Rand) {
 	var err error
-	if kind == purge {
+	switch kind {
+	case purge:
 		filter := client.Filter{"group": client.LessThan(1 + random.IntN(groupCount))}
 		_, err = r.client.CreatePurge(r.t.Context(), &lagboundv1.CreatePurgeRequest{Filter: filter})
-	} else if kind == rebuild {
+	case rebuild:
 		field := chooseValue(random, "keyword_0", "keyword_list_0")
 		if r.workload.listCount == 0 {
 			field = "keyword_0"
@@ -151,6 +152,7 @@ func (r *run) startAdministration(kind writeKind, random *rand.Rand) {
 		_, err = r.client.DropIndex(r.t.Context(), &lagboundv1.DropIndexRequest{Field: field})
 		r.checkError(err)
 		_, err = r.client.AddIndex(r.t.Context(), &lagboundv1.AddIndexRequest{Field: field, Type: r.workload.getSchema().Fields[field]})
+	default:
 	}
 	r.checkError(err)
 }
