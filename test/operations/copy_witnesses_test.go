@@ -2,6 +2,7 @@ package operations
 
 import (
 	"net/http"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -93,6 +94,13 @@ func TestRecoveredCopyServesAfterAnImmediateRestart(t *testing.T) {
 	c.waitUntilCopyAwaits(survivor, "n[23] n[23]")
 	c.recoverWithout(survivor, lost...)
 	survivor.Kill()
+	forcedGroups := regexp.MustCompile(`without its lost majority.* group=(\d+)`).FindAllStringSubmatch(readFile(t, survivor.LogPath), -1)
+	require.NotEmpty(t, forcedGroups)
+	isForced := map[string]bool{}
+	for _, match := range forcedGroups {
+		require.False(t, isForced[match[1]], "group %s was recovered twice", match[1])
+		isForced[match[1]] = true
+	}
 	require.NoError(t, survivor.Start())
 	require.NoError(t, survivor.WaitUntilReady(newContext(t)))
 	c.replaceDisks(lost...)

@@ -143,11 +143,14 @@ func (r *recovery) recoverGroups(ctx context.Context, response *lagboundv1.Recov
 	command := statemachine.EncodeEntry(
 		statemachine.Header{Version: statemachine.RecoveryVersion}, []statemachine.Command{&statemachine.Recovery{}})
 	// A recovered log may hold a split, whose new shard needs another round.
-	for {
+	for forcedIDs := []uint64(nil); ; {
 		plan, err := r.inspectSurvivors(ctx)
 		if err != nil {
 			return err
 		}
+		// A forced copy counts as lost until its next copy check.
+		plan.shardIDs = slices.DeleteFunc(plan.shardIDs, func(id uint64) bool { return slices.Contains(forcedIDs, id) })
+		forcedIDs = append(forcedIDs, plan.shardIDs...)
 		plan.describeIn(response)
 		if len(plan.shardIDs) == 0 {
 			failpoint.Reach("recover/before-metadata")

@@ -273,6 +273,15 @@ func TestRestoredLogs(t *testing.T) {
 			d.step(CheckCopy{})
 			d.requireSent(raftpb.MsgPreVote, 2, 3)
 		},
+		"forced copy awaits no voter of the entries that it has given up": func(d *driver) {
+			d.environment.IsLogCopy = true
+			d.step(ObserveVoters{Index: 1000, Voters: []transport.NodeID{1, 2, 3}})
+			d.step(Force{Tail: d.state, Survivors: []transport.NodeID{1}, Command: []byte("a")})
+			d.syncOneWrite()
+			d.applyEntries()
+			require.Equal(d, []transport.NodeID{2, 3}, d.step(CheckCopy{}).AwaitedVoters)
+			require.Empty(d, d.step(CheckCopy{IsForced: true}).AwaitedVoters)
+		},
 		"forced membership is one write": func(d *driver) {
 			forcedIndex := d.step(Force{Tail: d.state, Survivors: []transport.NodeID{1}, Command: []byte("a")}).ForcedIndex
 			d.syncOneWrite()

@@ -76,12 +76,17 @@ func (r *Replica) ListAwaitedVoters(environment Environment) []transport.NodeID 
 	if !environment.IsLogCopy || r.HasPassedCopyCheck() || errors.Is(r.stopErr, errRemoved) {
 		return nil
 	}
-	voters, hasLeft := r.listVoterNodes(), false
-	if r.restored.observedIndex > r.applied.Index {
+	voters, hasLeft, check := r.listVoterNodes(), false, &r.restored.lastCopyCheck
+	switch {
+	case r.restored.observedIndex <= r.applied.Index:
+	case check.IsForced:
+		// The observation may be of entries that the Force has given up, so it adds no voter.
+		voters = slices.DeleteFunc(voters, func(node transport.NodeID) bool { return !slices.Contains(r.restored.observedVoters, node) })
+	default:
 		hasLeft = slices.Contains(voters, r.config.Node) && !slices.Contains(r.restored.observedVoters, r.config.Node)
 		voters = r.restored.observedVoters
 	}
-	if check := &r.restored.lastCopyCheck; 2*len(voters) <= check.ReplicaCount && !check.IsForced && !hasLeft {
+	if 2*len(voters) <= check.ReplicaCount && !check.IsForced && !hasLeft {
 		voters = check.ClusterNodes
 	}
 	return r.excludeConfirmed(slices.Clone(voters), environment)
