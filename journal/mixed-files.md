@@ -81,7 +81,7 @@ average of about 45. The ranges overlap, and so few runs on a busy machine canno
 
 - Files that only 0.3.0 or earlier wrote have no stamps, so most mixes among them are not detected at open.
 - A stamp that is more than 1,024 opens old is accepted.
-- A copy without any metadata file has no replica count, so it is set aside even with one replica. It is not deleted.
+- Without any metadata file, the only voter after a recovery is set aside. It is not deleted.
 
 ## Change log runs in deleted segments
 

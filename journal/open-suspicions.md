@@ -8,7 +8,7 @@ Model testers collected these from the documents, the journal and the code of 0.
 | K5 | A split while any node runs 0.3.0 can leave the child's records on one disk, or the child without a leader. | stated |
 | K7 | Scheduled expiry deletes live records if a majority of clocks is ahead, or if a creation time was mostly in the future at one check. | stated |
 | K10 | Without conditional writes in S3, two backups to one location both succeed and one is kept. | stated |
-| K12 | Files from different times are not detected if only 0.3.0 wrote them, or if a stamp is over 1,024 starts old. With `--replicas 1`, a directory without metadata is set aside. | stated |
+| K12 | Files from different times are not detected if only 0.3.0 wrote them, or if a stamp is over 1,024 starts old. The only voter after a recovery is set aside if it also loses all its metadata. | stated |
 | K13 | After `recover`, "lost" nodes that reach only each other acknowledge writes that are discarded. `recover` refuses survivors that missed a split. | stated |
 | K14 | A divergence that is not found before a split is copied to all of the child's replicas. A wrong majority replaces the right replica. | suspected |
 | K15 | The order of syncs in a snapshot install has no assertion. (41 block write errors and 113 power losses under load lost nothing.) | suspected |

@@ -21,6 +21,7 @@ const (
 	identityName    = "identity"
 	retirementName  = "retirement"
 	unconfirmedName = "unconfirmed"
+	soleReplicaName = "sole-replica"
 	raftName        = "raft"
 	storeName       = "store"
 	clusterName     = "cluster"

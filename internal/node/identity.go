@@ -18,8 +18,9 @@ import (
 )
 
 var (
-	identityFormat   = safefile.Format{Name: "identity", Version: 2, OldestVersion: 1}
-	retirementFormat = safefile.Format{Name: "retirement", Version: 1}
+	identityFormat    = safefile.Format{Name: "identity", Version: 2, OldestVersion: 1}
+	retirementFormat  = safefile.Format{Name: "retirement", Version: 1}
+	soleReplicaFormat = safefile.Format{Name: "sole-replica", Version: 1}
 )
 
 // identity ties a node ID to one history of one disk.
@@ -107,6 +108,12 @@ func (d *dataDirectory) writeIdentity() error {
 		return err
 	}
 	return safefile.WriteBytes(d.fs, d.getPath(identityName), identityFormat, content)
+}
+
+// isSoleReplica reports whether the data is of a cluster with one replica. It needs no metadata.
+func (d *dataDirectory) isSoleReplica() bool {
+	_, err := d.fs.Stat(d.getPath(soleReplicaName))
+	return err == nil
 }
 
 // retireIdentity makes the next start set the data aside and take a new identity.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder"
@@ -72,6 +73,12 @@ func (n *node) applyClusterState(state *cluster.State) error {
 		data.Builder.SetSchema(state.Schema)
 		n.pruneRetiredData(state)
 		return nil
+	}
+	if state.ReplicaCount == 1 && !n.directory.isSoleReplica() {
+		// The file only decides whether a node that has lost its metadata exits, so it must not block the start.
+		if err := safefile.WriteBytes(n.disk.NewFailingFS(), n.directory.getPath(soleReplicaName), soleReplicaFormat, nil); err != nil {
+			n.config.Logger.Warn("could not record that the data has no other replica", "error", err)
+		}
 	}
 	data := &dataservice.Data{
 		Metric: state.Schema.Metric, LagBound: state.LagBound, GetRecordedEntryVersion: n.getRecordedEntryVersion,

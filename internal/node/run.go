@@ -156,7 +156,7 @@ func (n *node) hasOnlyCopy(failure error) bool {
 		n.config.Logger.Warn("could not read the cluster's replica count", "error", err)
 	}
 	if state = cmp.Or(state, n.appliedState.Load()); state == nil {
-		return false
+		return n.directory.isSoleReplica()
 	}
 	// A recovery can leave a shard with one voter. On a stale disk, the recorded voters are outdated.
 	self := state.FindNodeByName(n.config.Name)

@@ -46,6 +46,14 @@ func TestOnlyCopyIsNeverSetAside(t *testing.T) {
 		replaceFile(t, path, content)
 	}
 
+	metadata, moved := filepath.Join(node.DataDirectory, "current", "cluster"), filepath.Join(node.DataDirectory, "moved")
+	require.NoError(t, os.Rename(metadata, moved))
+	require.NoError(t, node.Start())
+	waitUntil(t, func(t *assert.CollectT) { require.True(t, !node.IsRunning() || len(listRetired(t, node, "")) > 0) })
+	require.Empty(t, listRetired(t, node, ""), "without the metadata")
+	require.NoError(t, os.RemoveAll(metadata))
+	require.NoError(t, os.Rename(moved, metadata))
+
 	require.NoError(t, node.Start())
 	require.NoError(t, node.WaitUntilReady(newContext(t)))
 	response, err := c.client.Count(newContext(t), &lagboundv1.CountRequest{})
