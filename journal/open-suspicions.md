@@ -11,7 +11,6 @@ Model testers collected these from the documents, the journal and the code of 0.
 | K12 | Files from different times are not detected if only 0.3.0 wrote them, or if a stamp is over 1,024 starts old. The only voter after a recovery is set aside if it also loses all its metadata. | stated |
 | K13 | After `recover`, "lost" nodes that reach only each other acknowledge writes that are discarded. `recover` refuses survivors that missed a split. | stated |
 | K14 | A divergence that is not found before a split is copied to all of the child's replicas. A wrong majority replaces the right replica. | suspected |
-| K15 | The order of syncs in a snapshot install has no assertion. (41 block write errors and 113 power losses under load lost nothing.) | suspected |
 | K16 | A discarded 60-node run reported stale versions. The driver was blamed, without proof. It did not repeat on 15 to 20 nodes. | observed once |
 | K18 | Replicas that differ without an agreeing majority keep answering, and are never repaired. Digests omit saved results and retained changes. | stated |
 | K23 | `verify` skips the index rows of a child that splits off during it, and passes 1 in 256 rows that differ only in version. | stated |

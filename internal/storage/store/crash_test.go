@@ -210,3 +210,25 @@ func readUntilDone(t *testing.T, source *Store, history *shardHistory, done <-ch
 		}
 	}
 }
+
+// Pebble may persist the snapshot's results at any time, and the Raft log is reset after Install.
+func TestInstallIsDurableBeforeItReplacesTheResults(t *testing.T) {
+	fs, history := vfs.NewCrashableMem(), newShardHistory(1, 1, record.FullRange)
+	opened := openTestStore(t, fs)
+	history.commitSteps(t, opened, 0, 3)
+	require.NoError(t, opened.Flush())
+	staged := stageSnapshot(t, opened, history.encodeSnapshot(t, 6))
+	var image *vfs.MemFS
+	removeHook := failpoint.SetHook(func(name string) {
+		if name == "snapshot/before-results" {
+			image = fs.CrashClone(vfs.CrashCloneCfg{})
+		}
+	})
+	defer removeHook()
+	require.NoError(t, staged.Install())
+	require.NoError(t, opened.Close())
+
+	recovered := openTestStore(t, image)
+	defer recovered.Close()
+	require.EqualValues(t, 6, history.checkStore(t, recovered))
+}
