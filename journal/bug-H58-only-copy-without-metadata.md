@@ -11,6 +11,6 @@
 **The rest of K12** stays. Files of 0.3.0 hold no stamp to compare. A stamp that is older than the 1,024 stored epochs is accepted, because a node that
 was down for that many starts of a peer holds such a stamp legitimately.
 
-**Test.** `TestOnlyCopyIsNeverSetAside` failed without the file.
+**Test.** `TestOnlyCopyIsNeverSetAside` failed without the file. `TestNodeRefusesEveryMixOfItsParts` expected the data to be set aside, and now expects the exit.
 
 **Cost.** One small file, from the first start of this release.

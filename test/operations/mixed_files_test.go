@@ -104,10 +104,8 @@ func TestNodeRefusesEveryMixOfItsParts(t *testing.T) {
 		node.Kill()
 	}
 
-	// A copy from before init has no metadata, and so no replica count.
-	restoreMix(t, node, newer, nil, "cluster/")
-	require.NoError(t, node.Start())
-	waitForLog(t, node, "is set aside.*"+mixedFilesMessage+".*cluster-state")
+	// A copy from before init has no metadata, and is the only copy all the same.
+	requireRefusal(newer, nil, "cluster/")
 }
 
 // With an older data log, the replayed writes would be skipped as retries. With older
