@@ -59,6 +59,9 @@ func (c *changesCommand) Run(ctx context.Context, streams *streams) error {
 		return err
 	}
 	defer connection.Close()
+	if err := endPartialLine(streams.stdout); err != nil {
+		return err
+	}
 	err = c.printChanges(ctx, streams, connection, request)
 	if request.Cursor != "" && c.CursorFile == "" && (err == nil || ctx.Err() != nil || client.GetCode(err) == client.Unavailable) {
 		fmt.Fprintf(streams.stderr, "Continue with: --cursor %s\n", request.Cursor)
@@ -98,6 +101,34 @@ func (c *changesCommand) printChanges(ctx context.Context, streams *streams, con
 			return nil
 		}
 	}
+}
+
+// endPartialLine keeps the first change apart from a line that a full disk or a crash has cut short.
+func endPartialLine(output io.Writer) error {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return err
+	}
+	if hasPartialLine(file.Name(), info.Size()) {
+		_, err = file.WriteString("\n")
+	}
+	return err
+}
+
+// hasPartialLine opens path again, because a shell opens standard output only for writing.
+func hasPartialLine(path string, size int64) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var last [1]byte
+	count, _ := file.ReadAt(last[:], size-1)
+	return count == 1 && last[0] != '\n'
 }
 
 // syncIfRegularFile makes the output durable, so that no power loss leaves a cursor that is ahead of it.

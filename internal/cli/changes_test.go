@@ -52,3 +52,18 @@ func TestChangesPrintsNoPayloadThatTheNodeOmitted(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(printed), `{"id":"a","version":0,"fields":{}}`)
 }
+
+func TestChangesStartsAfterAPartialLine(t *testing.T) {
+	startFakeNode(t, &lagboundv1.ReadChangesResponse{Cursor: "next"}, nil)
+	path := filepath.Join(t.TempDir(), "changes.jsonl")
+	for content, expected := range map[string]string{"": "", "{}\n": "{}\n", "{}\n{\"ve": "{}\n{\"ve\n"} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		output, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+		require.NoError(t, err)
+		require.Zero(t, Run([]string{"changes", "--json", "--no-follow"}, strings.NewReader(""), output, io.Discard))
+		require.NoError(t, output.Close())
+		printed, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(printed))
+	}
+}

@@ -53,7 +53,7 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 	}
 	config := transfer.ImportConfig{
 		Resume: c.Resume, DryRun: c.DryRun, Concurrency: c.Concurrency,
-		MaxRejections: int64(c.MaxErrors), UncertainPolicy: c.UncertainRows,
+		MaxRejections: int64(c.MaxErrors), UncertainPolicy: c.UncertainRows, Timeout: c.Timeout,
 	}
 	if config.CheckpointPath, err = c.selectCheckpoint(streams.stderr, isStream); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -25,6 +26,9 @@ const (
 	outcomeAbandoned updateOutcome = 'x'
 )
 
+// retryDelay exceeds the time that a call which has used up its timeout leaves unused.
+const retryDelay = 500 * time.Millisecond
+
 const abandonedCause = "an interrupted run may have imported this row, and another client may have changed its record since"
 
 // update is the combined effect of a batch's valid rows with one id.
@@ -38,6 +42,9 @@ type update struct {
 	outcome        updateOutcome
 	// keyIndex counts the idempotency keys under which another merge of the payload has failed.
 	keyIndex int
+	// isKeyIndexUnknown says that an earlier run may have applied a merge under a later key. A repeat of a failed
+	// merge would apply it again, so the update has a new, impossible if_version until it reaches an unused key.
+	isKeyIndexUnknown bool
 }
 
 func (u *update) isRejected() bool { return u.rejectionCause != "" }
@@ -60,15 +67,16 @@ func listIDs(updates []*update) []string {
 type batchWriter struct {
 	cluster Cluster
 	policy  UncertainPolicy
+	timeout time.Duration
 	// isStopping lets the calls in progress end, so that their outcomes are known, and starts no others.
 	isStopping atomic.Bool
 }
 
-// writeBatch repeats the write while the cluster makes progress or is merely overloaded.
+// writeBatch repeats the write while the cluster makes progress or is merely overloaded, and for w.timeout after that.
 // Each call to Write already backs off as the cluster requests.
 func (w *batchWriter) writeBatch(ctx context.Context, b *batch, idempotencyKey string) error {
 	pending, sentAt := slices.Clone(b.updates), b.sentAt
-	for {
+	for progressTime := time.Now(); ; {
 		if pending = slices.DeleteFunc(pending, (*update).isFinished); len(pending) == 0 {
 			return nil
 		}
@@ -84,10 +92,21 @@ func (w *batchWriter) writeBatch(ctx context.Context, b *batch, idempotencyKey s
 		} else if err == nil {
 			err = w.sendUpdates(ctx, pending, idempotencyKey, sentAt.Add(keyLifetime))
 		}
-		if err != nil && !w.isStopping.Load() && client.GetCode(err) != client.Overloaded {
+		switch {
+		case err == nil || w.isStopping.Load() || client.GetCode(err) == client.Overloaded:
+			progressTime = time.Now()
+		// A call ends early after an ambiguous attempt, and at client.MaxWriteTimeout.
+		case !isTransient(err) || time.Since(progressTime)+retryDelay >= w.timeout:
 			return err
+		default:
+			concurrent.Sleep(ctx, retryDelay)
 		}
 	}
+}
+
+func isTransient(err error) bool {
+	code := client.GetCode(err)
+	return code == client.Unavailable || code == client.OutcomeUnknown
 }
 
 // sendUpdates makes one call to Write, with the unfinished updates that share the key of the first.
@@ -116,7 +135,7 @@ func (w *batchWriter) sendUpdates(ctx context.Context, updates []*update, idempo
 	var fatalError, transientError error
 	for index, result := range response.GetResults() {
 		err := updates[index].recordResult(result)
-		if code := client.GetCode(err); code == client.Unavailable || code == client.OutcomeUnknown {
+		if isTransient(err) {
 			transientError = err
 		} else if fatalError == nil {
 			fatalError = err
@@ -138,6 +157,8 @@ func (u *update) recordResult(result *lagboundv1.OperationResult) error {
 		u.outcome = outcomeApplied
 	case strings.HasPrefix(message, record.ReusedFailedKeyMessage):
 		u.keyIndex++
+	case u.isKeyIndexUnknown && (code == client.VersionConflict || code == client.NotFound):
+		u.isKeyIndexUnknown = false
 	case strings.HasPrefix(message, record.UpgradeRequiredMessage):
 		return fmt.Errorf("%w; finish the upgrade, or use --mode replace if the rows are whole records",
 			client.GetResultError(result))

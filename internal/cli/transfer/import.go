@@ -33,6 +33,8 @@ type ImportConfig struct {
 	// MaxRejections stops the run after the batch that exceeds it. 0 applies no limit.
 	MaxRejections   int64
 	UncertainPolicy UncertainPolicy
+	// Timeout is how long a batch may make no progress. The call that is running then ends first.
+	Timeout time.Duration
 	// OnRejection receives rejected rows in input order.
 	OnRejection func(Rejection)
 	// OnProgress receives the rows finished so far, and their share of the input or 0.
@@ -83,7 +85,7 @@ func Import(ctx context.Context, config ImportConfig) (ImportSummary, error) {
 	}
 	i := &importer{ImportConfig: config, unsavedIDs: map[string]int64{}}
 	i.checkpoint = checkpointFile{path: config.CheckpointPath, format: importCheckpointFormat}
-	i.writer = batchWriter{cluster: config.Cluster, policy: config.UncertainPolicy}
+	i.writer = batchWriter{cluster: config.Cluster, policy: config.UncertainPolicy, timeout: config.Timeout}
 	unlock, err := i.checkpoint.acquireLock()
 	if err != nil {
 		return ImportSummary{}, err

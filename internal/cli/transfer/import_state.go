@@ -175,7 +175,9 @@ func (s *importState) restoreOutcomes(next *batch) error {
 		return newChangedRowsError(next.end.RowCount)
 	}
 	for index := range len(sent.Outcomes) {
-		next.updates[index].outcome = updateOutcome(sent.Outcomes[index])
+		restored := next.updates[index]
+		restored.outcome = updateOutcome(sent.Outcomes[index])
+		restored.isKeyIndexUnknown = restored.isUnknown() && restored.payloadMembers != ""
 	}
 	next.sentAt = sent.SentAt
 	return nil

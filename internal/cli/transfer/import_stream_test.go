@@ -148,3 +148,41 @@ func TestWholeJSONRowWithoutLineEndStartsANewImport(t *testing.T) {
 		require.EqualValues(t, price+2, f.prices[id])
 	}
 }
+
+func TestStreamThatEndsInsideAnIDChangesNoOtherRecord(t *testing.T) {
+	f := newResumeFixture(t)
+	var causes []string
+	f.OnRejection = func(rejection Rejection) { causes = append(causes, rejection.Cause) }
+	f.rows = "price,id\n1,m3\n2,m3"
+	_, err := f.runImport()
+	require.NoError(t, err)
+	require.Equal(t, []string{errTruncatedID.Error()}, causes)
+
+	f.rows += "4\n"
+	summary, err := f.runImport()
+	require.NoError(t, err)
+	require.Zero(t, summary.RejectedCount)
+	require.Equal(t, map[string]int64{"m3": 1, "m34": 2}, f.prices)
+}
+
+func TestStreamResumesAfterALineBreakInsideARow(t *testing.T) {
+	for _, test := range []struct {
+		format            rowformat.Format
+		start, error, end string
+	}{
+		{rowformat.CSV, "id,price,seller\na,1,s\nb,2,\"first\n", "", "second\"\n"},
+		{rowformat.JSONLines, `{"id":"a","price":1}` + "\n" + `{"id":"b",` + "\n", "", `"price":2}` + "\n"},
+		{rowformat.CSV, "id,price\na,1\n", "connection lost\n", "b,2\n"},
+	} {
+		f := newResumeFixture(t)
+		f.format, f.rows = test.format, test.start+test.error
+		_, err := f.runImport()
+		require.NoError(t, err)
+
+		f.rows = test.start + test.end
+		summary, err := f.runImport()
+		require.NoError(t, err, test)
+		require.EqualValues(t, 1, summary.ResumedCount)
+		require.EqualValues(t, 2, f.prices["b"])
+	}
+}

@@ -65,7 +65,8 @@ func (u *update) matchesRecord(stored *lagboundv1.Record) bool {
 	if stored == nil {
 		return false
 	}
-	operation, isPut := u.operation, u.operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT
+	operation := u.operation.KeepUnreadParts()
+	isPut := operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT
 	for name, value := range operation.Fields {
 		if current := stored.Fields[name]; (value.GetKind() != nil || current != nil) && !proto.Equal(value, current) {
 			return false

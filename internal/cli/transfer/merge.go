@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -16,11 +17,20 @@ import (
 // payloadReadCount keeps a read of the largest payloads within a small node's request memory.
 const payloadReadCount = 100
 
+// minUnusedVersion is above the version of every record.
+const minUnusedVersion = 1 << 62
+
 var errNotObject = errors.New("the stored payload is not a JSON object, so --payload-columns cannot add to it: " +
 	"clear the payload, or use --mode replace")
 
-// combineOperations returns one operation with the effect of earlier and then later. It may modify earlier.
+// combineOperations returns one operation with the effect of earlier and then later. It may modify both.
 func combineOperations(earlier, later *lagboundv1.Operation, mergesPayload bool) *lagboundv1.Operation {
+	if lagboundv1.IsUnreadEmbedding(later.Embedding) {
+		later.Embedding, later.ClearEmbedding = earlier.Embedding, earlier.ClearEmbedding
+	}
+	if later.Payload == lagboundv1.UnreadPayload {
+		later.Payload, later.ClearPayload = earlier.Payload, earlier.ClearPayload
+	}
 	if later.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT {
 		return later
 	}
@@ -112,6 +122,9 @@ func mergeStoredPayloads(ctx context.Context, cluster Cluster, updates []*update
 		}
 		operation := pending.operation
 		operation.Payload, operation.ClearPayload, operation.IfVersion = payload, payload == "", new(stored.GetVersion())
+		if pending.isKeyIndexUnknown {
+			operation.IfVersion = new(minUnusedVersion + rand.Uint64N(minUnusedVersion))
+		}
 	})
 }
 

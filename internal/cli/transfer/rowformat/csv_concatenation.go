@@ -2,14 +2,18 @@ package rowformat
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
 
+// separatorLinePattern matches the line that precedes the header in a file for Excel.
+var separatorLinePattern = regexp.MustCompile(`^\x{FEFF}?sep=[,;\t|]\r?\n$`)
+
 // isHeader recognizes the header of a file that was appended to the first. It has the cell id,
 // and either that is in the id column, or most cells name columns.
 func (r *csvReader) isHeader(cells []string) bool {
-	idIndex := slices.IndexFunc(cells, func(text string) bool { return strings.EqualFold(trimMark(text), "id") })
+	idIndex := slices.IndexFunc(cells, isIDName)
 	if idIndex < 0 || len(cells) < 2 {
 		return false
 	}
@@ -24,6 +28,27 @@ func (r *csvReader) isHeader(cells []string) bool {
 		return true
 	}
 	return len(names) > 1 && expectedIndex < len(cells) && slices.Contains(names, cells[expectedIndex])
+}
+
+func isIDName(text string) bool {
+	const maxSpellingBytes = 16
+	return len(text) <= maxSpellingBytes && normalizeName(trimMark(text)) == "id"
+}
+
+// endsWithOtherHeader reports whether the last line is a row without a line break, followed by a header that
+// differs from the current one. The row's last cell and the header's first one are then joined.
+func (r *csvReader) endsWithOtherHeader() bool {
+	parts := strings.Split(strings.ReplaceAll(r.lines.line, `"`, ""), string(r.rows.Comma))
+	start := len(parts)
+	for ; start > 1; start-- {
+		if _, err := r.options.resolveColumn(strings.TrimSpace(parts[start-1])); err != nil {
+			break
+		}
+	}
+	names := parts[start:]
+	hasID := findName(names, "id") >= 0 || strings.HasSuffix(normalizeName(parts[start-1]), "id")
+	isCurrent := slices.EqualFunc(names, r.header[1:], func(a, b string) bool { return normalizeName(a) == normalizeName(b) })
+	return len(names) > 0 && hasID && !isCurrent
 }
 
 func trimMark(text string) string { return strings.TrimPrefix(text, "\uFEFF") }

@@ -21,8 +21,8 @@ var (
 	// textualDatePattern matches the dates and times with English words that a spreadsheet converts, such as SEPT2.
 	textualDatePattern = regexp.MustCompile(`(?i)^(?:\d{1,2}[ /-]?` + monthExpression + `(?:[ /-]?\d{2,4})?|` +
 		monthExpression + `[ /-]?\d{1,4}(?:,? \d{2,4})?|\d{1,2}(?::\d\d){0,2} [ap]m?)$`)
-	// roundedNumberPattern matches the form in which a spreadsheet saves an integer of 12 or more digits.
-	roundedNumberPattern = regexp.MustCompile(`^[1-9](?:[.,]\d+)?E\+\d{2,3}$`)
+	// roundedNumberPattern matches the form in which a spreadsheet or pandas saves a long integer.
+	roundedNumberPattern = regexp.MustCompile(`^-?[1-9](?:[.,]\d+)?[Ee]\+\d{2,3}$`)
 	// plainIntegerPattern matches the integers that a spreadsheet saves unchanged.
 	plainIntegerPattern = regexp.MustCompile(`^(?:0|[1-9]\d{0,10})$`)
 	// splitFormulaPattern matches text in which a formula starts if a spreadsheet splits at semicolons.
@@ -36,7 +36,7 @@ func isTotalLabel(text string) bool {
 
 // isRoundedNumber matches a cell such as 4.00638E+11, which several barcodes may have become.
 func isRoundedNumber(text string) bool {
-	return strings.Contains(text, "E+") && roundedNumberPattern.MatchString(text)
+	return strings.Contains(text, "+") && roundedNumberPattern.MatchString(text)
 }
 
 // isWidenedInteger matches a cell such as 77.0, which pandas writes for 77 in a column with missing values.
@@ -46,7 +46,7 @@ func isWidenedInteger(text string) bool {
 }
 
 func needsApostrophe(text string) bool {
-	return text == "" || strings.EqualFold(trimMark(text), "id") || isTotalLabel(text) || textualDatePattern.MatchString(text) ||
+	return text == "" || isIDName(text) || trimMark(text) == "sep=" || isTotalLabel(text) || textualDatePattern.MatchString(text) ||
 		convertiblePattern.MatchString(text) && !plainIntegerPattern.MatchString(text)
 }
 

@@ -9,6 +9,7 @@ import (
 type csvLineReader struct {
 	input      *bufio.Reader
 	line, rest string
+	lineCount  int64
 	err        error
 }
 
@@ -20,6 +21,7 @@ func (r *csvLineReader) Read(buffer []byte) (int, error) {
 			r.line = trimMark(r.line)
 		}
 		r.rest = r.line
+		r.lineCount++
 	}
 	if r.rest == "" {
 		return 0, r.err

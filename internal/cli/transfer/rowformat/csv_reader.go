@@ -122,6 +122,10 @@ func (r *csvReader) ReadRow() (Row, error) {
 		if r.limit.N <= 0 {
 			return Row{}, fmt.Errorf("the row after line %d exceeds the limit of %d bytes: check it for an unclosed quote", r.lastLine, maxRowBytes)
 		}
+		if (err != nil || len(cells) > len(r.columns)) && !errors.Is(err, io.EOF) && r.endsWithOtherHeader() {
+			return Row{}, fmt.Errorf("line %d seems to end with the header of another file: "+
+				"end each file with a line break, or import the files separately", r.headerLine+r.lines.lineCount)
+		}
 		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
 			return r.convertSyntaxError(syntax)
 		} else if err != nil {
@@ -133,7 +137,7 @@ func (r *csvReader) ReadRow() (Row, error) {
 		case r.hasMergedRows(cells):
 			return Row{}, fmt.Errorf(`line %d starts a quoted cell that contains whole rows, which suggests a stray quote: `+
 				`enclose such a cell in quotes and write each " in it as "", or use JSON Lines`, r.lastLine)
-		case trimCells(cells):
+		case trimCells(cells) || separatorLinePattern.MatchString(r.lines.line):
 		case !r.isHeader(cells):
 			return r.decodeCells(cells), nil
 		default:
@@ -190,7 +194,7 @@ func (r *csvReader) decodeCells(cells []string) Row {
 		case r.columns[index].role == idRole && isTotalLabel(text):
 			builder.setError(fmt.Errorf("id is %q, which suggests a summary row: delete the row, or write the id as '%s", text, text))
 		case r.columns[index].role.isText() && isRoundedNumber(text):
-			builder.setError(fmt.Errorf("%s is %q, which suggests a number that a spreadsheet rounded: load the column as text there, or write the cell as '%[2]s", r.columns[index].name, text))
+			builder.setError(fmt.Errorf("%s is %q, which suggests a number that a spreadsheet rounded, or pandas did: load the column as text there, or write the cell as '%[2]s", r.columns[index].name, text))
 		case r.columns[index].role.isText() && isWidenedInteger(text):
 			builder.setError(fmt.Errorf("%s is %q, which may be an integer that pandas stored as a float: "+
 				"give the column the type Int64 there, or write the cell as '%[2]s", r.columns[index].name, text))
@@ -203,5 +207,7 @@ func (r *csvReader) decodeCells(cells []string) Row {
 			builder.setCell(r.columns[index], cell{text: unescapeCell(text)})
 		}
 	}
-	return builder.buildRow(r.lastLine)
+	row := builder.buildRow(r.lastLine)
+	row.EndsWithID = len(cells) <= len(r.columns) && r.columns[len(cells)-1].role == idRole
+	return row
 }

@@ -281,3 +281,42 @@ func TestNoEditMakesAPayloadLineARow(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterHeaderIsNeverMissed(t *testing.T) {
+	options := newOptions(t, record.DefaultFieldTypes)
+	for _, data := range []string{
+		"_id,seller,category\na,s1,shoes\n_id,category,seller\nb,bags,s2",
+		"sep=;\nid;seller\na;s1\nsep=;\r\nid;seller\nb;s2",
+	} {
+		records, err := readRecords(CSV, data, options)
+		require.NoError(t, err, data)
+		require.Len(t, records, 2, data)
+		require.Equal(t, "s2", records[1].Fields["seller"].GetKeyword(), data)
+	}
+	const unterminated = "id,seller,category\na,s1,shoes"
+	for _, header := range []string{"id,category,seller", `"id","category","seller"`, "\uFEFFseller,category,id", "id,price"} {
+		records, err := readRecords(CSV, unterminated+header+"\nb,bags,s2", options)
+		require.ErrorContains(t, err, "line 2 seems to end with the header of another file", header)
+		require.Empty(t, records, header)
+	}
+	records, err := readRecords(CSV, unterminated+"id,seller,category\nb,s2,bags", options)
+	require.ErrorContains(t, err, "the row has 5 cells")
+	require.Len(t, records, 1)
+}
+
+func TestExponentOfPandasIsNoKeyword(t *testing.T) {
+	for _, text := range []string{"1.2345678901234568e+18", "-1e+16"} {
+		records, err := readRecords(CSV, "id,seller\na,"+text+"\nb,'"+text, newOptions(t, record.DefaultFieldTypes))
+		require.ErrorContains(t, err, "rounded")
+		require.Len(t, records, 1)
+		require.Equal(t, text, records[0].Fields["seller"].GetKeyword())
+	}
+}
+
+func TestFieldThatResemblesThePandasIndexIsImported(t *testing.T) {
+	options := newOptions(t, map[string]string{"index_level_0": "int64"})
+	written := []*lagboundv1.Record{{Id: "a", Fields: client.Fields{"index_level_0": client.Int64(7)}}}
+	records, err := readRecords(Parquet, writeRecords(t, Parquet, options.Schema, written), options)
+	require.NoError(t, err)
+	require.EqualValues(t, 7, records[0].Fields["index_level_0"].GetInt64())
+}

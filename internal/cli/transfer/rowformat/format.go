@@ -58,6 +58,8 @@ type Row struct {
 	Operation *lagboundv1.Operation
 	// Err says why this row cannot be decoded. Later rows are still readable.
 	Err error
+	// EndsWithID says that a prefix of the row may be a valid row with another id.
+	EndsWithID bool
 }
 
 // Reader reads rows in file order.

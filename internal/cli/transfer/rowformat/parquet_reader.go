@@ -72,7 +72,9 @@ func NewParquetReader(
 	if err != nil {
 		return nil, fmt.Errorf("invalid or truncated Parquet file: %w", err)
 	}
-	options.IgnoredColumns = append(slices.Clip(options.IgnoredColumns), pandasIndexColumn)
+	if _, isField := options.Schema.FindField(pandasIndexColumn); !isField && file.Root().Column(pandasIndexColumn) != nil {
+		options.IgnoredColumns = append(slices.Clip(options.IgnoredColumns), pandasIndexColumn)
+	}
 	leaves := collectLeaves(file.Root(), nil)
 	names := make([]string, len(leaves))
 	for index, leaf := range leaves {

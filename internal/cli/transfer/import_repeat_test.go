@@ -1,0 +1,126 @@
+package transfer
+
+import (
+	"context"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
+)
+
+type savedAttempt struct {
+	operation *lagboundv1.Operation
+	isApplied bool
+}
+
+// keyedCluster holds the version of one record, and treats idempotency keys as a shard does.
+type keyedCluster struct {
+	Cluster
+	version, appliedCount uint64
+	attempts              map[string]savedAttempt
+	afterRead             func()
+	// appliedCode is the result of an applied write, or 0 for success.
+	appliedCode client.Code
+}
+
+func (c *keyedCluster) Read(context.Context, *lagboundv1.ReadRequest) (*lagboundv1.ReadResponse, error) {
+	defer c.afterRead()
+	return &lagboundv1.ReadResponse{Records: []*lagboundv1.ReadResult{{Record: &lagboundv1.Record{Version: c.version}}}}, nil
+}
+
+func (c *keyedCluster) Write(_ context.Context, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+	result, operation := &lagboundv1.OperationResult{}, proto.CloneOf(request.Operations[0])
+	saved, isSaved := c.attempts[request.IdempotencyKey]
+	switch isReused := isSaved && !proto.Equal(saved.operation, operation); {
+	case isReused && saved.isApplied:
+		result.Error = &lagboundv1.Error{Code: client.InvalidArgument, Message: record.ReusedKeyMessage}
+	case isReused:
+		result.Error = &lagboundv1.Error{Code: client.InvalidArgument, Message: record.ReusedFailedKeyMessage}
+	case saved.isApplied:
+	case operation.GetIfVersion() != c.version:
+		c.attempts[request.IdempotencyKey] = savedAttempt{operation, false}
+		result.Error = &lagboundv1.Error{Code: client.VersionConflict}
+	default:
+		c.attempts[request.IdempotencyKey] = savedAttempt{operation, true}
+		if c.version, c.appliedCount = c.version+1, c.appliedCount+1; c.appliedCode != 0 {
+			result.Error = &lagboundv1.Error{Code: c.appliedCode}
+		}
+	}
+	return &lagboundv1.WriteResponse{Results: []*lagboundv1.OperationResult{result}}, nil
+}
+
+func TestResumedMergeAppliesOnce(t *testing.T) {
+	for _, isFirstRunApplied := range []bool{true, false} {
+		cluster := &keyedCluster{attempts: map[string]savedAttempt{}, appliedCode: client.OutcomeUnknown}
+		checkpointPath := filepath.Join(t.TempDir(), "checkpoint")
+		runImport := func() error {
+			options := rowformat.ReadOptions{Schema: newSchema(t), PayloadColumns: []string{"title"}}
+			input, err := OpenInput(strings.NewReader("id,title\na,x\n"), rowformat.CSV, options)
+			require.NoError(t, err)
+			_, err = Import(t.Context(), ImportConfig{
+				Cluster: cluster, Schema: options.Schema, Input: input, Concurrency: 1, OnProgress: func(int64, float64) {},
+				CheckpointPath: checkpointPath, Resume: true,
+			})
+			return err
+		}
+		// Another client creates the record after the first read, and deletes it after the first run.
+		cluster.afterRead = func() { cluster.version = max(cluster.version, 1) }
+		require.Error(t, runImport())
+		cluster.version, cluster.afterRead, cluster.appliedCode = 0, func() {}, 0
+		if !isFirstRunApplied {
+			cluster.attempts, cluster.appliedCount = map[string]savedAttempt{}, 0
+		}
+		require.NoError(t, runImport())
+		require.EqualValues(t, 1, cluster.appliedCount, "isFirstRunApplied is %v", isFirstRunApplied)
+	}
+}
+
+func TestImportRetriesUntilItsTimeout(t *testing.T) {
+	const timeout = 30 * time.Minute
+	for _, test := range []struct {
+		code                         client.Code
+		callDuration, outageDuration time.Duration
+	}{
+		{client.OutcomeUnknown, time.Second, time.Second},
+		{client.Unavailable, client.MaxWriteTimeout, timeout - client.MaxWriteTimeout},
+		{client.Unavailable, client.MaxWriteTimeout, 2 * timeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f, start := newResumeFixture(t), time.Now()
+			f.rows, f.Timeout = "id,price\na,1\n", timeout
+			f.selectCode = func(*lagboundv1.Operation) client.Code {
+				if time.Since(start) >= test.outageDuration {
+					return 0
+				}
+				time.Sleep(test.callDuration)
+				return test.code
+			}
+			_, err := f.runImport()
+			require.Equal(t, test.outageDuration > timeout, err != nil, "%+v: %v", test, err)
+			require.InDelta(t, min(timeout, test.outageDuration).Seconds(), time.Since(start).Seconds(), 5)
+		})
+	}
+}
+
+func TestUnreadMarkKeepsTheValueOfAnEarlierRow(t *testing.T) {
+	for _, kind := range []lagboundv1.OperationKind{
+		lagboundv1.OperationKind_OPERATION_KIND_PUT, lagboundv1.OperationKind_OPERATION_KIND_PATCH,
+	} {
+		earlier := &lagboundv1.Operation{Op: kind, Payload: "1", Embedding: []float32{1, 2}}
+		marked := &lagboundv1.Operation{Op: kind, Payload: lagboundv1.UnreadPayload, Embedding: lagboundv1.NewUnreadEmbedding()}
+		stored := &lagboundv1.Record{Payload: "1", Embedding: []float32{1, 2}}
+		require.True(t, (&update{operation: marked}).matchesRecord(stored), kind)
+		combined := combineOperations(earlier, marked, false)
+		require.Equal(t, "1", combined.Payload, kind)
+		require.Equal(t, []float32{1, 2}, combined.Embedding, kind)
+	}
+}
