@@ -13,8 +13,9 @@ open a snapshot, and a replica that answers no probe is left for the next. A fau
 
 Answering `UNAVAILABLE` for an unreachable snapshot was rejected: earlier clients would retry a snapshot whose node is gone.
 
-**K36.** The 60 s stalls can explain its two delayed backups, which were not repeated. `verify` was not run on 60 or 200 nodes again.
-It ends with an error if a replica cannot be checked: see [H20](bug-H20-metadata-calls-have-no-relay.md).
+**K36.** The 60 s stalls can explain its two delayed backups, which were not repeated. Its hang of `verify` did not reproduce:
+on 60 idle nodes with 30,000 records it took 0.2 s, and with one of them paused it failed after 48 s and named that node. 200 nodes and a load were not tried.
+For a broken link, see [H20](bug-H20-metadata-calls-have-no-relay.md).
 
 **Tests.** `TestPagesOfASnapshotUseTheEndpointThatOpenedIt`, Python's test of the same name, and
 `TestIsolatedNodeNamesTheCauseAndKeepsTheOutcomeUnknown` failed before the fix.

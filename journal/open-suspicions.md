@@ -17,7 +17,6 @@ Model testers collected these from the documents, the journal and the code of 0.
 | K25 | After a suspend that stops the monotonic clock, a replica answers bounded queries from an index that is older than the bound. | suspected |
 | K28 | Two destinations of a repair vanished in a run with 20,000,000 records per node. Memory exhaustion is not excluded: see B8 and H3. | observed once |
 | K35 | An append that is slower than the election timeout costs an election, which discards it, so a large entry may never commit. | seen in tests |
-| K36 | `verify` did not finish on 60 and 200 nodes. Whether it hung is unknown: see H21. | observed |
 | K39 | One client's legal large filter, or a connection flood, makes other clients' reads fail. | stated |
 | K40 | The goal is every change in all of a shard's indexes within 5 s. A slow replica's index lags without limit and may never catch up, while it refuses queries. | stated |
 | K41 | A 3x burst makes reads fail: 0.7% in 1 of 15 runs, and 2.8% of searches and 4.1% of sorted queries on 58 machines. | stated |
