@@ -62,7 +62,8 @@ func selectChangeFailure(failures []*apierror.Error) *apierror.Error {
 	case 0:
 		return apierror.New(apierror.CursorExpired,
 			"the changes after the cursor are past retention (--change-retention, --change-retention-size) "+
-				"on every replica, or precede a recovery: get a new cursor, then read all records again")
+				"on every replica, or precede a recovery, or the cluster has returned to older copies of its directories: "+
+				"get a new cursor, then read all records again")
 	case len(failures):
 		return others[0]
 	default:

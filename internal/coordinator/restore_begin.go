@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// maxRestoredVersion leaves half of the range below 2^53 for later versions.
-	maxRestoredVersion = 1 << 52
 	// minVersionEntryVersion is the log entry version of the first release that applies Restore.MinVersion.
 	minVersionEntryVersion = 3
 )
@@ -27,8 +25,9 @@ func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.Begi
 	if err := c.validateBackupID(message.BackupId); err != nil {
 		return nil, err
 	}
-	if message.MaxVersion > maxRestoredVersion {
-		return nil, apierror.New(apierror.InvalidArgument, "max_version is %d, expected at most %d", message.MaxVersion, uint64(maxRestoredVersion))
+	if message.MaxVersion > statemachine.MaxRestoredVersion {
+		return nil, apierror.New(apierror.InvalidArgument, "max_version is %d, expected at most %d",
+			message.MaxVersion, uint64(statemachine.MaxRestoredVersion))
 	}
 	// A failed `lagbound restore` may have left an abort unfinished.
 	if c.cluster.GetState().Restore.Aborting {

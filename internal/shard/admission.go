@@ -156,6 +156,10 @@ func (r *Replica) checkPreconditionsLocked(command statemachine.Command) *apierr
 		return apierror.New(apierror.Unavailable, "shard %d: the request needs log entry version %d, which not every replica "+
 			"is known to support: finish upgrading the nodes", r.id, required)
 	}
+	// An entry of the baseline version would not record the branch.
+	if r.proposer.entryVersion == 0 && statemachine.BeginsBranch(r.GetState(), r.GetRaftStatus().Term) {
+		return apierror.New(apierror.Unavailable, "shard %d: the leader does not know its replicas' log entry version yet", r.id)
+	}
 	return nil
 }
 

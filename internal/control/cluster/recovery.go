@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -19,8 +20,9 @@ const (
 	// forceTimeout includes applying a replica's backlog.
 	forceTimeout = 2 * time.Minute
 	// Recovered metadata skips the versions, and the shard and purge IDs, that lost updates may have used.
-	recoveryVersionGap = 1 << 32
-	recoveryIDGap      = 100_000
+	recoveryVersionGap  = 1 << 32
+	recoveryIDGap       = 100_000
+	maxRandomPurgeIDGap = 1_000_000_000
 )
 
 // recovery is one call of Recover.
@@ -140,8 +142,11 @@ func (r *recovery) recoverGroups(ctx context.Context, response *lagboundv1.Recov
 	if _, err := callInParallel(ctx, inspectionTimeout, r.survivors, ban); err != nil {
 		return err
 	}
-	command := statemachine.EncodeEntry(
-		statemachine.Header{Version: statemachine.RecoveryVersion}, []statemachine.Command{&statemachine.Recovery{}})
+	header := statemachine.Header{Version: statemachine.RecoveryVersion}
+	if r.state.IsUpgraded(statemachine.Version4) {
+		header.Version = statemachine.Version4
+	}
+	command := statemachine.EncodeEntry(header, []statemachine.Command{&statemachine.Recovery{}})
 	// A recovered log may hold a split, whose new shard needs another round.
 	for forcedIDs := []uint64(nil); ; {
 		plan, err := r.inspectSurvivors(ctx)
@@ -223,7 +228,8 @@ func (r *recovery) updateMetadata(ctx context.Context, plan *recoveryPlan, respo
 	next.Version += recoveryVersionGap
 	next.RecoveredVersion = next.Version
 	next.NextShardID += recoveryIDGap
-	next.NextPurgeID += recoveryIDGap
+	// Clients hold purge IDs, also from another recovery of the same state.
+	next.NextPurgeID += recoveryIDGap + rand.Uint64N(maxRandomPurgeIDGap)
 	encoded, err := encodeState(next)
 	if err != nil {
 		return err

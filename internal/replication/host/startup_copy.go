@@ -74,6 +74,12 @@ func (g *Group) hasPassedCopyCheck() bool {
 	return g.replica.HasPassedCopyCheck()
 }
 
+func (g *Group) isBranchPending() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.replica.IsBranchPending()
+}
+
 // acceptsMessages reports whether the startup checks let a group receive messages.
 func (h *Host) acceptsMessages(id membership.GroupID) bool {
 	if h.startup.isUnconfirmedCopy.Load() {
@@ -156,6 +162,12 @@ func (h *Host) checkCopy(ctx context.Context) bool {
 // runCopyCheck returns once the copy is confirmed.
 func (h *Host) runCopyCheck(ctx context.Context) {
 	for !h.startup.isComplete() || !h.checkCopy(ctx) {
+		if !concurrent.Sleep(ctx, h.config.TickInterval) {
+			return
+		}
+	}
+	// After a restart without the marker, the first election would not begin a branch.
+	for endTick := h.tick.Load() + startupCheckTicks; h.tick.Load() < endTick && slices.ContainsFunc(h.listGroups(), (*Group).isBranchPending); {
 		if !concurrent.Sleep(ctx, h.config.TickInterval) {
 			return
 		}

@@ -90,6 +90,9 @@ func (r *Replica) campaignEarly() {
 	if !r.applied.FindReplica(r.id).IsVoter() || r.isUnconfirmedCopy() {
 		return
 	}
+	if len(r.listVoterNodes()) == 1 {
+		r.skipTerms(nil) // A sole voter receives no message of its election.
+	}
 	if err := r.node.Campaign(); err != nil {
 		r.config.Logger.Debug("could not campaign", "error", err)
 	}

@@ -6,13 +6,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
-
-// forcedTermGap separates a forced term from every term that an election has reached.
-const forcedTermGap = 1 << 32
 
 // Position is what a Force is planned from.
 type Position struct {
@@ -36,7 +34,7 @@ func (r *Replica) handleForce(e Force) {
 	if r.lastIndex != e.Tail.Index {
 		return
 	}
-	next := wal.EntryID{Index: r.lastIndex + 1, Term: r.hardState.Term + forcedTermGap + r.random.Uint64N(forcedTermGap)}
+	next := wal.EntryID{Index: r.lastIndex + 1, Term: r.hardState.Term + r.chooseTermStep(lineage.BranchTermGap)}
 	var entries []*raftpb.Entry
 	for _, change := range r.listForcedChanges(e.Tail, e.Survivors) {
 		data, err := proto.Marshal(change)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
@@ -51,16 +52,29 @@ func (r *Replica) isBelowVoteFloor(last wal.EntryID) bool {
 // skipTerms precedes a replica's first election while a voter has not confirmed its
 // disk. A restored disk may have voted in the next terms already, and a second leader
 // in one of them would write entries that Raft cannot tell from the first one's.
+//
+// It also precedes the election of a copy that has found no leader, because all voters may be outdated alike.
 func (r *Replica) skipTerms(m *raftpb.Message) {
-	if r.restored.hasSkippedTerms || r.environment.IsLogNew || r.softState.Lead != raft.None ||
-		len(r.excludeConfirmed(r.listVoterNodes(), r.environment)) == 0 {
+	minStep := uint64(skippedTermCount)
+	switch {
+	case r.restored.hasSkippedTerms || r.softState.Lead != raft.None:
+		return
+	case r.IsBranchPending():
+		minStep = lineage.BranchTermGap
+	case r.environment.IsLogNew || len(r.excludeConfirmed(r.listVoterNodes(), r.environment)) == 0:
 		return
 	}
 	r.restored.hasSkippedTerms = true
-	term := max(r.hardState.Term, m.GetTerm()) + skippedTermCount + r.random.Uint64N(skippedTermCount)
+	term := max(r.hardState.Term, m.GetTerm()) + r.chooseTermStep(minStep)
 	r.stepResponse(raftpb.MsgAppResp, r.id, term, 0) // Raft adopts the term of any response.
 	r.election.startTick, r.election.term = r.environment.Tick+1, term
 }
+
+// chooseTermStep returns a random number from 1 to 2 times minStep.
+func (r *Replica) chooseTermStep(minStep uint64) uint64 { return minStep + r.random.Uint64N(minStep) }
+
+// IsBranchPending reports whether the log is a confirmed copy that has had no leader yet.
+func (r *Replica) IsBranchPending() bool { return r.HasPassedCopyCheck() && r.getLastLeaderTick() == 0 }
 
 // isUnconfirmedCopy means that the replica neither sends nor receives. Any voter that has not
 // confirmed the log may be the only witness of a vote or an append that the copy lacks.

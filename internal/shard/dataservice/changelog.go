@@ -74,15 +74,19 @@ func (c *changeScan) run(view *store.View, shardID uint64) error {
 	if state == nil || state.Range != keyRange {
 		return fmt.Errorf("the replica of shard %d was split or removed", shardID)
 	}
-	response, after, size := c.response, c.request.GetAfterSequence(), 0
+	response, size := c.response, 0
 	if c.request.AfterSequence == nil {
-		response.LastSequence = state.Sequence
+		response.LastSequence = state.ToFeedSequence(state.Sequence)
 		return nil
 	}
-	response.LastSequence, err = view.ScanChanges(state, after, func(change *store.Change) bool {
+	after, exists := state.FromFeedSequence(c.request.GetAfterSequence())
+	if !exists {
+		return apierror.New(apierror.CursorExpired, "the cursor follows changes that a recovery or a return to copies has undone")
+	}
+	after, err = view.ScanChanges(state, after, func(change *store.Change) bool {
 		logged := &peerpb.LoggedChange{
-			Sequence: change.Sequence, Id: bytes.Clone(change.ID), Version: change.Version, Deleted: change.Deleted,
-			Fields: bytes.Clone(change.Fields), EmbeddingChanged: change.EmbeddingChanged,
+			Sequence: state.ToFeedSequence(change.Sequence), Id: bytes.Clone(change.ID), Version: change.Version,
+			Deleted: change.Deleted, Fields: bytes.Clone(change.Fields), EmbeddingChanged: change.EmbeddingChanged,
 		}
 		if c.request.GetWithEmbedding() {
 			logged.Embedding = bytes.Clone(change.Embedding)
@@ -90,6 +94,7 @@ func (c *changeScan) run(view *store.View, shardID uint64) error {
 		response.Changes, size = append(response.Changes, logged), size+measureChange(logged)
 		return len(response.Changes) < int(c.request.GetLimit()) && size < c.maxBytes
 	})
+	response.LastSequence = state.ToFeedSequence(after)
 	if errors.Is(err, store.ErrChangesMissing) {
 		if len(response.Changes) == 0 {
 			return apierror.New(apierror.CursorExpired, "the changes after the cursor are no longer retained")

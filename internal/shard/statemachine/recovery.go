@@ -20,8 +20,14 @@ func (*Recovery) GetSize() int { return 1 }
 func (*Recovery) appendTo(buffer []byte) []byte { return append(buffer, recoveryKind) }
 
 func (*Recovery) applyTo(t *transaction) (Result, error) {
-	t.state.Version += recoveryGap
-	t.state.Sequence += recoveryGap
+	if t.header.Version < Version4 {
+		t.state.Version += recoveryGap
+		t.state.Sequence += recoveryGap
+		return Result{}, nil
+	}
+	gap := recoveryGap + computeBranchGap(t.entryTerm)
+	t.skipVersions(gap)
+	t.state.Sequence += gap
 	return Result{}, nil
 }
 

@@ -41,6 +41,8 @@ type ShardState struct {
 	PurgeFloor uint64
 	// Splits are the entries of this shard's log that have split it, oldest first. Release 0.3.0 records none.
 	Splits []SplitEntry
+	// Branches are the last maxBranchCount, oldest first.
+	Branches []Branch
 }
 
 // SplitEntry identifies a Raft log entry that split a shard.
@@ -98,6 +100,7 @@ func (s *ShardState) Clone() *ShardState {
 	clone.Ancestors = slices.Clone(s.Ancestors)
 	clone.Purges = slices.Clone(s.Purges)
 	clone.Splits = slices.Clone(s.Splits)
+	clone.Branches = slices.Clone(s.Branches)
 	return &clone
 }
 
@@ -144,6 +147,9 @@ func (s *ShardState) encode() []byte {
 	for _, split := range s.Splits {
 		buffer = wire.AppendUvarints(append(buffer, splitsTag), split.Index, split.Term)
 	}
+	for _, branch := range s.Branches {
+		buffer = wire.AppendUvarints(append(buffer, branchTag), branch.AfterSequence, branch.Offset, branch.VersionGap)
+	}
 	return buffer
 }
 
@@ -172,6 +178,10 @@ func readShardState(decoder *wire.Decoder) (*ShardState, error) {
 	for decoder.Err() == nil && decoder.HasMore() && decoder.Remaining()[0] == splitsTag {
 		decoder.ReadUint8()
 		state.Splits = append(state.Splits, SplitEntry{decoder.ReadUvarint(), decoder.ReadUvarint()})
+	}
+	for decoder.Err() == nil && decoder.HasMore() && decoder.Remaining()[0] == branchTag {
+		decoder.ReadUint8()
+		state.Branches = append(state.Branches, Branch{decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()})
 	}
 	if decoder.Err() != nil || len(state.Generations) == 0 || state.Range.First > state.Range.Last {
 		return nil, fmt.Errorf("%w: the state of shard %d is malformed", ErrCorrupt, state.ID)
