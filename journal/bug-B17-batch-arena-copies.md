@@ -1,6 +1,6 @@
 # B17: a batch held five copies of its bytes
 
-**Found by** `TestAbruptChangesOfTheWorkload`, in one of 73 seeds.
+**Found by** `TestAbruptChangesOfTheWorkload`, in one of 80 seeds.
 
 **How it showed.** One of three 128 MiB nodes with 4,096 dimensions peaked at 129 MiB, in a run with 16 writers of 2 MiB requests. The machine was overloaded,
 and the nodes were the test's executable. Two repeats peaked at 111 and 114 MiB.

@@ -1,6 +1,6 @@
 # B20: a burst of new long keywords after repeated ones exceeded the lag bound
 
-**Found by** `TestAbruptChangesOfTheWorkload`, in one of 73 seeds, with a lag of 7.1 s on all three replicas. The fix of [B2](bug-B2-burst-after-cheap-writes.md) missed it.
+**Found by** `TestAbruptChangesOfTheWorkload`, in one of 80 seeds, with a lag of 7.1 s on all three replicas. The fix of [B2](bug-B2-burst-after-cheap-writes.md) missed it.
 
 **How it showed.** Puts of lists of 64 keywords of 256 bytes used 3 distinct values for 5 s, and then only new ones. A bounded search returned a write 16 and 17 s after its acknowledgment.
 

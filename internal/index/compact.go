@@ -39,6 +39,18 @@ func (x *Index) ReleaseMemory() (hasWorked bool, err error) {
 	return x.runCompactionStep(compactKeywords, x.compactRows, x.compactSlots)
 }
 
+// ReleaseDroppedKeywords makes a slice of the memory of dropped fields usable for other keywords, and reports
+// whether it had work to do. Stats already counts that memory as free. It is a writer method.
+func (x *Index) ReleaseDroppedKeywords() (hasWorked bool, err error) {
+	if x.isClosed.Load() || !x.table.HasDroppedKeywords() {
+		return false, nil
+	}
+	return true, x.runExclusive(func() error {
+		x.table.ReleaseDroppedKeywords()
+		return nil
+	})
+}
+
 // runCompactionStep runs steps in order until one has work to do.
 func (x *Index) runCompactionStep(steps ...func() (bool, error)) (hasWorked bool, err error) {
 	for _, runStep := range steps {

@@ -35,6 +35,20 @@ func (r *run) advanceCompaction(isBacklogged bool) (hasMoreWork bool, err error)
 // compactAndRetry repeats a write that has failed for lack of memory. It compacts at most about twice as much as
 // the write needs, and leaves the rest to advanceCompaction.
 func (r *run) compactAndRetry(write func() error) error {
+	// Each retry of a write costs about as much as a slice, so their number doubles.
+	for sliceCount, retryCount := 1, 1; r.ctx.Err() == nil; sliceCount++ {
+		if hasWorked, err := r.index.ReleaseDroppedKeywords(); err != nil {
+			return err
+		} else if !hasWorked {
+			break
+		}
+		if sliceCount == retryCount {
+			if err := write(); !errors.Is(err, memory.ErrExhausted) {
+				return err
+			}
+			retryCount *= 2
+		}
+	}
 	r.isCompactionUrgent = true
 	for targetBytes := int64(minReleasedBytes); ; targetBytes *= 2 {
 		hasReachedTarget := r.releaseMemory(targetBytes)

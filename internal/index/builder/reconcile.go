@@ -108,6 +108,9 @@ func (r *run) advanceRecovery() (hasWorked bool, err error) {
 	if weight > 0 || err != nil {
 		return true, err
 	}
+	if hasReleased, err := r.index.ReleaseDroppedKeywords(); hasReleased || err != nil {
+		return true, err
+	}
 	if orphan := b.getFirstOrphan(); orphan != nil {
 		isDone, err := r.advanceReconciliation(orphan)
 		if isDone {

@@ -67,7 +67,7 @@ func computeListBytes(blockCount, elementCount int) int64 {
 // GetUsedKeywordBytes returns the costs of the distinct keywords and of the lists. Unlike GetKeywordBytes,
 // it has no part that is independent of the rows.
 func (t *Table) GetUsedKeywordBytes() int64 {
-	size := int64(max(t.cells.GetUsedCount()-1, 0)) * cellBytes // One cell is noKeyword.
+	size := int64(max(t.countLiveCells()-1, 0)) * cellBytes // One cell is noKeyword.
 	for _, c := range t.columns {
 		if c.dictionary != nil {
 			size += int64(c.dictionary.keywordCount) * bucketBytes
@@ -93,8 +93,11 @@ func (p *pool[T]) measureBytes(neededCount int) (chargedBytes, freeBytes int64) 
 // how many of those are free for new keywords.
 func (t *Table) GetKeywordBytes() (chargedBytes, freeBytes int64) {
 	chargedBytes = t.cells.array.ChargedBytes()
-	freeBytes = chargedBytes - int64(t.cells.GetUsedCount())*cellBytes
+	freeBytes = chargedBytes - int64(t.countLiveCells())*cellBytes
 	addBytes := func(charged, free int64) { chargedBytes, freeBytes = chargedBytes+charged, freeBytes+free }
+	for _, d := range t.droppedDictionaries {
+		addBytes(d.buckets.ChargedBytes(), d.buckets.ChargedBytes())
+	}
 	for _, c := range t.columns {
 		if c.dictionary != nil {
 			chargedBytes += c.dictionary.buckets.ChargedBytes()

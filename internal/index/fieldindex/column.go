@@ -70,12 +70,16 @@ func newColumn(table *Table, field record.Field) (*column, error) {
 }
 
 func (c *column) close() {
-	c.codes.Close()
-	c.minimumRows.array.Close()
-	c.keywordIDs.Close()
 	if c.dictionary != nil {
 		c.dictionary.close()
 	}
+	c.closeExceptDictionary()
+}
+
+func (c *column) closeExceptDictionary() {
+	c.codes.Close()
+	c.minimumRows.array.Close()
+	c.keywordIDs.Close()
 	if c.lists != nil {
 		c.lists.close()
 	}

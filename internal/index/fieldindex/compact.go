@@ -101,6 +101,9 @@ type KeywordMoves struct {
 // that have at most maxListedCount.
 func (t *Table) CompactKeywords(maxMoveCount, maxListedCount int) (moves KeywordMoves, hasShrunk bool) {
 	const maxReferencesPerCall = 256
+	if t.ReleaseDroppedKeywords() { // A move could not update a dropped dictionary.
+		return moves, true
+	}
 	followMove := func(from, to uint32) { t.renumberCell(from, to, maxListedCount, &moves) }
 	for range maxMoveCount {
 		if moves.referenceCount >= maxReferencesPerCall || !t.cells.compactBlocks(1, followMove) {

@@ -51,6 +51,7 @@ type dictionary struct {
 	buckets      *memory.Array[uint32]
 	bucketCount  int
 	keywordCount int
+	cellCount    int
 	// addedLongBytes sums the lengths of all keywords that were added and took several cells.
 	addedLongBytes int
 	seed           maphash.Seed
@@ -85,17 +86,6 @@ func (d *dictionary) initialize(budget *memory.Budget, cells *pool[cell]) (err e
 	return nil
 }
 
-// releaseAll returns the cells of every keyword to the pool. Only close may follow.
-func (d *dictionary) releaseAll() {
-	for _, id := range d.buckets.Items[:d.bucketCount] {
-		for id != noKeyword {
-			next := d.cells.get(id).nextInBucket
-			d.releaseCells(id)
-			id = next
-		}
-	}
-}
-
 func (d *dictionary) releaseCells(id uint32) {
 	d.cellMutex.Lock()
 	defer d.cellMutex.Unlock()
@@ -103,6 +93,7 @@ func (d *dictionary) releaseCells(id uint32) {
 	for id != noKeyword {
 		next := d.cells.get(id).continuation
 		d.cells.Release(id)
+		d.cellCount--
 		id = next
 	}
 }
@@ -201,7 +192,7 @@ func (d *dictionary) acquire(keyword []byte) (uint32, error) {
 	}
 	head := d.cells.get(id)
 	head.referenceCount, head.length = 1, uint16(len(keyword))
-	if cellCount > 1 {
+	if d.cellCount += cellCount; cellCount > 1 {
 		d.addedLongBytes += len(keyword)
 	}
 	d.linkToBucket(id)

@@ -49,6 +49,8 @@ type Table struct {
 	tagSources []tagSource
 	// cells holds the keywords of all columns.
 	cells pool[cell]
+	// droppedDictionaries still hold cells, which count as free.
+	droppedDictionaries []*dictionary
 	// cellMutex serializes the releases of cells by the goroutines of ParallelWrites.
 	cellMutex sync.Mutex
 	// insertCount is the number of rows ever inserted.
@@ -95,6 +97,9 @@ func (t *Table) Close() {
 	for _, c := range t.columns {
 		c.close()
 	}
+	for _, d := range t.droppedDictionaries {
+		d.close()
+	}
 	t.keyIndex.close()
 	t.cells.array.Close()
 	t.liveRows.array.Close()
@@ -118,26 +123,14 @@ func (t *Table) SetFields(fields []record.Field) error {
 			c, err = newColumn(t, field)
 		}
 		if err != nil {
-			closeColumnsExcept(columns, t.columns)
+			t.dropColumnsExcept(columns, t.columns)
 			return err
 		}
 		columns = append(columns, c)
 	}
-	closeColumnsExcept(t.columns, columns)
+	t.dropColumnsExcept(t.columns, columns)
 	t.columns, t.values, t.tagSources = columns, make([]record.Value, len(columns)), listTagSources(columns)
 	return nil
-}
-
-func closeColumnsExcept(columns, kept []*column) {
-	for _, c := range columns {
-		if slices.Contains(kept, c) {
-			continue
-		}
-		if c.dictionary != nil {
-			c.dictionary.releaseAll()
-		}
-		c.close()
-	}
 }
 
 // GetFields returns the indexed fields in order of ID.
