@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,8 +17,11 @@ import (
 )
 
 // openMockBucket stores objects in memory. If onCondition is set, it runs for each conditional
-// write with a function that stores the object, and reports whether it has handled the request.
-func openMockBucket(t *testing.T, onCondition func(writer http.ResponseWriter, storeObject func()) bool) Storage {
+// write of objectNames (by default, of any object) with a function that stores the object, and
+// reports whether it has handled the request.
+func openMockBucket(
+	t *testing.T, onCondition func(writer http.ResponseWriter, storeObject func()) bool, objectNames ...string,
+) Storage {
 	var mutex sync.Mutex
 	objects := map[string][]byte{}
 	return openMockS3(t, func(writer http.ResponseWriter, request *http.Request) {
@@ -27,12 +31,13 @@ func openMockBucket(t *testing.T, onCondition func(writer http.ResponseWriter, s
 		stored, exists := objects[request.URL.Path]
 		storeObject := func() { objects[request.URL.Path] = body }
 		isConditional := request.Header.Get("If-None-Match") == "*"
+		isSelected := len(objectNames) == 0 || slices.Contains(objectNames, filepath.Base(request.URL.Path))
 		switch {
 		case request.Method == http.MethodGet && exists:
 			_, _ = writer.Write(stored)
 		case request.Method == http.MethodGet:
 			http.Error(writer, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
-		case isConditional && onCondition != nil && onCondition(writer, storeObject):
+		case isConditional && isSelected && onCondition != nil && onCondition(writer, storeObject):
 		case isConditional && exists:
 			http.Error(writer, "<Error><Code>PreconditionFailed</Code></Error>", http.StatusPreconditionFailed)
 		default:
@@ -79,11 +84,13 @@ func TestCompleteBackupIsNotReplacedByAConcurrentOne(t *testing.T) {
 		// One backup runs entirely after the other has found no manifest this many times.
 		checkCount int
 	}{
-		"directory, during the copy":      {directoryStorage{vfs.Default, t.TempDir()}, 1},
-		"directory, after the last check": {directoryStorage{vfs.Default, t.TempDir()}, 2},
-		"S3, after the last check":        {openMockBucket(t, nil), 2},
-		"S3 that ignores conditions":      {openMockBucket(t, ignoreCondition), 1},
-		"S3 that rejects conditions":      {openMockBucket(t, rejectCondition), 1},
+		"directory, during the copy":                       {directoryStorage{vfs.Default, t.TempDir()}, 1},
+		"directory, after the last check":                  {directoryStorage{vfs.Default, t.TempDir()}, 2},
+		"S3, after the last check":                         {openMockBucket(t, nil), 2},
+		"S3 that ignores conditions":                       {openMockBucket(t, ignoreCondition), 1},
+		"S3 that rejects conditions":                       {openMockBucket(t, rejectCondition), 1},
+		"S3 that ignores conditions, after the last check": {openMockBucket(t, ignoreCondition), 2},
+		"S3 that rejects conditions, after the last check": {openMockBucket(t, rejectCondition), 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := newStorageConfig(t, test.storage)
@@ -114,7 +121,7 @@ func TestRetriedManifestWriteSucceeds(t *testing.T) {
 				}
 				http.Error(writer, "<Error><Code>"+code+"</Code></Error>", statusCode)
 				return true
-			}))
+			}, manifestName))
 			manifest, err := Create(t.Context(), config)
 			require.NoError(t, err)
 			require.EqualValues(t, 2, attemptCount.Load())

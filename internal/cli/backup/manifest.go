@@ -112,7 +112,7 @@ func writeManifest(ctx context.Context, storage Storage, manifest *Manifest) (er
 	if err != nil {
 		return err
 	}
-	// This check is the only protection on an S3 service without conditional writes.
+	// On an S3 service without conditional writes, CreateObject does not notice a manifest of release 0.4.0.
 	if err := checkNoManifest(ctx, storage); err != nil {
 		return err
 	}

@@ -92,12 +92,25 @@ func (s *s3Storage) WriteObject(ctx context.Context, name string, data []byte) e
 	return err
 }
 
-// CreateObject is unconditional on a service that ignores or does not implement If-None-Match.
 func (s *s3Storage) CreateObject(ctx context.Context, name string, data []byte) error {
-	_, err := s.sendWithRetries(ctx, http.MethodPut, name, http.Header{"If-None-Match": {"*"}}, data)
-	if errors.Is(err, errors.ErrUnsupported) {
-		return s.WriteObject(ctx, name, data)
+	// A second write of one object shows whether the service enforces If-None-Match.
+	probeName := name + ".probe"
+	err := s.writeIfAbsent(ctx, probeName, placeholder)
+	if err == nil {
+		err = s.writeIfAbsent(ctx, probeName, placeholder)
 	}
+	switch {
+	case errors.Is(err, fs.ErrExist):
+		return s.writeIfAbsent(ctx, name, data)
+	case err == nil || errors.Is(err, errors.ErrUnsupported):
+		return s.createByConsensus(ctx, name, data)
+	default:
+		return err
+	}
+}
+
+func (s *s3Storage) writeIfAbsent(ctx context.Context, name string, data []byte) error {
+	_, err := s.sendWithRetries(ctx, http.MethodPut, name, http.Header{"If-None-Match": {"*"}}, data)
 	return err
 }
 
