@@ -102,12 +102,18 @@ func findExpiryField(schema *record.Schema, name string) (record.Field, error) {
 // superviseExpiry starts the scheduled purges while this node leads.
 func (m *Manager) superviseExpiry(ctx context.Context) {
 	for concurrent.WaitForTick(ctx, expiryPollInterval) {
-		if state := m.cluster.GetState(); state == nil || !isExpiryDue(state, time.Now()) || !m.cluster.IsLeader() {
+		state := m.cluster.GetState()
+		if state == nil || !m.cluster.IsLeader() {
+			continue
+		}
+		if !isExpiryDue(state, time.Now()) && !isScheduleAhead(&state.Expiry, time.Now().Unix()) {
 			continue
 		}
 		if err := m.startDueExpiry(ctx); err != nil && ctx.Err() == nil {
 			m.logger.Warn("could not start the scheduled purge", "error", err)
 			concurrent.Sleep(ctx, progressInterval)
+		} else if isScheduleAhead(&state.Expiry, time.Now().Unix()) {
+			concurrent.Sleep(ctx, progressInterval) // This node's clock may be the only one that is behind.
 		}
 	}
 }
@@ -115,8 +121,12 @@ func (m *Manager) superviseExpiry(ctx context.Context) {
 func (m *Manager) startDueExpiry(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	now, err := m.readMajorityTime(ctx)
+	// The state precedes the clock readings, so that a delay cannot make its schedule seem ahead of them.
 	checked := m.cluster.GetState()
+	now, upperTime, err := m.readMajorityTimes(ctx)
+	if err == nil && isScheduleAhead(&checked.Expiry, upperTime.Unix()) {
+		return m.rewindExpiry(ctx, checked.Expiry, upperTime)
+	}
 	if err != nil || !isExpiryDue(checked, now) {
 		return err
 	}
@@ -136,12 +146,36 @@ func (m *Manager) startDueExpiry(ctx context.Context) error {
 	return err
 }
 
+// isScheduleAhead reports whether a clock has stepped back by more than an interval since NextRunAt was set.
+// A smaller step delays one purge, rather than repeat a due time.
+func isScheduleAhead(expiry *cluster.Expiry, unixSeconds int64) bool {
+	return expiry.Field != "" && unixSeconds < expiry.NextRunAt-2*expiry.IntervalSeconds
+}
+
+// rewindExpiry replaces the times that clocks which were ahead have left in the schedule, unless it differs from expected.
+func (m *Manager) rewindExpiry(ctx context.Context, expected cluster.Expiry, now time.Time) error {
+	_, err := m.cluster.Update(ctx, func(state *cluster.State) error {
+		if state.Expiry == expected {
+			state.Expiry.ScheduleAfter(now)
+			state.Expiry.CheckedAt = min(expected.CheckedAt, now.Unix())
+		}
+		return nil
+	})
+	return err
+}
+
 // readMajorityTime returns the latest time that the clocks of a majority of all
 // nodes have reached. A purge cannot be undone, so no minority of clocks decides it.
 func (m *Manager) readMajorityTime(ctx context.Context) (time.Time, error) {
+	now, _, err := m.readMajorityTimes(ctx)
+	return now, err
+}
+
+// readMajorityTimes returns the result of readMajorityTime, and the earliest time that a majority has not passed.
+func (m *Manager) readMajorityTimes(ctx context.Context) (lower, upper time.Time, err error) {
 	state := m.cluster.GetState()
 	if state == nil {
-		return time.Time{}, apierror.New(apierror.Unavailable, "the node is not in an initialized cluster")
+		return lower, upper, apierror.New(apierror.Unavailable, "the node is not in an initialized cluster")
 	}
 	reports := m.cluster.CollectReports(ctx)
 	var times []int64
@@ -152,11 +186,11 @@ func (m *Manager) readMajorityTime(ctx context.Context) (time.Time, error) {
 	}
 	majorityCount := len(state.Nodes)/2 + 1
 	if len(times) < majorityCount {
-		return time.Time{}, apierror.New(apierror.Unavailable,
+		return lower, upper, apierror.New(apierror.Unavailable,
 			"%d of the %d nodes reported their clocks, expected a majority", len(times), len(state.Nodes))
 	}
 	slices.Sort(times)
-	return time.Unix(times[len(times)-majorityCount], 0), nil
+	return time.Unix(times[len(times)-majorityCount], 0), time.Unix(times[majorityCount-1], 0), nil
 }
 
 // isExpiryDue postpones a purge until the previous one has ended, the field's

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -171,4 +172,40 @@ func TestNoMinorityOfClocksAndOutagesAdvancesTheTime(t *testing.T) {
 			require.True(t, err != nil || now.Unix() == trueTime, "%d nodes, down mask %b", nodeCount, downMask)
 		}
 	}
+}
+
+func (c *clockCluster) IsLeader() bool { return true }
+
+func TestExpiryContinuesAfterFastClocksAreCorrected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		trueTime := time.Now().Unix()
+		fastTime := trueTime + 400*secondsPerDay
+		manager, c := newClockCluster(fastTime, fastTime, fastTime)
+		c.values = []int64{fastTime + 1}
+		expiry, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: 60})
+		require.NoError(t, err)
+		superviseExpiry := func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			manager.superviseExpiry(ctx)
+		}
+
+		// Neither one clock that is behind, with another node down, nor a small step repeats a due time.
+		c.reports[1].UnixSeconds = trueTime
+		delete(c.reports, 3)
+		superviseExpiry()
+		c.reports[2].UnixSeconds = fastTime - 30
+		superviseExpiry()
+		require.Equal(t, expiry, c.state.Expiry)
+
+		c.reports[2].UnixSeconds = trueTime
+		superviseExpiry()
+		require.Equal(t, trueTime+60, c.state.Expiry.NextRunAt)
+
+		c.values = []int64{trueTime + 30, trueTime + 90}
+		c.reports[1].UnixSeconds, c.reports[2].UnixSeconds = trueTime+60, trueTime+60
+		superviseExpiry()
+		c.finishPurge(t)
+		require.Equal(t, []int64{trueTime + 90}, c.values)
+	})
 }
