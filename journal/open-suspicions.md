@@ -6,14 +6,11 @@ Model testers collected these from the documents, the journal and the code of 0.
 | id | fault | evidence |
 |---|---|---|
 | K5 | A split while any node runs 0.3.0 can leave the child's records on one disk, or the child without a leader. | stated |
-| K7 | Scheduled expiry deletes live records if a majority of clocks is ahead, or if a creation time was mostly in the future at one check. | stated |
-| K10 | Without conditional writes in S3, two backups to one location both succeed and one is kept. | stated |
 | K12 | Files from different times are not detected if only 0.3.0 wrote them, or if a stamp is over 1,024 starts old. The only voter after a recovery is set aside if it also loses all its metadata. | stated |
 | K13 | After `recover`, "lost" nodes that reach only each other acknowledge writes that are discarded. `recover` refuses survivors that missed a split. | stated |
 | K14 | A divergence that is not found before a split is copied to all of the child's replicas. A wrong majority replaces the right replica. | suspected |
 | K16 | A discarded 60-node run reported stale versions. The driver was blamed, without proof. It did not repeat on 15 to 20 nodes. | observed once |
 | K18 | Replicas that differ without an agreeing majority keep answering, and are never repaired. Digests omit saved results and retained changes. | stated |
-| K23 | `verify` skips the index rows of a child that splits off during it, and passes 1 in 256 rows that differ only in version. | stated |
 | K25 | After a suspend that stops the monotonic clock, a replica answers bounded queries from an index that is older than the bound. | suspected |
 | K28 | Two destinations of a repair vanished in a run with 20,000,000 records per node. Memory exhaustion is not excluded: see B8 and H3. | observed once |
 | K35 | An append that is slower than the election timeout costs an election, which discards it, so a large entry may never commit. | seen in tests |

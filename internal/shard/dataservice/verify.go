@@ -7,6 +7,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
@@ -63,6 +64,7 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 		order = store.LogOrder
 	}
 	var sources []builder.VerifySource
+	var ranges []record.Range
 	for i, replica := range replicas {
 		// The snapshot would expire while its task waits for a worker.
 		snapshot, err := replica.TakeChecksumSnapshot(request.GetChecksumId())
@@ -72,7 +74,7 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 		closeSnapshot := sync.OnceValue(snapshot.Close)
 		defer func() { _ = closeSnapshot() }() // For a task that does not run, because Verify has failed.
 		checksum := &peerpb.ShardChecksum{ShardId: request.GetShardIds()[i], RecordCount: snapshot.State.RecordCount}
-		response.Checksums = append(response.Checksums, checksum)
+		response.Checksums, ranges = append(response.Checksums, checksum), append(ranges, snapshot.State.Range)
 		sources = append(sources,
 			builder.VerifySource{Feed: replica.GetFeed(), ScanRecords: func(visit store.RecordVisitor) (err error) {
 				checksum.Checksum, err = snapshot.ComputeChecksum(order, visit)
@@ -87,6 +89,12 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 	findings, err := data.Builder.Verify(ctx, sources)
 	if err != nil {
 		return nil, apierror.From(err, apierror.Unavailable)
+	}
+	for i, replica := range replicas {
+		// The builder has not compared the rows of a child. The coordinator's next attempt includes it.
+		if state := replica.GetState(); state.Range != ranges[i] {
+			return nil, apierror.New(apierror.Unavailable, "shard %d was split after its checksum", state.ID)
+		}
 	}
 	response.MissingCount, response.StaleCount = findings.MissingCount, findings.StaleCount
 	response.DuplicateCount, response.UnreachableCount = findings.DuplicateCount, findings.UnreachableCount

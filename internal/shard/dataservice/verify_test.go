@@ -47,3 +47,14 @@ func TestVerifyWaitsForAnEarlierOneUntilItsContextEnds(t *testing.T) {
 	f.service.verification.Release(1)
 	require.NoError(t, f.verifyWithin(waitTimeout, 2))
 }
+
+func TestVerifyDoesNotOmitTheChildOfALaterSplit(t *testing.T) {
+	f := startSplitFixture(t)
+	f.executeCommand(&statemachine.Checksum{ID: 1})
+	f.executeCommand(f.newSplit(localNode))
+	// The parent's index is ready again, so only the range differs from the checksum's.
+	require.Eventually(t, func() bool { return f.replica.GetIndexStatus().Serving }, waitTimeout, time.Millisecond)
+	_, err := f.service.Verify(t.Context(), &peerpb.VerifyRequest{ChecksumId: 1, ShardIds: []uint64{parentID}})
+	require.ErrorContains(t, err, "shard 1 was split after its checksum")
+	require.NoError(t, f.verifyWithin(waitTimeout, 2))
+}
