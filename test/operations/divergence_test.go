@@ -48,9 +48,11 @@ func dropRecord(batch *store.Batch, state *store.ShardState, key record.Key, _ *
 }
 
 // alterPayloadOnly sets no state, so the stored digest stays equal to that of the other replicas.
-func alterPayloadOnly(batch *store.Batch, _ *store.ShardState, key record.Key, stored *record.Record) {
-	stored.Payload = []byte(`"altered"`)
-	batch.SetRecord(key, stored)
+func alterPayloadOnly(suffix string) alteration {
+	return func(batch *store.Batch, _ *store.ShardState, key record.Key, stored *record.Record) {
+		stored.Payload = []byte(`"altered` + suffix + `"`)
+		batch.SetRecord(key, stored)
+	}
 }
 
 func openStore(t *testing.T, node *localcluster.Node) *store.Store {
@@ -228,23 +230,32 @@ func TestDivergedReplicasWithoutMajorityAreKept(t *testing.T) {
 	c.requireHealthy(alteredRecordCount + 20)
 }
 
-// A copy of either replica would outvote the other. The stored digests are equal here, so
-// only the snapshot's own scan of the records can find the difference.
+// A copy of either replica would outvote the other. The stored digests are equal here, so only the
+// snapshot's own scan of the records can find the difference. Both are altered, because either may lead.
 func TestDivergedLeaderIsNoSnapshotSource(t *testing.T) {
 	t.Parallel()
 	c := startClusterToAlter(t)
-	altered, intact, emptied := c.nodes[0], c.nodes[1], c.nodes[2]
-	alterRecords(t, altered, alterPayloadOnly)
-	require.NoError(t, altered.Start())
-	c.waitForLeadership(altered)
+	alteredNodes, emptied := c.nodes[:2], c.nodes[2]
+	for _, node := range alteredNodes {
+		alterRecords(t, node, alterPayloadOnly(node.Name))
+		require.NoError(t, node.Start())
+		require.NoError(t, node.WaitUntilReady(newContext(t)))
+	}
 	emptied.Kill()
 	require.NoError(t, os.RemoveAll(emptied.DataDirectory))
 	require.NoError(t, emptied.Start())
 
-	waitForLog(t, altered, "(?s)contradict their digest.*snapshot transfer failed[^\n]*no majority")
-	waitForLog(t, intact, "found a divergence.*no majority")
-	require.NotRegexp(t, `sent a snapshot" group=[1-3] `, readFile(t, altered.LogPath))
-	require.Zero(t, countRemovals(t, altered)+countRemovals(t, intact))
+	c.waitForDisputes(alteredNodes...)
+	readLogs := func() string { return readFile(t, alteredNodes[0].LogPath) + readFile(t, alteredNodes[1].LogPath) }
+	waitUntil(t, func(t *assert.CollectT) {
+		require.Contains(t, readLogs(), "contradict their digest")
+		require.Regexp(t, "snapshot transfer failed[^\n]*no majority", readLogs())
+	})
+	require.NotRegexp(t, `sent a snapshot" group=[1-3] `, readLogs())
+	for _, node := range alteredNodes {
+		waitForLog(t, node, "found a divergence.*no majority")
+		require.Zero(t, countRemovals(t, node))
+	}
 }
 
 // The stored digests are equal here, until the halves of a split compute theirs from the records.
@@ -252,7 +263,7 @@ func TestDivergedReplicaIsFoundAfterSplit(t *testing.T) {
 	t.Parallel()
 	c := startClusterToAlter(t)
 	altered := c.nodes[2]
-	alterRecords(t, altered, alterPayloadOnly)
+	alterRecords(t, altered, alterPayloadOnly(""))
 	require.NoError(t, altered.Start())
 	require.NoError(t, altered.WaitUntilReady(newContext(t)))
 	added, err := c.AddNode()

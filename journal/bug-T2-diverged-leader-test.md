@@ -1,0 +1,10 @@
+# T2: `TestDivergedLeaderIsNoSnapshotSource` failed now and then
+
+**Found by** a model developer, in a run of the tests.
+
+**How it showed.** In 2 of 37 runs, the test waited 60 s for the altered node to refuse a snapshot.
+
+**Cause.** The test needed the altered node to lead, and took its first leadership after the restart for a lasting one. A node that has yet to catch up
+hands the leadership back, in both runs within 100 ms. The intact node then sent every snapshot, which is correct.
+
+**Fix.** The test alters both remaining nodes, differently, so that any leader is a wrong source. It now requires a dispute, and no snapshot, in all three shards.
