@@ -105,6 +105,9 @@ func (m *Manager) runControlStep(observed *liveness) {
 	replicasByShard[uint64(MetadataGroup)] = listMetadataReplicas(responses)
 	// A seed that lost its disk has nobody to join unless it is told.
 	m.loops.Go(func() { m.discoverNodes(m.lifetime, sampleAddresses(silentAddresses)) })
+	if len(silentAddresses) > 0 {
+		m.loops.Go(m.seekMovedSurvivors)
+	}
 
 	m.updateInBackground("update the placement", func(state *State) error {
 		state.observeReplicas(replicasByShard)

@@ -112,9 +112,10 @@ func (m *Manager) checkSeedsNotInCopy(address string, seeds map[string]*peerpb.D
 	return err
 }
 
-// mayFollow reports whether the node is in the incarnation of other, or can still enter it. Both have a state.
+// mayFollow reports whether the node is in the incarnation of other, or can still enter it, if only as an empty node.
+// Both have a state.
 func (i inspection) mayFollow(other inspection) bool {
-	return i.state.getIncarnationID() == other.state.getIncarnationID() ||
+	return i.state.getIncarnationID() == other.state.getIncarnationID() || i.isLostTo(other) ||
 		other.state.descendsFrom(i.state.State) && other.state.expectsNode(i.node)
 }
 

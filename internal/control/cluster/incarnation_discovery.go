@@ -8,25 +8,64 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-// discoverOtherIncarnation is the only contact between incarnations. It lets a member that has
-// missed a move of its cluster follow it. peer is the node at address.
+// discoverOtherIncarnation is the only contact between incarnations. It lets a member that has missed a move
+// of its cluster follow it, and one that a recovery has given up set its data aside. peer is the node at address.
 func (m *Manager) discoverOtherIncarnation(ctx context.Context, state *State, address string, peer inspection) error {
-	if state.descendsFrom(peer.state.State) && (state.expectsNode(peer.node) || state.HasDeparted(peer.node.ID)) {
+	next, self := peer.state.State, inspection{node: m.config.Self, state: &encodedState{State: state}}
+	isLost := self.isLostTo(peer)
+	isPeerBehind := state.descendsFrom(next) && (state.expectsNode(peer.node) || state.HasDeparted(peer.node.ID))
+	if !isLost && (isPeerBehind || peer.isLostTo(self)) {
 		// Only the peer can tell whether its own incarnation has continued, so this call just invites it.
 		_, err := m.getAnonymousClient(address).Discover(ctx, m.newDiscoverRequest(state, address))
 		return err
 	}
-	if err := m.checkMayFollow(ctx, state, peer); err != nil {
+	if err := m.checkMayFollow(ctx, state, peer, isLost, slices.Contains(m.listSeeds(), address)); err != nil {
 		return newCopyError(address, err)
+	}
+	if isLost && (!next.descendsFrom(state) || !next.HasDeparted(self.node.ID)) {
+		return m.fail(fmt.Errorf("%w: the cluster was recovered without node ID %016x, in incarnation %016x",
+			replica.ErrStaleDisk, uint64(self.node.ID), next.getIncarnationID()))
 	}
 	if err := m.adoptState(peer.state); err != nil {
 		return err
 	}
-	m.config.Transport.SetAddress(peer.node.ID, peer.node.PeerAddress)
+	// Otherwise the peer has moved again, or is a copy, which the next round of discovery tells apart.
+	if next.expectsNode(peer.node) {
+		m.config.Transport.SetAddress(peer.node.ID, peer.node.PeerAddress)
+	}
 	return nil
+}
+
+// seekMovedSurvivors lets a metadata leader learn that a silent member has moved, and was recovered without this node.
+func (m *Manager) seekMovedSurvivors() {
+	m.resolveSeeds()
+	current := m.localCopy.current.Load()
+	self, known := inspection{node: m.config.Self, state: current}, append(m.listMemberAddresses(), m.config.Self.PeerAddress)
+	seeds := slices.DeleteFunc(slices.Clone(m.listSeeds()), func(address string) bool { return slices.Contains(known, address) })
+	inspect := func(ctx context.Context, address string) (inspection, error) {
+		peer, err := m.inspectAddress(ctx, address)
+		if peer.state != nil && peer.clusterID == current.ClusterID && self.isLostTo(peer) &&
+			peer.state.getIncarnationID() != current.getIncarnationID() {
+			err = m.discoverOtherIncarnation(ctx, current.State, address, peer)
+		}
+		return peer, err
+	}
+	if _, err := callInParallel(m.lifetime, 4*callTimeout, sampleAddresses(seeds), inspect); err != nil {
+		m.config.Logger.Debug("an address of --join leads to no survivor", "error", err)
+	}
+}
+
+// isLostTo reports whether survivor, a member in the state of i, has continued without i in a recovery. Both have a state.
+// The recovery has either named the node, or began from metadata that precedes its join.
+func (i inspection) isLostTo(survivor inspection) bool {
+	recovered, id := survivor.state, i.node.ID
+	isUnknown := !recovered.HasDeparted(id) && recovered.RecoveredVersion > i.state.RecoveredVersion
+	return i.state.FindNode(survivor.node.ID) != nil && recovered.FindNode(id) == nil &&
+		(slices.Contains(recovered.LostNodes, id) || isUnknown)
 }
 
 // expectsNode reports whether node is a member, and no process at another address has taken its place in s.
@@ -36,14 +75,24 @@ func (s *State) expectsNode(node Node) bool {
 }
 
 // checkMayFollow returns an error unless this node, which has state, belongs in the incarnation of peer.
-func (m *Manager) checkMayFollow(ctx context.Context, state *State, peer inspection) error {
-	next := peer.state.State
-	// Following makes a departed node set its data aside, so it needs a stamp by which to recognize a copy.
-	hasDeparted := next.HasDeparted(m.config.Self.ID) && slices.ContainsFunc(next.Nodes, func(node Node) bool {
+// isLost is the result of isLostTo, and isSeed means that Config.Join names peer.
+func (m *Manager) checkMayFollow(ctx context.Context, state *State, peer inspection, isLost, isSeed bool) error {
+	next, nodes := peer.state.State, slices.Clone(peer.state.Nodes)
+	// A peer that has moved records its address only with a majority, which may need this node.
+	if index := slices.IndexFunc(nodes, func(node Node) bool { return node.ID == peer.node.ID }); index >= 0 {
+		nodes[index] = peer.node
+	}
+	// Following makes a departed node set its data aside, so it needs a stamp by which to recognize a copy, or its own --join.
+	hasStamp := slices.ContainsFunc(nodes, func(node Node) bool {
 		return node.PeerAddress != "" && m.host.GetWitness().GetWitnessedStamp(uint64(node.ID)) != lineage.Stamp{}
 	})
+	hasDeparted := hasStamp && next.HasDeparted(m.config.Self.ID) || isLost && (hasStamp || isSeed)
+	// No other process runs as an expected survivor in this incarnation, so it is no copy of one.
+	isSurvivorExpected, isDescendant := isLost && state.expectsNode(peer.node), next.descendsFrom(state)
 	switch {
-	case !next.descendsFrom(state):
+	case isSurvivorExpected && isSeed:
+		return nil
+	case !isDescendant && !isLost:
 		return fmt.Errorf("it is in incarnation %016x, and this node is in %016x",
 			next.getIncarnationID(), state.getIncarnationID())
 	case !next.expectsNode(m.config.Self) && !hasDeparted:
@@ -51,28 +100,30 @@ func (m *Manager) checkMayFollow(ctx context.Context, state *State, peer inspect
 			m.config.Self.Name)
 	case m.isDetached() && !hasDeparted || next.hasRecordedAddress(m.config.Self):
 		return nil
-	case m.hasLeaderContact() || state.Version >= next.Incarnations[len(state.Incarnations)].FirstVersion:
+	// Lost nodes may have elected a leader among themselves.
+	case m.hasLeaderContact() && !isSurvivorExpected && (!isLost || !isSeed || !hasStamp),
+		isDescendant && state.Version >= next.Incarnations[len(state.Incarnations)].FirstVersion:
 		return errors.New("both have a metadata group")
-	case !next.hasRecordedAddress(peer.node):
-		return errors.New("it has not recorded its address yet")
+	case next.FindNode(peer.node.ID) == nil:
+		return errors.New("it has left its cluster")
 	}
 	// This node may be an original. Then the other originals have run since the copy.
 	check := func(ctx context.Context, moved Node) (evidence string, err error) {
 		return m.findOriginal(ctx, state, moved)
 	}
-	evidenceByNode, err := callInParallel(ctx, callTimeout, next.Nodes, check)
+	evidenceByNode, err := callInParallel(ctx, callTimeout, nodes, check)
 	for _, evidence := range evidenceByNode {
 		if evidence != "" {
 			return errors.New(evidence)
 		}
 	}
-	if _, hasAnswered := evidenceByNode[*next.FindNode(peer.node.ID)]; !hasAnswered {
+	if _, hasAnswered := evidenceByNode[peer.node]; !hasAnswered {
 		return err
 	}
 	return nil
 }
 
-// findOriginal returns evidence that moved, a member of a later incarnation than state, is a copy of a node that ran on.
+// findOriginal returns evidence that moved, a member of another incarnation than state, is a copy of a node that ran on.
 func (m *Manager) findOriginal(ctx context.Context, state *State, moved Node) (evidence string, err error) {
 	original := state.FindNode(moved.ID)
 	if original == nil || moved.PeerAddress == "" || moved.PeerAddress == original.PeerAddress {
@@ -86,7 +137,7 @@ func (m *Manager) findOriginal(ctx context.Context, state *State, moved Node) (e
 			return fmt.Sprintf("node %s at %s lacks part of its log that this node has seen", moved.Name, moved.PeerAddress), nil
 		}
 	}
-	if m.config.Transport.ProbeAddress(ctx, original.ID, original.PeerAddress).HasProcess() {
+	if original.PeerAddress != "" && m.config.Transport.ProbeAddress(ctx, original.ID, original.PeerAddress).HasProcess() {
 		return fmt.Sprintf("node %s is at %s, and a process remains at %s", moved.Name, moved.PeerAddress, original.PeerAddress), nil
 	}
 	return "", err

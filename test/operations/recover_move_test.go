@@ -1,0 +1,82 @@
+package operations
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
+)
+
+func TestLostNodesSetTheirDataAsideAcrossAMove(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ hasSurvivorMoved, haveLostMoved, returnFirst bool }{
+		"of the survivor":   {hasSurvivorMoved: true},
+		"of the lost nodes": {haveLostMoved: true},
+		"of both":           {hasSurvivorMoved: true, haveLostMoved: true},
+		"of the survivor, which is down when they return": {hasSurvivorMoved: true, returnFirst: true},
+		"of the lost nodes, which return first":           {haveLostMoved: true, returnFirst: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, localcluster.Config{NodeCount: 3})
+			c.putRecords("a", 10)
+			c.requireHealthy(10)
+			c.Kill()
+			moved := newCluster(t, localcluster.Config{NodeCount: 3})
+			nodes, join := append([]*localcluster.Node(nil), c.nodes...), ""
+			for i, node := range c.nodes {
+				if i == 0 && test.hasSurvivorMoved || i > 0 && test.haveLostMoved {
+					moved.nodes[i].DataDirectory, nodes[i] = node.DataDirectory, moved.nodes[i]
+				}
+				join += "," + nodes[i].PeerAddress
+			}
+			for _, node := range nodes {
+				node.Arguments = []string{"--join", join[1:]}
+			}
+			survivor, lost := nodes[0], nodes[1:]
+			if test.haveLostMoved {
+				for _, node := range lost {
+					require.NoError(t, node.Start())
+				}
+				for _, node := range lost {
+					waitForLog(t, node, "has a new incarnation")
+				}
+				for _, node := range lost {
+					node.Kill()
+				}
+			}
+			require.NoError(t, survivor.Start())
+			c.recoverWithout(survivor, lost...)
+			if test.hasSurvivorMoved {
+				waitForLog(t, survivor, "has a new incarnation")
+			}
+
+			if test.returnFirst {
+				survivor.Kill()
+			}
+			for _, node := range lost {
+				require.NoError(t, node.Start())
+			}
+			if test.returnFirst {
+				for _, node := range lost {
+					require.NoError(t, node.WaitUntilReady(newContext(t)))
+				}
+				require.NoError(t, survivor.Start())
+			}
+			for _, node := range lost {
+				waitForLog(t, node, "is set aside")
+			}
+			waitUntil(t, func(t *assert.CollectT) {
+				status, output := runCommand("status", "--endpoints", survivor.GRPCAddress)
+				require.Zero(t, status, output)
+				require.NotContains(t, output, "down")
+			})
+			for _, node := range lost {
+				require.NoError(t, node.WaitUntilReady(newContext(t)))
+				require.Len(t, listRetired(t, node, "store"), 1)
+			}
+		})
+	}
+}
