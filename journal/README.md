@@ -181,6 +181,14 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L49: purges evicted the keys of administrative requests](bug-L49-purges-evict-request-keys.md)
 - [L50: a truncated first row discarded the checkpoint of a piped import](bug-L50-truncated-first-row.md)
 - [L51: during an upgrade, a restart in the middle of `recover` destroyed the recovered replica](bug-L51-restart-destroys-recovered-replica.md)
+- [L52: a piped CSV stream that ended inside an id overwrote another record](bug-L52-truncated-id.md)
+- [L53: import discarded a payload if a later row of the batch had the unread mark](bug-L53-unread-mark-in-import.md)
+- [L54: import missed the header of an appended CSV file, and swapped columns](bug-L54-later-header-missed.md)
+- [L55: after a full disk, `changes` appended a change to a partial line](bug-L55-partial-feed-line.md)
+- [L56: `recover` from a copied directory repeated itself, until no backup could be restored](bug-L56-recover-repeats-on-a-copy.md)
+- [L57: after a return to copies of all directories, a later feed cursor skipped changes](bug-L57-cursor-after-rollback.md)
+- [L58: a resumed `--payload-columns` import restored a deleted record](bug-L58-resumed-merge-applies-twice.md)
+- [L59: after `recover`, lost nodes kept serving if they or the survivor had moved](bug-L59-lost-nodes-serve-after-move.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
@@ -203,7 +211,10 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W20: the dry run of `recover` reported a paused survivor as current](bug-W20-dry-run-after-pause.md)
 - [W21: import misread three kinds of unusual files](bug-W21-import-misreads-text.md)
 - [W22: a restore that failed before its first record replaced every version when repeated](bug-W22-restore-replaces-versions.md)
-- [W23: a search for a rare, small component has a recall of 0.17 (open)](bug-W23-ties-hide-rare-components.md)
+- [W23: a search for a rare, small component had a recall of 0.17](bug-W23-ties-hide-rare-components.md)
+- [W24: a second `recover` from an earlier directory repeated lost versions and cursors](bug-W24-second-recover-repeats-versions.md)
+- [W25: import stored a number that pandas had rounded as a keyword](bug-W25-pandas-exponent-keywords.md)
+- [W26: importing a Parquet export dropped the field `index_level_0`](bug-W26-parquet-index-level-field.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
 - [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)
@@ -219,23 +230,41 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B12: the copies of one large filter exceeded the memory limit](bug-B12-large-filter-memory.md)
 - [B13: during an upgrade from 0.3.0, one entry copied 1,000 large records](bug-B13-upgrade-patch-memory.md)
 - [B14: a large filter was encoded for many peers at once](bug-B14-concurrent-peer-encodings.md)
+- [B17: a batch held five copies of its bytes](bug-B17-batch-arena-copies.md)
+- [B18: after a restart with a much lower limit, the directory exceeded it](bug-B18-directory-exceeds-limit.md)
+- [B20: a burst of new long keywords after repeated ones exceeded the lag bound](bug-B20-new-long-keywords.md)
+- [B21: `index drop` stopped the index for longer than the lag bound](bug-B21-column-drop-stall.md)
 - [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
 - [S2: an invalid tokens file made a revoked token valid again](bug-S2-deleted-token-valid-again.md)
 - [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)
 - [H2: a few seconds of stale DNS pinned peer calls to the wrong node](bug-H2-stale-dns-pins-peer-calls.md)
+- [H3: the repair after one lost node overfilled every survivor](bug-H3-repair-overfills-survivors.md)
+- [H4: an idle cluster moved replicas without end](bug-H4-idle-cluster-moves-shards.md)
+- [H5: a backup did not fit in a cluster like its source](bug-H5-restore-refused-below-capacity.md)
 - [H6: a failed restore left the cluster refusing all writes](bug-H6-failed-restore-blocks-writes.md)
 - [H7: the sole survivor of a recovery refused every request](bug-H7-sole-survivor-refuses-requests.md)
+- [H8: after `CAPACITY_EXCEEDED`, a purge freed no disk](bug-H8-purge-frees-no-disk.md)
+- [H9: a damaged node whose disk was half full was never repaired](bug-H9-retired-data-blocks-repair.md)
+- [H10: an unreadable sector was never repaired](bug-H10-unreadable-sector.md)
+- [H11: full disks on a majority stopped reads](bug-H11-full-disks-stop-reads.md)
+- [H12: on a full or hung disk, a metadata change made `status` and reads hang](bug-H12-full-disk-blocks-requests.md)
 - [H13: `decommission` of a running node with a full disk never returned](bug-H13-decommission-of-full-node.md)
 - [H14: a learner with slow syncs was never promoted](bug-H14-slow-learner.md)
 - [H15: an empty node joined although a shard had no majority](bug-H15-empty-node-counts-a-copy.md)
 - [H16: a restart after `recover` set aside the only copy of a shard](bug-H16-recovered-register-lineage.md)
 - [H17: a copy made a healthy original set its data aside](bug-H17-copy-displaces-original.md)
+- [H18: `chown -R` after a crash made a node wait for all other voters](bug-H18-chown-after-crash.md)
 - [H19: a refused start of an earlier release changed the directory](bug-H19-refused-downgrade.md)
+- [H20: one broken link failed metadata commands, `restore` and `verify`](bug-H20-metadata-calls-have-no-relay.md)
+- [H21: a running backup failed when one endpoint was cut off from its peers](bug-H21-backup-fails-at-a-cut-off-endpoint.md)
 - [H22: with `--replicas 1`, adding a node stopped queries and writes](bug-H22-single-replica-move.md)
 - [H23: small patches of large records used up the disk reserve](bug-H23-patches-use-disk-reserve.md)
+- [H24: restarts accumulated data log segments](bug-H24-restarts-accumulate-segments.md)
 - [H25: Python's `verify()` ignored every timeout while its endpoint was paused](bug-H25-python-verify-hangs.md)
 - [H26: one partitioned endpoint limited a feed consumer to about 100 changes a second](bug-H26-feed-at-isolated-endpoint.md)
 - [H27: after `recover` undid a split, a feed cursor was `UNAVAILABLE` without end](bug-H27-cursor-after-lost-split.md)
+- [H28: one broken link stopped moves to new nodes](bug-H28-broken-link-stops-moves.md)
+- [H29: `decommission` waited while another node was down](bug-H29-decommission-waits-for-down-node.md)
 - [H30: a shard with a silent majority limited the whole feed to 250 changes a second](bug-H30-silent-shard-throttles-feed.md)
 - [H31: lost nodes whose `--join` named only each other never joined](bug-H31-empty-seeds-never-join.md)
 - [H32: a damaged node whose seed was decommissioned was never repaired](bug-H32-damaged-node-never-joins.md)
@@ -245,25 +274,37 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H36: a node refused new writes while its accept queue was never empty](bug-H36-busy-accept-queue.md)
 - [H37: the last node of an earlier release could not be decommissioned](bug-H37-last-outdated-node-stays.md)
 - [H38: after `recover`, a copy still awaited the lost nodes](bug-H38-recovered-copy-awaits-lost-nodes.md)
-- [H39: `backup` and `export` need the metadata group (open)](bug-H39-backup-needs-metadata-majority.md)
+- [H39: `backup` and `export` needed the metadata group](bug-H39-backup-needs-metadata-majority.md)
 - [H40: a replacement refused its invitation if `--join` had a host name of a stopped member](bug-H40-seed-names-block-replacement.md)
 - [H41: an emptied, upgraded node refused the invitation of its 0.3.0 cluster](bug-H41-old-inviter-refused.md)
 - [H42: with a paused node, purge requests blocked other metadata updates](bug-H42-queued-metadata-updates.md)
 - [H43: a waiting backfill did not start again after deletes](bug-H43-backfill-waits-after-deletes.md)
 - [H44: during an upgrade, a shard that was once recovered never completed a removal](bug-H44-removal-never-ends.md)
 - [H45: a replacement refused its invitation if a stopped member advertised a host name](bug-H45-advertised-names-block-replacement.md)
-- [H46: a backfill keeps waiting although its index fits (open)](bug-H46-backfill-waits-although-it-fits.md)
+- [H46: a backfill kept waiting although its index fitted](bug-H46-backfill-waits-although-it-fits.md)
 - [H47: `purge` times out behind two silent endpoints](bug-H47-purge-waits-for-silent-endpoints.md)
-- [H48: a kill during a move causes a second incarnation at a later failover (open)](bug-H48-second-incarnation-after-kill.md)
+- [H48: a kill during a move causes a second incarnation at a later failover](bug-H48-second-incarnation-after-kill.md)
+- [H49: small records filled a disk so that deletes stopped for good](bug-H49-checkpoint-exceeds-headroom.md)
+- [H50: the only metadata voter ran on without its replica](bug-H50-missing-metadata-replica.md)
+- [H51: a Python call alternated between two silent endpoints](bug-H51-python-alternates-silent-endpoints.md)
+- [H53: a batch that deleted every embedding could panic the builder](bug-H53-cells-from-empty-sample.md)
+- [H54: deletes were refused until a hopeless rebuild had ended](bug-H54-deletes-refused-during-failing-pass.md)
+- [H55: a node whose replicas did not serve could not be decommissioned](bug-H55-decommission-waits-for-its-own-replicas.md)
+- [H56: two intact nodes formed no majority, if one had missed a move and the other had moved again](bug-H56-no-majority-after-missed-move.md)
+- [H58: with `--replicas 1`, a directory without metadata was set aside](bug-H58-only-copy-without-metadata.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
+- [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
+- [R4: no critical alert fired when all of a shard's replicas were down](bug-R4-lost-shard-has-no-alert.md)
 - [R5: a pause during a sweep stopped reclamation for twice its length](bug-R5-pause-suspends-sweep.md)
 - [R6: an exact search with `group_by` got HTTP 413](bug-R6-grouped-search-413.md)
 - [R7: an exact search among duplicates got HTTP 413](bug-R7-exact-search-ties-413.md)
+- [R8: facets within all limits got HTTP 413 on six nodes](bug-R8-legal-facets-refused.md)
 - [R9: `group_by` got HTTP 413 during an upgrade from 0.3.0](bug-R9-grouped-search-during-upgrade.md)
 - [R10: waiting feed consumers filled request memory](bug-R10-waiting-consumers-memory.md)
 - [R11: one oversized operation failed other callers' operations in a `Batcher`](bug-R11-oversized-operation.md)
 - [R12: a node that missed `index add` waited without a warning](bug-R12-waiting-backfill-warning.md)
+- [R13: on XFS the Raft log took over twice its documented bound](bug-R13-raft-log-size-on-xfs.md)
 - [R14: the dashboard hid problems, and some input locked it](bug-R14-dashboard-states.md)
 - [R15: changes expired while their shard was unavailable](bug-R15-retention-during-outage.md)
 - [R17: with `allow_partial`, one partitioned endpoint emptied the results of a healthy cluster](bug-R17-partial-result-at-isolated-endpoint.md)
@@ -278,15 +319,28 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R26: Python refused an unread embedding after `astype`](bug-R26-converted-mark-refused.md)
 - [R27: Python took an empty matrix for an unread embedding](bug-R27-empty-matrix-acknowledged.md)
 - [R28: after a restart, puts with unchanged embeddings were refused](bug-R28-repeated-embeddings-refused.md)
-- [R29: `import --resume` refuses a new stream of one row (open)](bug-R29-one-row-stream-is-refused.md)
-- [R30: a truncated invalid first row discards a pipe's checkpoint (open)](bug-R30-truncated-invalid-row.md)
+- [R29: `import --resume` refused a new stream of one row](bug-R29-one-row-stream-is-refused.md)
+- [R30: a truncated invalid first row discarded a pipe's checkpoint](bug-R30-truncated-invalid-row.md)
+- [R32: `import --resume` refused a stream that had ended at a line break inside a row](bug-R32-stream-ends-inside-row.md)
+- [R33: a leader failover stopped an import whose pending rows were all rejected](bug-R33-failover-stops-import.md)
+- [R34: patches of scalars never measured the rate of changed entries](bug-R34-scalar-patches-not-metered.md)
+- [R35: `import --timeout 30m` stopped after 5 minutes of an outage](bug-R35-import-timeout-capped.md)
+- [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
+- [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)
+- [K15: the order of syncs in a snapshot install had no assertion](bug-K15-snapshot-install-order.md)
 - [K21: searches missed records that were indexed before their group had a center](bug-K21-codes-before-their-center.md)
 - [K22: a complete facet could omit a tied value](bug-K22-facet-ties.md)
+- [K23: `verify` skipped the index rows of a child that split off](bug-K23-verify-skips-a-child.md)
 - [K24: the reported lag could not show a breach](bug-K24-lag-breach.md)
+- [K32: a purge waited for a full index, and failing checkpoints retained the change log](bug-K32-full-index-purge-and-change-log.md)
 - [K37: a killed Parquet export blocked the next one](bug-K37-killed-parquet-export-blocks-next.md)
+- [K44: a batch of existing keywords was refused as if they were new](bug-K44-existing-keywords-refused-as-new.md)
+- [K45: the backup of a full 0.3.0 cluster did not fit in the same memory](bug-K45-backup-of-a-full-older-cluster.md)
+- [K46: a replica without a leader deferred all sweeps of a restarted node](bug-K46-catch-up-never-ends.md)
 - [K49: a new node at a member's former address tried to join that member's cluster](bug-K49-invitation-at-a-reused-address.md)
 - [T0: CI failed on a busy machine](bug-T0-ci-fails-on-a-busy-machine.md)
 - [T1: tests that failed now and then on a busy machine](bug-T1-intermittent-tests.md)
+- [T2: `TestDivergedLeaderIsNoSnapshotSource` failed now and then](bug-T2-diverged-leader-test.md)
 - [Lead: an empty or null feed cursor silently started at the present](bug-lead-empty-feed-cursor.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](bug-lead-slow-commit.md)
