@@ -23,5 +23,4 @@ The long form of the seeded test then passed 33 new seeds, with lags of at most 
 
 **Cost.** Bursts on wide schemas, or of long keywords, are refused sooner. The case's first phase wrote 4,749 and 6,910 records, against 4,628 and 7,014 before. `work_windows` has one more element.
 
-**Limits.** In a schema of at most 8 fields and 3 keywords, a leader reads no record, so the removal of long keywords is not charged.
-A burst of deletes of such records, after price patches, lagged by 0.3 s in one run.
+[B15](bug-B15-deletes-of-long-keywords.md) is the same cause for deletes, and has their cost.

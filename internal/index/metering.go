@@ -22,6 +22,10 @@ const (
 // GetWorkRates returns the measured rate of each kind of work. Any goroutine may call it.
 func (x *Index) GetWorkRates() admission.WorkRates { return x.meters.GetRates() }
 
+// HasCostlyKeywords reports whether a write may have to remove a keyword so long that its weight understates that.
+// Any goroutine may call it.
+func (x *Index) HasCostlyKeywords() bool { return x.table.HasCostlyKeywords() }
+
 // recordGraphWork meters the batch's embeddings, of which newCount were not yet in the graph.
 func (x *Index) recordGraphWork(newCount int, busy time.Duration) {
 	hints := x.batch.hints

@@ -65,4 +65,8 @@ func TestOnlyNewLongKeywordsMeasureTheirRate(t *testing.T) {
 	require.NotZero(t, measuredRate-initialRate)
 	require.NoError(t, x.Apply([]Change{{Key: record.NewKey("b"), Fields: fields}}))
 	require.Zero(t, x.GetWorkRates()[admission.LongKeywordWork]-measuredRate)
+
+	require.True(t, loadCheckpoint(t, newConfig(t, 4, 16<<20), writeCheckpoint(t, x, func() {})).HasCostlyKeywords())
+	require.NoError(t, x.Apply([]Change{{Key: record.NewKey("a"), Deleted: true}, {Key: record.NewKey("b"), Deleted: true}}))
+	require.False(t, x.HasCostlyKeywords())
 }

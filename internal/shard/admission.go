@@ -74,7 +74,8 @@ func (r *Replica) Propose(command statemachine.Command, elastic bool) *Proposal 
 		close(proposal.done)
 		return proposal
 	}
-	estimate, err := statemachine.EstimateCost(command, r.set.config.Builder.GetSchema(), r.set.config.Store)
+	config := &r.set.config
+	estimate, err := statemachine.EstimateCost(command, config.Builder.GetSchema(), config.Store, config.Builder.HasCostlyKeywords())
 	if err != nil {
 		r.finishProposal(proposal, apierror.New(apierror.Unavailable, "shard %d could not read a stored record: %v", r.id, err))
 		return proposal

@@ -118,19 +118,30 @@ func (m *Manager) stepShards(ctx context.Context, job cluster.Purge, counts *pro
 		response, err := client.StepPurge(ctx, &peerpb.StepPurgeRequest{
 			Range: peerpb.NewRange(keyRange), PurgeId: job.ID, Filter: job.Filter, Cancel: job.State == cluster.PurgeCanceling,
 		})
+		// A step may be refused after it has deleted records.
+		if response.GetDeletedCount() > 0 {
+			counts.setCount(keyRange, response.DeletedCount)
+		}
 		if err != nil || response.Refusal != nil {
 			return false, response.GetRefusal(), err
 		}
-		counts.setCount(keyRange, response.DeletedCount)
 		if !response.Done {
 			concurrent.Sleep(ctx, minStepInterval-time.Since(start))
 		}
 		return response.Done, nil, nil
 	}
-	limit := routing.StepLimit{Semaphore: m.stepFilterBytes, Weight: min(int64(len(job.Filter)), maxStepFilterBytes)}
+	limit := routing.StepLimit{Semaphore: m.stepFilterBytes, Weight: computeStepWeight(len(job.Filter), len(m.cluster.GetState().Nodes))}
 	return m.router.StepShardsWithin(ctx, limit, record.FullRange, step, func(cause *apierror.Error) bool {
 		return cause.Code != apierror.InvalidArgument
 	})
+}
+
+// computeStepWeight also bounds the number of steps of all jobs. Each takes memory, and may exceed
+// its shard's admission window by one batch, although the shards of a node share one index.
+func computeStepWeight(filterBytes, nodeCount int) int64 {
+	const stepsPerNode, minStepCount, maxStepCount = 8, 32, 256
+	stepCount := min(max(stepsPerNode*nodeCount, minStepCount), maxStepCount)
+	return int64(min(max(filterBytes, maxStepFilterBytes/stepCount), maxStepFilterBytes))
 }
 
 // computeProgressInterval grows with the nodes and the active jobs, because each

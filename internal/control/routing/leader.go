@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -161,30 +160,17 @@ type ShardStep func(ctx context.Context, client peerpb.DataClient, keyRange reco
 // done. The ranges that are done partition keyRange, whatever splits happen. A
 // failed step is repeated if shouldRetry agrees. Both run concurrently.
 func (r *Router) StepShards(ctx context.Context, keyRange record.Range, step ShardStep, shouldRetry func(*apierror.Error) bool) error {
-	return r.StepShardsWithin(ctx, StepLimit{}, keyRange, step, shouldRetry)
-}
-
-// StepLimit makes each step hold Weight of Semaphore. Its zero value is no limit.
-type StepLimit struct {
-	Semaphore *semaphore.Weighted
-	Weight    int64
-}
-
-// StepShardsWithin is StepShards in which the shards take turns as limit requires.
-func (r *Router) StepShardsWithin(
-	ctx context.Context, limit StepLimit, keyRange record.Range, step ShardStep, shouldRetry func(*apierror.Error) bool,
-) error {
 	for failureCount := 0; ; {
 		shards := r.GetTable().FindOverlapping(keyRange)
 		if len(shards) > 1 {
 			failures := make([]error, len(shards))
 			concurrent.RunParallel(len(shards), func(i int) {
-				failures[i] = r.StepShardsWithin(ctx, limit, shards[i].Range, step, shouldRetry)
+				failures[i] = r.StepShards(ctx, shards[i].Range, step, shouldRetry)
 			})
 			return errors.Join(failures...)
 		}
 		shard := &shards[0]
-		done, err := r.stepShard(ctx, limit, shard, step)
+		done, err := r.stepShard(ctx, shard, step)
 		if err == nil {
 			if done {
 				return nil
@@ -200,13 +186,7 @@ func (r *Router) StepShardsWithin(
 	}
 }
 
-func (r *Router) stepShard(ctx context.Context, limit StepLimit, shard *Shard, step ShardStep) (bool, *apierror.Error) {
-	if limit.Semaphore != nil {
-		if err := limit.Semaphore.Acquire(ctx, limit.Weight); err != nil {
-			return false, apierror.From(err, apierror.Unavailable)
-		}
-		defer limit.Semaphore.Release(limit.Weight)
-	}
+func (r *Router) stepShard(ctx context.Context, shard *Shard, step ShardStep) (bool, *apierror.Error) {
 	var done bool
 	var refusal *peerpb.Refusal
 	cause := r.CallLeader(ctx, LeaderCall{Shards: []*Shard{shard}}, func(ctx context.Context, client peerpb.DataClient) (err error) {

@@ -140,8 +140,10 @@ func (t *Table) GetNodeName(node transport.NodeID) string {
 // WaitBeforeRetry sleeps for a time that grows with attemptCount up to 32 ms,
 // which is short beside an election. It reports false if ctx ended first.
 func WaitBeforeRetry(ctx context.Context, attemptCount int) bool {
-	return concurrent.Sleep(ctx, time.Millisecond<<min(attemptCount, 5))
+	return concurrent.Sleep(ctx, getRetryDelay(attemptCount))
 }
+
+func getRetryDelay(attemptCount int) time.Duration { return time.Millisecond << min(attemptCount, 5) }
 
 // IsAtRecordedAddress reports whether calls to node go to node.PeerAddress.
 func (r *Router) IsAtRecordedAddress(node *cluster.Node) bool {

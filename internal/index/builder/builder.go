@@ -168,6 +168,12 @@ func (b *Builder) GetWorkRates() admission.WorkRates {
 	return admission.WorkRates{}
 }
 
+// HasCostlyKeywords is that of the index, and true until it is loaded.
+func (b *Builder) HasCostlyKeywords() bool {
+	current := b.run.Load()
+	return current == nil || current.index.HasCostlyKeywords()
+}
+
 // SaveCheckpoint writes a checkpoint now, so that the next start replays little.
 func (b *Builder) SaveCheckpoint(ctx context.Context) error {
 	return b.withRun(ctx, func(ctx context.Context, current *run) error { return current.saveCheckpoint(ctx) })

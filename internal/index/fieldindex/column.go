@@ -50,11 +50,11 @@ func newColumn(table *Table, field record.Field) (*column, error) {
 		c.codes, err = memory.NewArray[uint64](table.budget, table.maxRows)
 		err = errors.Join(err, c.minimumRows.initialize(table.budget, table.maxRows))
 	case record.Keyword:
-		c.dictionary = &dictionary{cellMutex: &table.cellMutex}
+		c.dictionary = table.newDictionary()
 		c.keywordIDs, err = memory.NewArray[uint32](table.budget, table.maxRows)
 		err = errors.Join(err, c.dictionary.initialize(table.budget, &table.cells))
 	case record.KeywordList:
-		c.dictionary, c.lists = &dictionary{cellMutex: &table.cellMutex}, &listStore{}
+		c.dictionary, c.lists = table.newDictionary(), &listStore{}
 		err = errors.Join(c.dictionary.initialize(table.budget, &table.cells), c.lists.initialize(table, c))
 	default:
 		err = fmt.Errorf("type is %d, expected int64, keyword or keyword_list", field.Type)

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -20,6 +21,8 @@ const (
 	maxKeywordCell = (record.MaxKeywordBytes + cellDataBytes - 1) / cellDataBytes
 	// The cells of maxCachedKeywords fit in the CPU cache.
 	maxCachedKeywords = 4096
+	// Up to maxCheapKeywordBytes, the removal of a keyword takes about as long as applying its delete.
+	maxCheapKeywordBytes = 64
 	// noKeyword is the ID of an absent value. Its cell reads as the empty string.
 	noKeyword = 0
 )
@@ -45,7 +48,8 @@ type keywordBuffer [maxKeywordCell * cellDataBytes]byte
 // references. Its hash table grows one bucket at a time (linear hashing), so it
 // never pauses to rehash.
 type dictionary struct {
-	cellMutex *sync.Mutex
+	cellMutex          *sync.Mutex
+	costlyKeywordCount *atomic.Int64
 	// cells is shared by the dictionaries of a table, so that any can use what one has freed.
 	cells        *pool[cell]
 	buckets      *memory.Array[uint32]
@@ -71,6 +75,13 @@ func getMaxCells(budget *memory.Budget) int {
 	return int(min(budget.Limit()/cellBytes+1, math.MaxInt32))
 }
 
+func (t *Table) newDictionary() *dictionary {
+	return &dictionary{cellMutex: &t.cellMutex, costlyKeywordCount: &t.costlyKeywordCount}
+}
+
+// HasCostlyKeywords reports whether any keyword exceeds maxCheapKeywordBytes. Any goroutine may call it.
+func (t *Table) HasCostlyKeywords() bool { return t.costlyKeywordCount.Load() > 0 }
+
 func (d *dictionary) initialize(budget *memory.Budget, cells *pool[cell]) (err error) {
 	d.cells, d.seed, d.idChanges = cells, maphash.MakeSeed(), &idLog{}
 	if d.buckets, err = memory.NewArray[uint32](budget, getMaxCells(budget)); err != nil {
@@ -89,6 +100,9 @@ func (d *dictionary) initialize(budget *memory.Budget, cells *pool[cell]) (err e
 func (d *dictionary) releaseCells(id uint32) {
 	d.cellMutex.Lock()
 	defer d.cellMutex.Unlock()
+	if d.cells.get(id).length > maxCheapKeywordBytes {
+		d.costlyKeywordCount.Add(-1)
+	}
 	d.cells.get(id).referenceCount = 0
 	for id != noKeyword {
 		next := d.cells.get(id).continuation
@@ -194,6 +208,9 @@ func (d *dictionary) acquire(keyword []byte) (uint32, error) {
 	head.referenceCount, head.length = 1, uint16(len(keyword))
 	if d.cellCount += cellCount; cellCount > 1 {
 		d.addedLongBytes += len(keyword)
+	}
+	if len(keyword) > maxCheapKeywordBytes {
+		d.costlyKeywordCount.Add(1)
 	}
 	d.linkToBucket(id)
 	d.epoch++

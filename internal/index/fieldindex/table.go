@@ -15,6 +15,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -51,6 +52,8 @@ type Table struct {
 	cells pool[cell]
 	// droppedDictionaries still hold cells, which count as free.
 	droppedDictionaries []*dictionary
+	// costlyKeywordCount counts the keywords above maxCheapKeywordBytes.
+	costlyKeywordCount atomic.Int64
 	// cellMutex serializes the releases of cells by the goroutines of ParallelWrites.
 	cellMutex sync.Mutex
 	// insertCount is the number of rows ever inserted.

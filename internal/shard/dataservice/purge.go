@@ -38,9 +38,14 @@ func (s *Service) StepPurge(ctx context.Context, request *peerpb.StepPurgeReques
 		return &peerpb.StepPurgeResponse{Refusal: refusal}, nil
 	}
 	step := &purgeStep{service: s, request: request, replica: replica, filter: filter, deadline: time.Now().Add(purgeStepDuration)}
+	initialSequence := replica.GetState().Sequence
 	refusal = step.run(ctx)
 	// After a split, the result would not hold for all of the requested range.
 	state := replica.GetState()
+	if state.Sequence > initialSequence {
+		// The job limits its steps, and so the batches beyond their shards' windows. The deletes stand even if this fails.
+		_, _ = replica.WaitForIndex(ctx, false, state.Sequence)
+	}
 	if refusal == nil && state.Range != keyRange {
 		refusal = s.refuseRange(keyRange)
 	}
@@ -165,10 +170,11 @@ func (p *purgeStep) deleteKeys(ctx context.Context, keys []record.Key, isLastPag
 			if keys = keys[count:]; len(keys) == 0 {
 				return nil
 			}
-		} else if failure := apierror.FromProto(refusal.GetError()); failure.Code == apierror.Overloaded {
-			time.Sleep(min(failure.RetryAfter, time.Until(p.deadline)))
+		} else if failure := apierror.FromProto(refusal.GetError()); failure.Code == apierror.Overloaded &&
+			failure.RetryAfter < time.Until(p.deadline) {
+			time.Sleep(failure.RetryAfter)
 		} else {
-			return refusal
+			return refusal // The job repeats the step, and other shards have their turn meanwhile.
 		}
 		if time.Now().After(p.deadline) {
 			return nil

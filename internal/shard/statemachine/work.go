@@ -8,7 +8,8 @@ import (
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
-// Within these limits of a schema, weight describes the work on any record's fields, so no record is read.
+// Within these limits of a schema, and without costly keywords in the index, weight describes the work on any record's fields,
+// so no record is read.
 const maxNarrowFieldCount, maxNarrowFieldsBytes = 8, 1024
 
 // Estimate is what a command will cost beyond its log entry.
@@ -19,10 +20,10 @@ type Estimate struct {
 }
 
 // EstimateCost compares command with the records that source holds now.
-func EstimateCost(command Command, schema *record.Schema, source *store.Store) (Estimate, error) {
+func EstimateCost(command Command, schema *record.Schema, source *store.Store, hasCostlyKeywords bool) (Estimate, error) {
 	e := estimator{schema: schema, maxFieldsBytes: schema.ComputeMaxFieldsBytes()}
 	var err error
-	if len(schema.Fields) <= maxNarrowFieldCount && e.maxFieldsBytes <= maxNarrowFieldsBytes {
+	if !hasCostlyKeywords && len(schema.Fields) <= maxNarrowFieldCount && e.maxFieldsBytes <= maxNarrowFieldsBytes {
 		err = e.addCommand(command)
 	} else {
 		err = source.WithView(func(view *store.View) error {

@@ -21,7 +21,7 @@ func TestCommandsAreChargedForTheRecordsThatTheyTouch(t *testing.T) {
 	shard, put := newTestShard(t), newListOperation(record.Put, "a", slices.Repeat([]string{"element"}, length)...)
 	shard.write("", put)
 	estimateCost := func(command statemachine.Command) statemachine.Estimate {
-		estimate, err := statemachine.EstimateCost(command, schema, shard.store)
+		estimate, err := statemachine.EstimateCost(command, schema, shard.store, false)
 		require.NoError(t, err)
 		return estimate
 	}
@@ -76,8 +76,13 @@ func TestLongKeywordsAreChargedByTheirLength(t *testing.T) {
 		"list patch":    {wide, newListOperation(record.Patch, "a", keyword, "short"), listLength + 1},
 		"delete":        {wide, newDelete("a"), listLength},
 	} {
-		estimate, err := statemachine.EstimateCost(machinetest.NewWrite(t, "", test.operation), test.schema, shard.store)
+		estimate, err := statemachine.EstimateCost(machinetest.NewWrite(t, "", test.operation), test.schema, shard.store, false)
 		require.NoError(t, err)
 		require.Equal(t, admission.ComputeLongKeywordWork(test.expectedCount*keywordBytes), estimate.Work[admission.LongKeywordWork], name)
 	}
+
+	shard.write("", scalarPut)
+	estimate, err := statemachine.EstimateCost(machinetest.NewWrite(t, "", newDelete("b")), machinetest.Schema, shard.store, true)
+	require.NoError(t, err)
+	require.Equal(t, admission.ComputeLongKeywordWork(keywordBytes), estimate.Work[admission.LongKeywordWork], "delete in a narrow schema")
 }

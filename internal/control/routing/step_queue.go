@@ -1,0 +1,122 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
+)
+
+// StepLimit makes each step hold Weight of Semaphore.
+type StepLimit struct {
+	Semaphore *semaphore.Weighted
+	Weight    int64
+}
+
+// pendingStep is the next step of a key range.
+type pendingStep struct {
+	keyRange     record.Range
+	failureCount int
+}
+
+// stepQueue holds the ranges that wait for their turn, so that they need no goroutine.
+type stepQueue struct {
+	changed chan struct{}
+
+	mutex sync.Mutex
+	ready []pendingStep
+	// unfinishedCount also includes the ranges that run, or wait for a retry.
+	unfinishedCount int
+	failures        []error
+}
+
+// replaceStep puts successors in the place of a step that was taken. failure may be nil.
+func (q *stepQueue) replaceStep(failure error, successors ...pendingStep) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.ready, q.unfinishedCount = append(q.ready, successors...), q.unfinishedCount+len(successors)-1
+	if failure != nil {
+		q.failures = append(q.failures, failure)
+	}
+	concurrent.Signal(q.changed)
+}
+
+// takeStep waits for a step. It reports false once all ranges are finished, or ctx has ended.
+func (q *stepQueue) takeStep(ctx context.Context) (next pendingStep, exists bool) {
+	for ctx.Err() == nil {
+		q.mutex.Lock()
+		if exists = len(q.ready) > 0; exists {
+			next, q.ready = q.ready[0], q.ready[1:]
+		}
+		isFinished := q.unfinishedCount == 0
+		q.mutex.Unlock()
+		if exists || isFinished {
+			return next, exists
+		}
+		select {
+		case <-q.changed:
+		case <-ctx.Done():
+		}
+	}
+	return next, false
+}
+
+// StepShardsWithin is StepShards in which the shards take turns as limit requires. Only a running step has a goroutine.
+func (r *Router) StepShardsWithin(
+	ctx context.Context, limit StepLimit, keyRange record.Range, step ShardStep, shouldRetry func(*apierror.Error) bool,
+) error {
+	queue := &stepQueue{changed: make(chan struct{}, 1), ready: []pendingStep{{keyRange: keyRange}}, unfinishedCount: 1}
+	var running sync.WaitGroup
+	for next, exists := queue.takeStep(ctx); exists; next, exists = queue.takeStep(ctx) {
+		if limit.Semaphore.Acquire(ctx, limit.Weight) != nil {
+			break
+		}
+		running.Go(func() {
+			defer limit.Semaphore.Release(limit.Weight)
+			r.runPendingStep(ctx, queue, next, step, shouldRetry)
+		})
+	}
+	running.Wait()
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.unfinishedCount > 0 {
+		return apierror.From(ctx.Err(), apierror.Unavailable)
+	}
+	return errors.Join(queue.failures...)
+}
+
+func (r *Router) runPendingStep(
+	ctx context.Context, queue *stepQueue, pending pendingStep, step ShardStep, shouldRetry func(*apierror.Error) bool,
+) {
+	shards := r.GetTable().FindOverlapping(pending.keyRange)
+	if len(shards) > 1 {
+		// Neighboring shards may share their nodes.
+		successors := make([]pendingStep, len(shards))
+		for i, shardIndex := range rand.Perm(len(shards)) {
+			successors[i].keyRange = shards[shardIndex].Range
+		}
+		queue.replaceStep(nil, successors...)
+		return
+	}
+	switch done, err := r.stepShard(ctx, &shards[0], step); {
+	case err == nil && done:
+		queue.replaceStep(nil)
+	case err == nil:
+		queue.replaceStep(nil, pendingStep{keyRange: pending.keyRange})
+	case !shouldRetry(err):
+		queue.replaceStep(NewShardError(shards[0].ID, err))
+	default:
+		delay := err.RetryAfter
+		if err.Code == apierror.Overloaded || !r.CheckRouteChanged(&shards[0]) {
+			delay += getRetryDelay(pending.failureCount + 2)
+		}
+		time.AfterFunc(delay, func() { queue.replaceStep(nil, pendingStep{pending.keyRange, pending.failureCount + 1}) })
+	}
+}

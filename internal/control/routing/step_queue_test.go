@@ -1,0 +1,58 @@
+package routing
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+)
+
+func TestLimitedStepsNeedFewGoroutinesAndPassAFailingShard(t *testing.T) {
+	const shardCount, stepCount = 1024, 4
+	state := newRingState(shardCount)
+	for i := range state.Shards {
+		state.Shards[i].Target, state.Shards[i].PreferredLeader = nodeList{1}, 1
+	}
+	router := NewRouter(func() *cluster.State { return state }, firstNode{}, peerpb.UnimplementedDataServer{})
+	defer router.Close()
+	initialCount := runtime.NumGoroutine()
+	var mutex sync.Mutex
+	var doneCount atomic.Int64
+	callCounts, maxGoroutineCount := map[record.Range]int{}, 0
+	// The first shard fails until all others are done. Each of those takes a failure, a partial step and a last one.
+	step := func(_ context.Context, _ peerpb.DataClient, keyRange record.Range) (bool, *peerpb.Refusal, error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		maxGoroutineCount = max(maxGoroutineCount, runtime.NumGoroutine())
+		callCounts[keyRange]++
+		if callCounts[keyRange] == 1 || keyRange.First == 0 && doneCount.Load() < shardCount-1 {
+			return false, &peerpb.Refusal{Error: apierror.NewOverloaded(time.Millisecond, "busy").ToProto()}, nil
+		}
+		if callCounts[keyRange] >= 3 {
+			doneCount.Add(1)
+		}
+		return callCounts[keyRange] >= 3, nil, nil
+	}
+	limit, shouldRetry := StepLimit{semaphore.NewWeighted(stepCount), 1}, func(*apierror.Error) bool { return true }
+	require.NoError(t, router.StepShardsWithin(t.Context(), limit, record.FullRange, step, shouldRetry))
+	require.EqualValues(t, shardCount, doneCount.Load())
+	require.Less(t, maxGoroutineCount-initialCount, shardCount*3/4)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	cancelStep := func(context.Context, peerpb.DataClient, record.Range) (bool, *peerpb.Refusal, error) {
+		cancel()
+		return true, nil, nil
+	}
+	require.Error(t, router.StepShardsWithin(ctx, limit, record.FullRange, cancelStep, shouldRetry))
+	require.True(t, limit.Semaphore.TryAcquire(stepCount))
+}
