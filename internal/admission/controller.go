@@ -34,6 +34,8 @@ type Controller struct {
 	pacer, bulkDeletes pacer
 
 	lastElastic time.Time
+	// lastLarge is when a request that is large beside the keyword window was last admitted.
+	lastLarge time.Time
 	// lastForeground is when a write that is not elastic last asked for admission.
 	lastForeground time.Time
 	// lastInteractive is the same for a write that is no bulk delete either.
@@ -96,7 +98,7 @@ func (c *Controller) applyRules(now time.Time, leader LeaderState, request Reque
 		return Decision{Action: Wait, Reason: ElasticYield, Delay: delay}
 	}
 	admittedWeight := leader.getAdmittedWeight()
-	if decision := c.checkSpace(admittedWeight, request); decision.Action != Admit {
+	if decision := c.checkSpace(now, admittedWeight, request); decision.Action != Admit {
 		return decision
 	}
 	if decision := c.checkWindow(now, c.getEffectiveWeight(admittedWeight), request); decision.Action != Admit {
@@ -113,7 +115,14 @@ func (c *Controller) applyRules(now time.Time, leader LeaderState, request Reque
 	if request.Elastic {
 		c.lastElastic = now
 	}
+	if c.isLargeForKeywords(request) {
+		c.lastLarge = now
+	}
 	return admitted
+}
+
+func (c *Controller) isLargeForKeywords(request Request) bool {
+	return request.Weight > c.policy.KeywordWindow/minRequestsPerWindow
 }
 
 func (c *Controller) recordArrival(now time.Time, request Request) {
@@ -127,13 +136,14 @@ func (c *Controller) recordArrival(now time.Time, request Request) {
 
 // checkSpace holds back a request that fits the replicas' keyword memory and disks,
 // but not beside the admitted writes that their reports do not yet reflect.
-func (c *Controller) checkSpace(admittedWeight uint64, request Request) Decision {
+func (c *Controller) checkSpace(now time.Time, admittedWeight uint64, request Request) Decision {
 	policy, diskBytes := &c.policy, request.getDiskBytes()
 	var reason Reason
 	var isLarge bool
 	switch {
 	case policy.isKeywordMemoryPending(admittedWeight, request):
-		reason, isLarge = IndexLag, request.Weight > policy.KeywordWindow/minRequestsPerWindow
+		// A request that follows a large one may be the small last part of the same write.
+		reason, isLarge = IndexLag, c.isLargeForKeywords(request) || now.Add(-request.Waited).Sub(c.lastLarge) < maxWait
 	case !request.IsDeleteOnly && diskBytes <= policy.DiskWindow &&
 		c.ledger.getUnreported(policy.IndexedWeight).bytes > policy.DiskWindow-diskBytes:
 		reason, isLarge = DiskBacklog, diskBytes > policy.DiskWindow/minRequestsPerWindow
