@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
@@ -13,14 +14,22 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 )
 
-// queuedOperationOverheadBytes estimates the memory of a queued operation beyond its encoded size.
-const queuedOperationOverheadBytes = 512
+const (
+	// queuedOperationOverheadBytes estimates the memory of a queued operation beyond its encoded size.
+	queuedOperationOverheadBytes = 512
+	// finishedOperationBytes of those stay in use until the operation's whole batch has finished.
+	finishedOperationBytes = 128
+	// stallTimeout is how long after the end of its first attempt a batch counts toward MaxConcurrency.
+	// It bounds the rate at which batches that wait for an unavailable shard accumulate.
+	stallTimeout = 250 * time.Millisecond
+)
 
 // BatcherConfig configures a Batcher. Zero values select the defaults.
 type BatcherConfig struct {
 	// MaxPendingBytes bounds the memory of queued and in-flight operations. The default is 32 MiB.
 	MaxPendingBytes int64
-	// MaxConcurrency bounds the batches in flight. The default is 4.
+	// MaxConcurrency bounds the batches in flight. The default is 4. A batch whose
+	// remaining operations wait for an unavailable shard or node does not count.
 	MaxConcurrency int
 }
 
@@ -36,6 +45,8 @@ type Batcher struct {
 	client *Client
 	config BatcherConfig
 	memory *semaphore.Weighted
+	// callbackMutex serializes callbacks, and guards each runningBatch. It precedes mutex.
+	callbackMutex sync.Mutex
 
 	mutex sync.Mutex
 	// ready holds at most one operation per id, and none whose id is in flight.
@@ -84,11 +95,15 @@ func (b *Batcher) Submit(ctx context.Context, operation *lagboundv1.Operation, c
 		b.ready = append(b.ready, queued)
 	}
 	b.lastByID[queued.id] = queued
+	b.startWorkerLocked()
+	return nil
+}
+
+func (b *Batcher) startWorkerLocked() {
 	if len(b.ready) > 0 && b.workerCount < b.config.MaxConcurrency {
 		b.workerCount++
 		go b.sendBatches()
 	}
-	return nil
 }
 
 // Write submits operation and waits for its result. If ctx ends meanwhile, the
@@ -120,22 +135,16 @@ func (b *Batcher) Flush(ctx context.Context) error {
 }
 
 func (b *Batcher) sendBatches() {
-	for batch := b.takeBatch(nil); len(batch) > 0; batch = b.takeBatch(batch) {
-		operations := make([]*lagboundv1.Operation, len(batch))
-		for i, queued := range batch {
-			operations[i] = queued.operation
-		}
-		response := b.client.writeOperations(context.Background(), operations, "", false)
-		for i, queued := range batch {
-			queued.callback(response.Results[i])
-			b.memory.Release(queued.byteCount)
+	for queued := b.takeBatch(); len(queued) > 0; queued = b.takeBatch() {
+		batch := &runningBatch{batcher: b, queued: queued}
+		if isReplaced := batch.run(); isReplaced {
+			return
 		}
 	}
 }
 
-// takeBatch releases the successors of the finished operations, and returns the
-// next batch. An empty batch ends the calling worker.
-func (b *Batcher) takeBatch(finished []*queuedOperation) []*queuedOperation {
+// releaseSuccessors makes the next operation on the id of each finished one ready.
+func (b *Batcher) releaseSuccessors(finished []*queuedOperation) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, queued := range finished {
@@ -145,6 +154,13 @@ func (b *Batcher) takeBatch(finished []*queuedOperation) []*queuedOperation {
 			delete(b.lastByID, queued.id)
 		}
 	}
+	b.startWorkerLocked()
+}
+
+// takeBatch returns the next batch. An empty batch ends the calling worker.
+func (b *Batcher) takeBatch() []*queuedOperation {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	batchSize := min(len(b.ready), MaxBatchSize)
 	if batchSize == 0 {
 		b.workerCount--
@@ -154,4 +170,67 @@ func (b *Batcher) takeBatch(finished []*queuedOperation) []*queuedOperation {
 	clear(b.ready[:batchSize])
 	b.ready = b.ready[batchSize:]
 	return batch
+}
+
+// runningBatch is one call, whose operations have distinct ids and finish as soon as their results are final.
+type runningBatch struct {
+	batcher *Batcher
+	// queued is nil at the index of a finished operation.
+	queued        []*queuedOperation
+	retainedBytes int64
+	// stallTimer starts a worker that replaces the batch's.
+	stallTimer *time.Timer
+}
+
+// run returns when all operations have finished, and reports whether another worker has replaced the caller.
+func (r *runningBatch) run() (isReplaced bool) {
+	operations := make([]*lagboundv1.Operation, len(r.queued))
+	for i, queued := range r.queued {
+		operations[i] = queued.operation
+	}
+	write := &writeCall{client: r.batcher.client, onAttempt: r.handleAttempt}
+	write.run(context.Background(), operations, "")
+	var remaining []*operationState
+	for i, queued := range r.queued {
+		if queued != nil {
+			remaining = append(remaining, &write.operations[i])
+		}
+	}
+	r.finishOperations(remaining)
+	r.batcher.memory.Release(r.retainedBytes)
+	return r.stallTimer != nil && !r.stallTimer.Stop()
+}
+
+func (r *runningBatch) handleAttempt(finished []*idGroup, isThrottled bool) {
+	states := make([]*operationState, len(finished))
+	for i, group := range finished {
+		states[i] = group.operations[0]
+	}
+	r.finishOperations(states)
+	r.batcher.callbackMutex.Lock()
+	defer r.batcher.callbackMutex.Unlock()
+	// More batches would not help a busy cluster.
+	if r.stallTimer == nil && !isThrottled {
+		r.stallTimer = time.AfterFunc(stallTimeout, r.batcher.sendBatches)
+	}
+}
+
+// finishOperations reports the results of states, and drops the references to their operations.
+func (r *runningBatch) finishOperations(states []*operationState) {
+	b := r.batcher
+	b.callbackMutex.Lock()
+	defer b.callbackMutex.Unlock()
+	finished := make([]*queuedOperation, len(states))
+	var freedBytes int64
+	for i, state := range states {
+		queued := r.queued[state.index]
+		queued.callback(state.buildResult())
+		finished[i], r.queued[state.index] = queued, nil
+		*state = operationState{}
+		retainedBytes := min(queued.byteCount, finishedOperationBytes)
+		r.retainedBytes += retainedBytes
+		freedBytes += queued.byteCount - retainedBytes
+	}
+	b.releaseSuccessors(finished)
+	b.memory.Release(freedBytes)
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -67,4 +68,39 @@ func TestBatcherBlocksAtMemoryLimit(t *testing.T) {
 	require.NoError(t, batcher.Flush(t.Context()))
 	require.Len(t, store.getPayloads("a"), 1)
 	require.Empty(t, store.getPayloads("b"))
+}
+
+// The node refuses the ids of one shard until the others have succeeded, including later operations on them.
+func TestUnavailableShardDoesNotStopTheBatcher(t *testing.T) {
+	store := newFakeStore()
+	var isAvailable atomic.Bool
+	node := (&fakeNode{store: store, onWrite: func(_ context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+		return store.applyWrite(request, func(operation *lagboundv1.Operation) *apierror.Error {
+			if strings.HasPrefix(operation.Id, "unavailable") && !isAvailable.Load() {
+				return apierror.New(apierror.Unavailable, "the shard has no leader")
+			}
+			return nil
+		}), nil
+	}}).start(t)
+	batcher, err := newTestClient(t, Config{Timeout: MaxWriteTimeout}, node.address).NewBatcher(BatcherConfig{MaxConcurrency: 1})
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	successCount := 0
+	countSuccess := func(result *lagboundv1.OperationResult) {
+		if result.Error == nil {
+			successCount++
+		}
+	}
+	for _, payload := range []string{"1", "2", "3"} {
+		require.NoError(t, batcher.Submit(ctx, newPut("unavailable", payload), countSuccess))
+		require.NoError(t, batcher.Submit(ctx, newPut("unavailable"+payload, payload), countSuccess))
+		_, err := batcher.Write(ctx, newPut("available", payload))
+		require.NoError(t, err)
+	}
+	isAvailable.Store(true)
+	require.NoError(t, batcher.Flush(ctx))
+	require.Equal(t, 6, successCount)
+	require.Equal(t, []string{"1", "2", "3"}, store.getPayloads("unavailable"))
+	require.Equal(t, []string{"1", "2", "3"}, store.getPayloads("available"))
 }

@@ -92,7 +92,7 @@ func (w *writeCall) sendBatch(ctx context.Context, key string, target *endpoint,
 	retries := retrier{client: w.client}
 	for {
 		w.attemptBatch(ctx, key, target, groups)
-		var remaining []*idGroup
+		var remaining, finished []*idGroup
 		var retryAfter time.Duration
 		isOnlyOverloaded := true
 		for _, group := range groups {
@@ -100,7 +100,12 @@ func (w *writeCall) sendBatch(ctx context.Context, key string, target *endpoint,
 				remaining = append(remaining, group)
 				retryAfter = max(retryAfter, failure.RetryAfter)
 				isOnlyOverloaded = isOnlyOverloaded && failure.Code == Overloaded
+			} else if w.onAttempt != nil {
+				finished = append(finished, group)
 			}
+		}
+		if w.onAttempt != nil {
+			w.onAttempt(finished, isOnlyOverloaded && len(remaining) > 0)
 		}
 		if !isOnlyOverloaded {
 			w.client.router.getTable(minRouteAge)

@@ -45,3 +45,14 @@ func TestCreatePurgeLeavesEndpointsThatNeverConnect(t *testing.T) {
 	require.ErrorContains(t, err, "leadership was lost")
 	require.EqualValues(t, 1, node.callCount.Load())
 }
+
+func TestCallReachesTheEndpointBetweenTwoSilentOnes(t *testing.T) {
+	t.Parallel()
+	first, second, node := porttest.Listen(t), porttest.Listen(t), (&fakeNode{store: newFakeStore()}).start(t)
+	endpoints := []string{first.Addr().String(), node.address, second.Addr().String()}
+	writer, reader := newTestClient(t, Config{}, endpoints...), newTestClient(t, Config{}, endpoints...)
+	require.NoError(t, GetFirstError(writeOperations(t, writer, newPut("a", "1"))))
+	reader.pool.rotation.Store(1)
+	_, err := reader.Get(t.Context(), &lagboundv1.GetRequest{Id: "a"})
+	require.NoError(t, err)
+}

@@ -40,24 +40,25 @@ func (c *Client) Write(ctx context.Context, request *lagboundv1.WriteRequest) (*
 	if len(key) > record.MaxIdempotencyKeyBytes || !utf8.ValidString(key) {
 		return nil, newError(InvalidArgument, "idempotency_key has %d bytes, expected at most %d bytes of UTF-8", len(key), record.MaxIdempotencyKeyBytes)
 	}
-	return c.writeOperations(ctx, request.GetOperations(), key, request.GetElastic()), nil
+	write := &writeCall{client: c, isElastic: request.GetElastic()}
+	write.run(ctx, request.GetOperations(), key)
+	return write.buildResponse(), nil
 }
 
-func (c *Client) writeOperations(ctx context.Context, operations []*lagboundv1.Operation, key string, isElastic bool) *lagboundv1.WriteResponse {
+// run returns when each operation has succeeded or finally failed.
+func (w *writeCall) run(ctx context.Context, operations []*lagboundv1.Operation, key string) {
 	if key == "" {
 		key = rand.Text()
 	}
-	ctx, cancelDefault := c.applyDefaultTimeout(ctx)
+	ctx, cancelDefault := w.client.applyDefaultTimeout(ctx)
 	defer cancelDefault()
 	ctx, cancel := context.WithTimeout(ctx, MaxWriteTimeout)
 	defer cancel()
 
-	write := &writeCall{client: c, isElastic: isElastic, operations: make([]operationState, len(operations))}
-	write.startedAt = time.Now().Round(0)
-	for stageIndex, stage := range write.planStages(operations) {
-		write.runStage(ctx, deriveStageKey(key, stageIndex), stage)
+	w.operations, w.startedAt = make([]operationState, len(operations)), time.Now().Round(0)
+	for stageIndex, stage := range w.planStages(operations) {
+		w.runStage(ctx, deriveStageKey(key, stageIndex), stage)
 	}
-	return write.buildResponse()
 }
 
 // deriveStageKey returns the idempotency key of a stage. The cluster identifies an
@@ -78,6 +79,8 @@ type operationState struct {
 	failure *Error
 	// mayBeApplied is set once an attempt has had an unknown outcome.
 	mayBeApplied bool
+	// index is the position in writeCall.operations.
+	index int
 }
 
 // idGroup is a sequence of operations on one id, which every attempt sends together.
@@ -106,6 +109,9 @@ type writeCall struct {
 	// startedAt is on the wall clock, which unlike a context's deadline counts a suspend of the machine.
 	startedAt  time.Time
 	operations []operationState
+	// onAttempt, unless nil, receives the groups that an attempt has made final, and which the call does not
+	// read again in their stage. isThrottled means that the cluster was too busy for the others. Calls are concurrent.
+	onAttempt func(finished []*idGroup, isThrottled bool)
 }
 
 // planStages groups operations by id. Stages run in order, and an id continues in
@@ -116,6 +122,7 @@ func (w *writeCall) planStages(operations []*lagboundv1.Operation) [][]*idGroup 
 	lastGroups := make(map[string]*idGroup, len(operations))
 	for index, operation := range operations {
 		state := &w.operations[index]
+		state.index = index
 		operation = guardOperation(operation.KeepUnreadParts())
 		byteCount := proto.Size(operation) + operationFramingBytes
 		state.operation, state.failure = operation, checkEncodable(operation, byteCount)
@@ -185,20 +192,21 @@ func (w *writeCall) runStage(ctx context.Context, key string, groups []*idGroup)
 	w.dispatchGroups(ctx, key, sendable)
 }
 
-func (s *operationState) getFailure() *Error {
-	if s.mayBeApplied {
-		return s.failure.markUnknown()
+func (s *operationState) buildResult() *lagboundv1.OperationResult {
+	if s.result != nil {
+		return s.result
 	}
-	return s.failure
+	failure := s.failure
+	if s.mayBeApplied {
+		failure = failure.markUnknown()
+	}
+	return &lagboundv1.OperationResult{Error: failure.encode()}
 }
 
 func (w *writeCall) buildResponse() *lagboundv1.WriteResponse {
 	results := make([]*lagboundv1.OperationResult, len(w.operations))
 	for index := range w.operations {
-		state := &w.operations[index]
-		if results[index] = state.result; state.result == nil {
-			results[index] = &lagboundv1.OperationResult{Error: state.getFailure().encode()}
-		}
+		results[index] = w.operations[index].buildResult()
 	}
 	return &lagboundv1.WriteResponse{Results: results}
 }

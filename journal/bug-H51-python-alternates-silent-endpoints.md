@@ -10,4 +10,6 @@
 
 **Test.** `test_call_tries_every_endpoint_before_it_repeats_one` failed before the fix, for a read and a write.
 
+The Go client avoids an endpoint until it answers a probe, and does not have the bug: `TestCallReachesTheEndpointBetweenTwoSilentOnes`.
+
 **Cost.** None.
