@@ -1,12 +1,17 @@
 """Every operation, against a real cluster."""
 
+import os
 import pickle
+import subprocess
+import sys
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 import orjson
 import pandas as pd
 import pytest
+from conftest import Cluster
 
 import lagbound
 from lagbound import Client, Delete, Patch, Put
@@ -205,3 +210,20 @@ def test_password_in_endpoint_is_refused_and_not_quoted() -> None:
     with pytest.raises(ValueError, match="token=") as raised:
         Client("http://user:secret@127.0.0.1:1")
     assert "secret" not in str(raised.value)
+
+
+def test_thread_writes_several_batches_after_the_main_thread(
+    client: Client, cluster: Cluster
+) -> None:
+    program = """
+import sys, threading, lagbound
+def write_records():
+    threading.main_thread().join()
+    lagbound.Client(sys.argv[1:]).write(lagbound.Put(str(index)) for index in range(2500))
+threading.Thread(target=write_records).start()
+"""
+    environment = {**os.environ, "PYTHONPATH": str(Path(lagbound.__file__).parents[1])}
+    command = [sys.executable, "-c", program, *cluster.http_addresses]
+    process = subprocess.run(command, env=environment, capture_output=True, text=True, check=True)
+    assert not process.stderr
+    assert len(list(client.iterate_records(consistency="strong"))) == 2500

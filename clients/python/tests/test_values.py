@@ -58,3 +58,23 @@ def test_write_back_keeps_payload_numbers(client: Client) -> None:
 def test_ordinary_numbers_are_plain_floats() -> None:
     for text in (b"19.99", b"1.50", b"1e-07", b"1E3"):
         assert type(decode_json(text)) is float
+
+
+def test_payload_with_an_unpaired_surrogate_is_written_back(client: Client) -> None:
+    client.put("cut", payload=orjson.Fragment(r'{"\udc00":["é \ud83d",1.234567890123456789,null]}'))
+    payload = client.get("cut").payload
+    assert payload == {"\udc00": ["é \ud83d", 1.234567890123456789, None]}
+    client.put("copy", payload=payload)
+    assert encode_json({"payload": client.get("copy").payload}).decode() == (
+        r'{"payload":{"\udc00":["é \ud83d",1.234567890123456789,null]}}'
+    )
+    with pytest.raises(lagbound.InvalidArgumentError, match="surrogates"):
+        client.put("\ud83d", payload=payload)
+
+
+def test_set_in_a_payload_is_sorted() -> None:
+    words = [f"word{index:02}" for index in range(50)]
+    payload = [set(words), {10, 9, 8.5, "a", None, frozenset("cb")}]
+    assert decode_json(encode_json({"payload": payload})) == {
+        "payload": [words, [8.5, 9, 10, "a", ["b", "c"], None]]
+    }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -16,6 +17,8 @@ import (
 )
 
 const maxQuotedBytes = 64
+
+var errInvalidUTF8 = errors.New("invalid UTF-8")
 
 // decoder reads one document. After an error that leaves fatalError nil, the
 // document is still well formed so far, and reading can resume with skipTo.
@@ -42,7 +45,8 @@ func decode[T any](input Input, read func(*decoder, *T) error) (*T, error) {
 	d.chargeFunc, d.chargedBytes, d.fatalError = input.Charge, 0, nil
 	d.source.reset(d, input.Reader)
 	// The tokenizer's own duplicate check would keep every key of a skipped object.
-	d.tokens.Reset(&d.source, jsontext.AllowDuplicateNames(true))
+	// Its check of UTF-8 would refuse the escape of an unpaired surrogate, which a stored payload may have.
+	d.tokens.Reset(&d.source, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 
 	result := new(T)
 	if d.tokens.PeekKind() != 0 {
@@ -133,7 +137,32 @@ func truncateText[Text ~string | ~[]byte](text Text) string {
 	return strings.ToValidUTF8(string(text[:maxQuotedBytes]), "") + "..."
 }
 
+// abortInValue is abort for a syntax error in the value of length bytes that was read last.
+func (d *decoder) abortInValue(length int, err error) error {
+	offset := d.tokens.InputOffset() - int64(length)
+	if syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		err = syntaxError.Err
+	}
+	return d.abort(&jsontext.SyntacticError{JSONPointer: d.tokens.StackPointer(), ByteOffset: offset, Err: err})
+}
+
+// readValueText returns the text of the next value, which is UTF-8. It is valid until the next read.
+func (d *decoder) readValueText() ([]byte, error) {
+	text, err := d.tokens.ReadValue()
+	if err != nil {
+		return nil, d.abort(err)
+	}
+	if !utf8.Valid(text) {
+		return nil, d.abortInValue(len(text), errInvalidUTF8)
+	}
+	return text, nil
+}
+
 func (d *decoder) skipToken() error {
+	if d.tokens.PeekKind() == '"' {
+		_, err := d.readValueText()
+		return err
+	}
 	if _, err := d.tokens.ReadToken(); err != nil {
 		return d.abort(err)
 	}
@@ -180,8 +209,8 @@ func (d *decoder) rejectValue(expected string) error {
 	case '[':
 		actual, err = "an array", d.skipToken()
 	default:
-		var value jsontext.Value
-		value, err = d.tokens.ReadValue()
+		var value []byte
+		value, err = d.readValueText()
 		actual = truncateText(value)
 	}
 	if err != nil {
@@ -196,11 +225,7 @@ func (d *decoder) readRaw(kind jsontext.Kind, expected string) ([]byte, error) {
 	if d.tokens.PeekKind() != kind {
 		return nil, d.rejectValue(expected)
 	}
-	value, err := d.tokens.ReadValue()
-	if err != nil {
-		return nil, d.abort(err)
-	}
-	return value, nil
+	return d.readValueText()
 }
 
 // readText returns the next string, unescaped. It is valid until the next read.
@@ -213,7 +238,7 @@ func (d *decoder) readText() ([]byte, error) {
 		return quoted[1 : len(quoted)-1], nil
 	}
 	if d.text, err = jsontext.AppendUnquote(d.text[:0], quoted); err != nil {
-		return nil, d.abort(err)
+		return nil, d.abortInValue(len(quoted), err)
 	}
 	return d.text, nil
 }

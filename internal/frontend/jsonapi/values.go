@@ -207,9 +207,9 @@ func (d *decoder) parseElement(text []byte) (float32, int, error) {
 
 // readPayload returns the text of the next value unchanged.
 func (d *decoder) readPayload() (string, error) {
-	text, err := d.tokens.ReadValue()
+	text, err := d.readValueText()
 	if err != nil {
-		return "", d.abort(err)
+		return "", err
 	}
 	if len(text) > record.MaxPayloadBytes {
 		return "", apierror.NewTooLarge("%s is %d bytes, above the limit of %d", formatPath(d.tokens.StackPointer()), len(text), record.MaxPayloadBytes)

@@ -5,6 +5,7 @@ import dataclasses
 import enum
 import json
 import math
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from contextvars import ContextVar
 from decimal import Decimal
@@ -23,6 +24,7 @@ Consistency: TypeAlias = Literal["bounded", "strong"]
 Ids: TypeAlias = Iterable[str] | NDArray[np.str_]
 
 _IS_ENCODING_REQUEST = ContextVar("is_encoding_request", default=False)
+_SURROGATE = re.compile(r"[\ud800-\udfff]")
 
 
 class _ExactFloat(float, enum.ReprEnum):
@@ -115,9 +117,50 @@ def _convert_unsupported(value: object) -> object:
         return value.tolist()
     if isinstance(value, Mapping):
         return dict(value)
-    if isinstance(value, set | frozenset | range):
+    if isinstance(value, set | frozenset):
+        # A set's order differs between processes, and a repeat must send the same operation.
+        return sorted(value, key=_get_sort_key)
+    if isinstance(value, range):
         return list(value)
     raise TypeError
+
+
+def _get_sort_key(element: object) -> tuple[int, Any]:
+    if isinstance(element, int | float):
+        return 0, element
+    if isinstance(element, str):
+        return 1, element
+    return 2, _encode_with_surrogates(element)
+
+
+def _encode_value(value: object) -> bytes:
+    return orjson.dumps(value, _convert_unsupported, orjson.OPT_SERIALIZE_NUMPY)
+
+
+def _encode_with_surrogates(value: object) -> bytes:
+    """Serialize `value` with an escape for each unpaired surrogate, which orjson refuses."""
+    if isinstance(value, str) and _SURROGATE.search(value):
+        text = json.dumps(value, ensure_ascii=False)
+        return text.encode(errors="backslashreplace")
+    if isinstance(value, Mapping) and all(isinstance(key, str) for key in value):
+        members = (b":".join(map(_encode_with_surrogates, item)) for item in value.items())
+        return b"{" + b",".join(members) + b"}"
+    if isinstance(value, set | frozenset):
+        value = _convert_unsupported(value)
+    if isinstance(value, list | tuple):
+        return b"[" + b",".join(map(_encode_with_surrogates, value)) + b"]"
+    return _encode_value(value)
+
+
+def _encode_request(members: Mapping[str, object]) -> bytes:
+    try:
+        return _encode_value(members)
+    except orjson.JSONEncodeError as error:
+        if "payload" not in members or "surrogates" not in str(error):
+            raise
+    # Only a payload may have an unpaired surrogate.
+    payload = orjson.Fragment(_encode_with_surrogates(members["payload"]))
+    return _encode_value({**members, "payload": payload})
 
 
 def _reject_implicit_null(path: str, value: object) -> None:
@@ -157,8 +200,8 @@ def encode_json(members: Mapping[str, object]) -> bytes:
     """Serialize an object, whose `members` may contain NumPy arrays and scalars."""
     token = _IS_ENCODING_REQUEST.set(True)
     try:
-        data = orjson.dumps(members, _convert_unsupported, orjson.OPT_SERIALIZE_NUMPY)
-    except orjson.JSONEncodeError as error:
+        data = _encode_request(members)
+    except (orjson.JSONEncodeError, RecursionError) as error:
         raise InvalidArgumentError(f"the request cannot be encoded as JSON: {error}") from error
     finally:
         _IS_ENCODING_REQUEST.reset(token)

@@ -24,7 +24,8 @@ from lagbound._transport import Policy, RetrySchedule, Transport
 MAX_BATCH_SIZE = 1000
 _MAX_BATCH_BYTES = 2 << 20
 _MAX_CONCURRENCY = 4
-# Half the time for which the cluster keeps idempotency keys, so no retry outlives its key.
+# The cluster keeps an idempotency key for this long beyond the 10 minutes in which a call may be
+# repeated, so no retry outlives its key.
 _MAX_WRITE_TIMEOUT = 300.0
 
 
@@ -75,7 +76,13 @@ class Writer:
                     ids.isdisjoint(batch.ids) for ids, _ in in_flight
                 ):
                     in_flight.popleft()[1].result()
-                in_flight.append((batch.ids, executor.submit(self._send_batch, batch)))
+                try:
+                    in_flight.append((batch.ids, executor.submit(self._send_batch, batch)))
+                except RuntimeError:
+                    # The main thread has ended, or no thread could start. In the second case the
+                    # batch is queued, and an earlier thread may send it before shutdown returns.
+                    executor.shutdown()
+                    self._send_batch(batch)
             for _, future in in_flight:
                 future.result()
         return self._results
@@ -109,7 +116,9 @@ class Writer:
             yield batch
 
     def _send_batch(self, batch: _Batch) -> None:
-        for key_index, entries in sorted(batch.entries_by_key_index.items()):
+        """Send the entries of `batch` and remove them, so a second call sends nothing."""
+        for key_index in sorted(batch.entries_by_key_index):
+            entries = batch.entries_by_key_index.pop(key_index)
             self._send_unless_blocked(f"{self._key}/{key_index}", entries)
 
     def _send_unless_blocked(self, key: str, entries: list[_Entry]) -> None:

@@ -105,7 +105,9 @@ func decodePage(line []byte) (records []jsontext.Value, isPage bool) {
 		Records       []jsontext.Value `json:"records"`
 		MissingShards []uint64         `json:"missing_shards"`
 	}
-	if err := json.Unmarshal(line, &page, jsontext.AllowDuplicateNames(true)); err != nil || page.MissingShards == nil {
+	// decodeLine checks the text of each record.
+	err := json.Unmarshal(line, &page, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	if err != nil || page.MissingShards == nil {
 		return nil, false
 	}
 	return page.Records, true
