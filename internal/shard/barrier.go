@@ -93,7 +93,8 @@ func PassBarriers(ctx context.Context, replicas []*Replica, request BarrierReque
 		result.Sequence = replica.GetState().Sequence
 		spacing := replica.getBarrierInterval() / 2
 		if request.isProbe {
-			spacing = 0
+			// One probe of each barrier interval is kept.
+			spacing = min(spacing, replica.getBarrierInterval()-replica.getProbeInterval())
 		}
 		replica.freshness.add(barrier{request.Since, result.Sequence}, spacing)
 	}

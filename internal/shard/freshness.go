@@ -17,6 +17,8 @@ const (
 	// barriersPerBound background barriers keep an idle replica provably fresh.
 	barriersPerBound  = 10
 	barrierRetryDelay = 20 * time.Millisecond
+	// maxProbeInterval bounds how long a replica takes an unavailable shard for readable, whatever the lag bound.
+	maxProbeInterval = time.Second
 	// clockRateMargin shortens the lag bound to allow for a slow local clock.
 	clockRateMargin = 0.98
 )
@@ -77,10 +79,14 @@ func (f *freshness) getTimes(watermark uint64) (coveredAt, latestAt time.Time) {
 
 func (r *Replica) getBarrierInterval() time.Duration { return r.set.config.LagBound / barriersPerBound }
 
-// runBarriers takes a barrier in every interval, and retries one that fails.
+func (r *Replica) getProbeInterval() time.Duration {
+	return min(r.getBarrierInterval(), maxProbeInterval)
+}
+
+// runBarriers takes a barrier in every probe interval, and retries one that fails.
 func (r *Replica) runBarriers() {
 	for {
-		now, delay := time.Now(), concurrent.GetTickDelay(r.getBarrierInterval())
+		now, delay := time.Now(), concurrent.GetTickDelay(r.getProbeInterval())
 		r.checksums.expire(now)
 		err := PassBarriers(r.ctx, []*Replica{r}, BarrierRequest{Since: now, IsDeferrable: true, isProbe: true})[0].Err
 		if !errors.Is(err, errNoGroup) {
