@@ -19,9 +19,9 @@ const (
 	DefaultEndpoint = "127.0.0.1:7401"
 	// DefaultTimeout is the default of Config.Timeout.
 	DefaultTimeout = 30 * time.Second
-	// MaxWriteTimeout limits every write, whatever its context's deadline. It is
-	// half the time for which the cluster keeps idempotency keys, so a retry never
-	// arrives after its key has expired.
+	// MaxWriteTimeout limits every write, whatever its context's deadline. The cluster
+	// keeps an idempotency key for this long beyond the 10 minutes in which a call may
+	// be repeated, so a retry never arrives after its key has expired.
 	MaxWriteTimeout = 5 * time.Minute
 )
 

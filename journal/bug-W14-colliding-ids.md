@@ -15,5 +15,7 @@ A group is now 64 bits of SHA-256 under a seed that the node draws for each sear
 
 **Tests.** `TestValuesWithOneFixedHashAreSeparateGroups`, `TestRetryTellsIDsWithOneHashApart`, `TestRetryFindsResultsInEitherForm` and `TestSearchPagesTellIDsWithOneHashApart`.
 
-**Cost.** A saved result takes 23 bytes instead of 13, and a search cursor 22 characters for each record instead of 11. A grouped search computes a slower hash.
+Whole keys made a result 23 bytes instead of 13, above its documented size. [L60](bug-L60-repeat-outlives-key.md) replaced them with a hash under a seed that no client knows.
+
+**Cost.** A search cursor takes 22 characters for each record instead of 11. A grouped search computes a slower hash.
 Shard log entry version 4 and search cursor version 2, which need every node upgraded.

@@ -5,6 +5,7 @@ package node
 import (
 	"fmt"
 	"os"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,9 +13,17 @@ import (
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 )
 
+const loggedTimeFactorVariable = "LAGBOUND_LOGGED_TIME_FACTOR"
+
 // init replaces vfs.Default rather than Config.FS, so that Run still sets the
 // process's memory limit.
 func init() {
+	if text := os.Getenv(loggedTimeFactorVariable); text != "" {
+		var err error
+		if failpoint.LoggedTimeFactor, err = strconv.ParseUint(text, 10, 32); err != nil {
+			panic(fmt.Sprintf("%s=%s: %v", loggedTimeFactorVariable, text, err))
+		}
+	}
 	directory := os.Getenv(faultinject.DirectoryVariable)
 	if directory == "" {
 		return

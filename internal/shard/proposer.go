@@ -10,6 +10,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/invariant"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -200,6 +201,7 @@ func (r *Replica) getOperationLimitLocked() int {
 func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Proposal) {
 	p := &r.proposer
 	header.Term = r.GetRaftStatus().Term
+	header.ResultSeed = statemachine.NewResultSeed(r.GetState())
 	keyShare := r.GetState().Range.Fraction()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -227,6 +229,7 @@ func (r *Replica) dequeueEntry() (header statemachine.Header, proposals []*Propo
 	}
 
 	header.ElapsedMillis = uint64(p.clock.takeElapsed(header.Term, now, p.inFlightCount > 1).Milliseconds())
+	header.ElapsedMillis *= failpoint.LoggedTimeFactor
 	header.Version, header.RecordLimit = p.entryVersion, p.controller.GetPolicy().RecordLimit
 	header.KeywordsFull, header.DiskFull = proposals[0].shortage.KeywordsFull, proposals[0].shortage.DiskFull
 	return header, proposals

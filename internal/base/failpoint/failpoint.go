@@ -6,6 +6,10 @@ import "sync/atomic"
 
 var hook atomic.Pointer[func(name string)]
 
+// LoggedTimeFactor multiplies the elapsed time that leaders log, by which saved results expire.
+// Only the fault build changes it, before a node starts.
+var LoggedTimeFactor uint64 = 1
+
 // Reach reports that the caller is at the step called name, such as
 // "checkpoint/before-rename". Without a hook it costs one atomic load.
 func Reach(name string) {

@@ -30,6 +30,14 @@ func newPutCommand(t *testing.T) *statemachine.Write {
 	return machinetest.NewWrite(t, "", machinetest.NewOperation(record.Put, "a"))
 }
 
+func TestFirstEntryGivesTheShardASeedForItsResults(t *testing.T) {
+	f := startWritableFixture(t)
+	require.NotZero(t, statemachine.NewResultSeed(f.replica.GetState()))
+	_, failure := f.replica.Propose(newPutCommand(t), false).Wait(t.Context())
+	require.Nil(t, failure)
+	require.Zero(t, statemachine.NewResultSeed(f.replica.GetState()))
+}
+
 func TestPeerCallAfterItsDeadlineIsNotApplied(t *testing.T) {
 	f, put := startWritableFixture(t), machinetest.NewOperation(record.Put, "a")
 	sendPut := func(deadline *peerpb.Deadline) *peerpb.WriteResponse {

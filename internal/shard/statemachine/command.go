@@ -33,6 +33,8 @@ const (
 	restoreKind
 	recoveryKind
 	fullResultsWriteKind
+	// resultSeedKind precedes Header.ResultSeed, which is no command.
+	resultSeedKind
 )
 
 // Header carries the leader's observations, so that all replicas decide alike.
@@ -47,6 +49,8 @@ type Header struct {
 	// With KeywordsFull, operations that set a keyword fail. With DiskFull, all
 	// but deletes do.
 	KeywordsFull, DiskFull bool
+	// ResultSeed is from NewResultSeed. The first that is not 0 becomes the shard's. Only Version4 holds it.
+	ResultSeed uint64
 }
 
 // Command is one request in a log entry: *Write, *Purge, *Restore, *Recovery, *Split or *Checksum.
@@ -128,6 +132,9 @@ func EncodeEntry(header Header, commands []Command) []byte {
 	buffer := append(make([]byte, 0, size), version)
 	buffer = wire.AppendUvarints(buffer, header.Term, header.ElapsedMillis, header.RecordLimit)
 	buffer = wire.AppendBool(wire.AppendBool(buffer, header.KeywordsFull), header.DiskFull)
+	if header.ResultSeed != 0 && header.Version >= Version4 {
+		buffer = wire.AppendUvarints(append(buffer, resultSeedKind), header.ResultSeed)
+	}
 	for _, command := range commands {
 		buffer = command.appendTo(buffer)
 	}
@@ -140,10 +147,12 @@ func decodeEntry(data []byte) (Header, []Command, error) {
 	if version == 0 || version > EntryVersion {
 		return Header{}, nil, fmt.Errorf("%w: a log entry has version %d, and this build reads versions 1 to %d", safefile.ErrUnsupportedVersion, version, EntryVersion)
 	}
-	header := Header{version, decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadBool(), decoder.ReadBool()}
+	header := Header{version, decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadBool(), decoder.ReadBool(), 0}
 	var commands []Command
 	for decoder.HasMore() {
 		switch decoder.ReadUint8() {
+		case resultSeedKind:
+			header.ResultSeed = decoder.ReadUvarint()
 		case writeKind:
 			commands = append(commands, readWrite(&decoder))
 		case fullResultsWriteKind:

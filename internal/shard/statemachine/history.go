@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -42,6 +43,7 @@ func (t *transaction) loadHistory(write *Write) (*history, error) {
 	if len(write.idempotencyKey) == 0 {
 		return h, nil
 	}
+	h.saved.seed, h.saved.idempotencyKey = getSeed(getOpenGeneration(t.state)), write.idempotencyKey
 	var value []byte
 	for _, generation := range t.state.Generations {
 		var err error
@@ -56,8 +58,7 @@ func (t *transaction) loadHistory(write *Write) (*history, error) {
 		}
 	}
 	if !h.isFull {
-		const resultBytes = 23
-		h.encoded = append(make([]byte, 0, len(value)+resultBytes*len(write.operations)+8), value...)
+		h.encoded = append(make([]byte, 0, len(value)+compactResultBytes*len(write.operations)+8), value...)
 	}
 	return h, nil
 }
@@ -69,7 +70,11 @@ func (h *history) loadValue(t *transaction, key resultKey) (value []byte, err er
 			return nil, err
 		}
 	}
-	if h.lastVersion, err = h.saved.decodeValue(value, key.generation == getOpenGeneration(t.state)); err != nil {
+	decodeValue := (*savedResults).decodeValue
+	if getSeed(key.generation) != 0 {
+		decodeValue = (*savedResults).decodeCompactValue
+	}
+	if h.lastVersion, err = decodeValue(&h.saved, value, key.generation == getOpenGeneration(t.state)); err != nil {
 		return nil, fmt.Errorf("%w: saved results %x: %w", store.ErrCorrupt, key.key, err)
 	}
 	return value, nil
@@ -179,14 +184,25 @@ func (h *history) recordFailure(key record.Key, failure idFailure) {
 }
 
 func (h *history) addResult(t *transaction, id operationID, result savedResult) {
-	appendResult := savedResult.appendShortForm
-	if h.write.savesFullResults {
-		appendResult = savedResult.appendFullForm
-	}
 	if h.isFull {
-		t.setResults(h.getOverflowKey(id, h.write.savesFullResults), appendResult(result, nil, id, 0))
+		value, _ := h.appendResult(nil, id, result, 0)
+		t.setResults(h.getOverflowKey(id, h.write.savesFullResults), value)
 	} else {
-		h.encoded, h.lastVersion, h.isChanged = appendResult(result, h.encoded, id, h.lastVersion), result.version, true
+		h.encoded, h.lastVersion = h.appendResult(h.encoded, id, result, h.lastVersion)
+		h.isChanged = true
+	}
+}
+
+// appendResult also returns the previousVersion of the next result in value.
+func (h *history) appendResult(value []byte, id operationID, result savedResult, previousVersion uint64) ([]byte, uint64) {
+	switch {
+	case h.saved.seed != 0:
+		result.hasSuccessor = result.hasSuccessor || !h.write.savesFullResults
+		return result.appendCompactForm(value, h.saved.getHash(id), previousVersion), cmp.Or(result.version, previousVersion)
+	case h.write.savesFullResults:
+		return result.appendFullForm(value, id, previousVersion), result.version
+	default:
+		return result.appendShortForm(value, id, previousVersion), result.version
 	}
 }
 

@@ -16,12 +16,14 @@ func (s *testShard) writeVersion4(operations ...record.Operation) statemachine.R
 	return s.apply(machinetest.NewVersion4Write(s.t, "key", operations...))
 }
 
-// runWithEmptyAndFullValue also runs test when each result of the key is a value of its own.
+// runWithEmptyAndFullValue also runs test when each result of the key is a value of its own,
+// and in the forms of a shard with and without a seed.
 func runWithEmptyAndFullValue(t *testing.T, test func(*testing.T, *testShard)) {
-	for _, batchCount := range []int{0, 2} {
-		t.Run(fmt.Sprint(batchCount, " earlier batches"), func(t *testing.T) {
+	for _, variant := range []struct{ batchCount, seed uint64 }{{0, 0}, {2, 0}, {0, 7}, {3, 7}} {
+		t.Run(fmt.Sprint(variant.batchCount, " earlier batches, seed ", variant.seed), func(t *testing.T) {
 			s := newTestShard(t)
-			for batchIndex := range batchCount {
+			s.header.ResultSeed = variant.seed
+			for batchIndex := range variant.batchCount {
 				operations := make([]record.Operation, record.MaxBatchSize)
 				for i := range operations {
 					operations[i] = newDelete(fmt.Sprint(batchIndex, "-", i))

@@ -1,19 +1,39 @@
 package statemachine
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 const (
-	// retentionMillis is the promised 10 minutes, plus a margin for a retry that
-	// is in flight and for clock rates.
-	retentionMillis = uint64(11 * time.Minute / time.Millisecond)
-	// generationsPerRetention trades lookups against the time that results stay on
-	// disk: a write looks in one more generation than this. It is 1 for entries of version 1.
-	generationsPerRetention = 5
+	// retentionMillis is the promised 10 minutes in which a client may repeat a call, the 5 minutes
+	// for which that call may retry, and a margin for a retry that is in flight and for clock rates.
+	retentionMillis = uint64(16 * time.Minute / time.Millisecond)
+	// unseededRetentionMillis applies until a shard has a seed. It is also the length of a generation
+	// for entries of version 1.
+	unseededRetentionMillis = uint64(11 * time.Minute / time.Millisecond)
+	// generationMillis trades the time that expired results stay on disk against lookups,
+	// of which a write makes one in each generation.
+	generationMillis = unseededRetentionMillis / 5
+
+	// The Number of a generation is the shard's seed, followed by a counter of counterBits.
+	counterBits = 28
+	maxSeed     = 1<<(63-counterBits) - 1
 )
+
+// NewResultSeed returns a random Header.ResultSeed, or 0 if the shard has a seed.
+func NewResultSeed(state *store.ShardState) uint64 {
+	if getSeed(getOpenGeneration(state)) != 0 {
+		return 0
+	}
+	return 1 + rand.Uint64N(maxSeed)
+}
+
+// getSeed returns the seed of a generation of results in the compact form, and 0 for one of the earlier forms.
+// A shard's seed never changes, and the halves of a split keep it.
+func getSeed(generation store.Generation) uint64 { return generation.Number >> counterBits }
 
 // advanceClock adds the entry's elapsed time, and opens and expires generations.
 // Time counts only between entries of one leader, so the clock may run slow but
@@ -24,14 +44,21 @@ func (t *transaction) advanceClock() {
 		state.ClockMillis += t.header.ElapsedMillis
 	}
 	state.ClockTerm = t.header.Term
-	generationMillis := retentionMillis
-	if t.header.Version >= 2 {
-		generationMillis /= generationsPerRetention
+	if t.header.ResultSeed != 0 && getSeed(getOpenGeneration(state)) == 0 {
+		openGeneration(state)
+		state.Generations[len(state.Generations)-1].Number |= t.header.ResultSeed << counterBits
 	}
-	if state.ClockMillis-getOpenGeneration(state).OpenedAtMillis >= generationMillis {
+	lengthMillis, keptMillis := generationMillis, retentionMillis
+	if getSeed(getOpenGeneration(state)) == 0 {
+		keptMillis = unseededRetentionMillis
+	}
+	if t.header.Version < 2 {
+		lengthMillis = unseededRetentionMillis
+	}
+	if state.ClockMillis-getOpenGeneration(state).OpenedAtMillis >= lengthMillis {
 		openGeneration(state)
 	}
-	for len(state.Generations) > 1 && state.ClockMillis-state.Generations[1].OpenedAtMillis >= retentionMillis {
+	for len(state.Generations) > 1 && state.ClockMillis-state.Generations[1].OpenedAtMillis >= keptMillis {
 		state.Generations = state.Generations[1:]
 	}
 }

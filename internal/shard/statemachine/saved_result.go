@@ -18,7 +18,7 @@ func (id operationID) getShortID() uint64 { return id.key.Hash() + uint64(id.ord
 
 // savedResult is what an idempotency key remembers of one operation.
 //
-// A stored value is a sequence of results, each in one of two forms. The short form has the short ID, the
+// A value of a generation without a seed is a sequence of results in two forms. The short form has the short ID, the
 // fingerprint, and a varint of twice the difference from the previous version, plus one if the record was found.
 // That varint is never 0. The full form has the first half of the record's key, the fingerprint, a 0, the second
 // half, a varint of twice the ordinal plus hasSuccessor, and the version as before, but signed.
@@ -55,9 +55,28 @@ func (r savedResult) appendFullForm(value []byte, id operationID, previousVersio
 type savedResults struct {
 	full  map[operationID]savedResult
 	short map[uint64]savedResult
+	// compact is indexed by getHash.
+	compact        map[uint64]savedResult
+	seed           uint64
+	idempotencyKey []byte
 }
 
-func (s *savedResults) findResult(id operationID) (result savedResult, exists bool) {
+func (s *savedResults) getHash(id operationID) uint64 {
+	return id.computeHash(s.seed, s.idempotencyKey)
+}
+
+// findResult returns the result with which the operation was applied, or else its latest failure.
+func (s *savedResults) findResult(id operationID) (savedResult, bool) {
+	earlier, exists := s.findUnseededResult(id)
+	if len(s.compact) > 0 {
+		if result, isCompact := s.compact[s.getHash(id)]; result.version != 0 || isCompact && earlier.version == 0 {
+			return result, true
+		}
+	}
+	return earlier, exists
+}
+
+func (s *savedResults) findUnseededResult(id operationID) (result savedResult, exists bool) {
 	if result, exists = s.full[id]; result.version == 0 {
 		if applied, isApplied := s.short[id.getShortID()]; isApplied {
 			return applied, true
