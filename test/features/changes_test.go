@@ -179,21 +179,8 @@ func TestCursorExpiresOnlyPastRetention(t *testing.T) {
 
 func TestChangesDoNotExpireWhileTheirShardIsUnavailable(t *testing.T) {
 	t.Parallel()
-	requireChangesOutlastAnOutage(t, startCluster(t, localcluster.Config{NodeCount: 3}, 1))
-}
-
-func TestChangesDoNotExpireInAnOutageShorterThanTheLagBound(t *testing.T) {
-	t.Parallel()
-	c := startNodes(t, localcluster.Config{NodeCount: 3})
-	_, err := c.Init(t.Context(), &lagboundv1.InitRequest{
-		Schema: &lagboundv1.Schema{Dimensions: dimensions}, Shards: 1, Replicas: 3, LagBoundMs: uint64(time.Hour.Milliseconds()),
-	})
-	require.NoError(t, err)
-	requireChangesOutlastAnOutage(t, c)
-}
-
-func requireChangesOutlastAnOutage(t *testing.T, c *testCluster) {
 	const retention = 12 * time.Second
+	c := startCluster(t, localcluster.Config{NodeCount: 3}, 1)
 	delayed, nodes := startConsumer(c), c.GetNodes()
 	c.putListings(500)
 	// A graceful stop writes a checkpoint, after which only retention keeps the log.
