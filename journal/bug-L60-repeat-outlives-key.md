@@ -20,5 +20,12 @@ Rejected: ending the retries of a call with a key after a minute, which gives up
 **Tests.** `TestResultOutlastsTheRetriesOfARepeatedCall`, `TestBatchedResultTakesElevenBytes`, `TestSeedChangesNoResult`, `TestChildOfASplitFindsCompactResults`
 and `TestFirstEntryGivesTheShardASeedForItsResults`.
 
-**Cost.** A write with a key looks in up to nine generations instead of six, which adds to R16, and hashes each operation. Neither was measured.
+**Disk space.** `du` of `store/results/` from minute 18 to 24 of one run each, on one node with three shards, divided by `W` x 13.2 minutes:
+
+| load | documented | 0.4.0, mean and peak | now, mean and peak |
+|---|---|---|---|
+| 5,000 puts/s in batches of 300 | about 15 bytes | 12.4, 13.4 | 14.7, 15.6 |
+| 1,500 single puts/s | about 60 bytes | 34.1, 37.1 | 46.2, 49.4 |
+
+**Cost.** More disk space than 0.4.0, as above. A write with a key looks in up to nine generations instead of six, which adds to R16, and hashes each operation. Neither was measured.
 A key can be reused for another operation only after 18.2 minutes. The fix begins once every node runs 0.5.0.
