@@ -11,7 +11,7 @@
 | command | with an unconfirmed copy |
 |---|---|
 | `export` | It already failed at a record with a field that its schema lacks. |
-| `import` | A column that is not exactly a known field stops it with `UNAVAILABLE`, and rejects no row. |
+| `import` | A column that is not exactly a known field stops it with `UNAVAILABLE` unless the group answers by then (H59), and rejects no row. |
 | `backup` | It asks the group again after the last record. If that fails too, the manifest says so, and `restore` refuses to set its schedule. |
 
 No backup can have the current schedule then: the nodes that it cannot reach are a majority, and may have acknowledged an `expiry clear`.

@@ -58,7 +58,7 @@ func (c *backupCommand) Run(ctx context.Context, streams *streams) error {
 	config.OnProgress = newRecordReporter(streams, "Copied")
 	config.FetchStatus = func(ctx context.Context) (*lagboundv1.StatusResponse, bool, error) {
 		status, err := c.fetchStatus(ctx, config.Client)
-		return status.StatusResponse, status.refreshError == nil, err
+		return status.StatusResponse, status.isConfirmed, err
 	}
 	manifest, err := backup.Create(ctx, config)
 	if err != nil {

@@ -65,20 +65,20 @@ const metadataTimeout = 10 * time.Second
 // clusterStatus is a status, and whether its metadata is current.
 type clusterStatus struct {
 	*lagboundv1.StatusResponse
-	// refreshError, if not nil, is why the metadata is one node's copy, which may be out of date.
-	refreshError error
+	// isConfirmed is false if the metadata is one node's copy, which may be out of date.
+	isConfirmed bool
 }
 
 // fetchStatus returns a linearizable status, or else that of any node.
 func (f *clientFlags) fetchStatus(ctx context.Context, connection *client.Client) (clusterStatus, error) {
 	refreshContext, cancel := context.WithTimeout(ctx, min(cmp.Or(f.Timeout, metadataTimeout), metadataTimeout))
 	defer cancel()
-	status, refreshError := connection.Status(refreshContext, &lagboundv1.StatusRequest{Linearizable: true})
-	if client.GetCode(refreshError) != client.Unavailable || ctx.Err() != nil {
-		return clusterStatus{StatusResponse: status}, refreshError
+	status, err := connection.Status(refreshContext, &lagboundv1.StatusRequest{Linearizable: true})
+	if client.GetCode(err) != client.Unavailable || ctx.Err() != nil {
+		return clusterStatus{StatusResponse: status, isConfirmed: true}, err
 	}
-	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{})
-	return clusterStatus{status, refreshError}, err
+	status, err = connection.Status(ctx, &lagboundv1.StatusRequest{})
+	return clusterStatus{StatusResponse: status}, err
 }
 
 // printResponse prints response with --json, and otherwise text.

@@ -6,11 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/transfer"
 	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
@@ -62,7 +66,10 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 		config.Cluster, config.Schema = connection, schema
 		options := rowformat.ReadOptions{
 			Schema: config.Schema, Mode: c.Mode, IgnoredColumns: c.IgnoreColumns, PayloadColumns: c.PayloadColumns,
-			ListSeparator: c.ListSeparator, SchemaError: status.refreshError,
+			ListSeparator: c.ListSeparator,
+		}
+		if !status.isConfirmed {
+			options.ConfirmSchema = sync.OnceValue(func() error { return confirmSchema(ctx, connection, status.GetSchema()) })
 		}
 		if isDirectory {
 			config.Input, err = transfer.OpenParquetDirectory(c.File, options)
@@ -75,6 +82,15 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 		defer config.Input.Close()
 		return c.importRows(ctx, streams, config, name, format.GetPositionUnit())
 	})
+}
+
+// confirmSchema waits for the metadata group, and returns an error unless known has the current fields.
+func confirmSchema(ctx context.Context, connection *client.Client, known *lagboundv1.Schema) error {
+	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
+	if err == nil && !maps.Equal(status.GetSchema().GetFields(), known.GetFields()) {
+		return apierror.New(apierror.Unavailable, "the current schema has other fields")
+	}
+	return err
 }
 
 func (c *importCommand) selectInputFormat(isDirectory bool) (rowformat.Format, error) {

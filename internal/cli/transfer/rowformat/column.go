@@ -83,6 +83,15 @@ func (o *ReadOptions) resolveColumn(name string) (column, error) {
 	return o.resolveColumnWith(findColumn, name)
 }
 
+// isColumnName returns an error only if the result depends on a schema that is unavailable.
+func (o *ReadOptions) isColumnName(name string) (bool, error) {
+	_, err := o.resolveColumn(name)
+	if errors.Is(err, ErrUnconfirmedSchema) {
+		return false, err
+	}
+	return err == nil, nil
+}
+
 // differByFieldPrefix matches names such as price and fields.price. If a row has both, a flag selects only one.
 func differByFieldPrefix(first, second string) bool {
 	first, isFirstPrefixed := strings.CutPrefix(first, fieldPrefix)
@@ -110,8 +119,10 @@ func (o *ReadOptions) resolveColumnWith(findIndex func([]string, string) int, na
 		return newFieldColumn(field), nil
 	}
 	// The current schema may have this name, which takes precedence over an inexact match.
-	if o.SchemaError != nil {
-		return column{}, fmt.Errorf("%w: %w", ErrUnconfirmedSchema, o.SchemaError)
+	if o.ConfirmSchema != nil {
+		if err := o.ConfirmSchema(); err != nil {
+			return column{}, fmt.Errorf("%w: %w", ErrUnconfirmedSchema, err)
+		}
 	}
 	var matches []record.Field
 	names := []string{"id", "embedding", "payload"}

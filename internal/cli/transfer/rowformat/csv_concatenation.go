@@ -12,22 +12,24 @@ var separatorLinePattern = regexp.MustCompile(`^\x{FEFF}?sep=[,;\t|]\r?\n$`)
 
 // isHeader recognizes the header of a file that was appended to the first. It has the cell id,
 // and either that is in the id column, or most cells name columns.
-func (r *csvReader) isHeader(cells []string) bool {
+func (r *csvReader) isHeader(cells []string) (bool, error) {
 	idIndex := slices.IndexFunc(cells, isIDName)
 	if idIndex < 0 || len(cells) < 2 {
-		return false
+		return false, nil
 	}
 	var names []string
 	for _, text := range cells {
-		if _, err := r.options.resolveColumn(trimMark(text)); err == nil && findName(names, text) < 0 {
+		if isName, err := r.options.isColumnName(trimMark(text)); err != nil {
+			return false, err
+		} else if isName && findName(names, text) < 0 {
 			names = append(names, text)
 		}
 	}
 	expectedIndex := slices.Index(r.columns, column{idRole, "id"})
 	if trimMark(cells[idIndex]) == r.header[expectedIndex] && (idIndex == expectedIndex || 2*len(names) > len(cells)) {
-		return true
+		return true, nil
 	}
-	return len(names) > 1 && expectedIndex < len(cells) && slices.Contains(names, cells[expectedIndex])
+	return len(names) > 1 && expectedIndex < len(cells) && slices.Contains(names, cells[expectedIndex]), nil
 }
 
 func isIDName(text string) bool {
@@ -37,19 +39,26 @@ func isIDName(text string) bool {
 
 // endsWithOtherHeader reports whether the last line is a row without a line break, followed by a header that
 // differs from the current one. The row's last cell and the header's first one are then joined.
-func (r *csvReader) endsWithOtherHeader() bool {
+func (r *csvReader) endsWithOtherHeader() (bool, error) {
 	parts := strings.Split(strings.ReplaceAll(r.lines.line, `"`, ""), string(r.rows.Comma))
+	if !slices.ContainsFunc(parts, endsWithIDName) {
+		return false, nil
+	}
 	start := len(parts)
 	for ; start > 1; start-- {
-		if _, err := r.options.resolveColumn(strings.TrimSpace(parts[start-1])); err != nil {
+		if isName, err := r.options.isColumnName(strings.TrimSpace(parts[start-1])); err != nil {
+			return false, err
+		} else if !isName {
 			break
 		}
 	}
 	names := parts[start:]
-	hasID := findName(names, "id") >= 0 || strings.HasSuffix(normalizeName(parts[start-1]), "id")
+	hasID := findName(names, "id") >= 0 || endsWithIDName(parts[start-1])
 	isCurrent := slices.EqualFunc(names, r.header[1:], func(a, b string) bool { return normalizeName(a) == normalizeName(b) })
-	return len(names) > 0 && hasID && !isCurrent
+	return len(names) > 0 && hasID && !isCurrent, nil
 }
+
+func endsWithIDName(text string) bool { return strings.HasSuffix(normalizeName(text), "id") }
 
 func trimMark(text string) string { return strings.TrimPrefix(text, "\uFEFF") }
 

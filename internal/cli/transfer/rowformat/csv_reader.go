@@ -122,9 +122,13 @@ func (r *csvReader) ReadRow() (Row, error) {
 		if r.limit.N <= 0 {
 			return Row{}, fmt.Errorf("the row after line %d exceeds the limit of %d bytes: check it for an unclosed quote", r.lastLine, maxRowBytes)
 		}
-		if (err != nil || len(cells) > len(r.columns)) && !errors.Is(err, io.EOF) && r.endsWithOtherHeader() {
-			return Row{}, fmt.Errorf("line %d seems to end with the header of another file: "+
-				"end each file with a line break, or import the files separately", r.headerLine+r.lines.lineCount)
+		if (err != nil || len(cells) > len(r.columns)) && !errors.Is(err, io.EOF) {
+			if hasHeader, err := r.endsWithOtherHeader(); err != nil {
+				return Row{}, err
+			} else if hasHeader {
+				return Row{}, fmt.Errorf("line %d seems to end with the header of another file: "+
+					"end each file with a line break, or import the files separately", r.headerLine+r.lines.lineCount)
+			}
 		}
 		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
 			return r.convertSyntaxError(syntax)
@@ -138,9 +142,12 @@ func (r *csvReader) ReadRow() (Row, error) {
 			return Row{}, fmt.Errorf(`line %d starts a quoted cell that contains whole rows, which suggests a stray quote: `+
 				`enclose such a cell in quotes and write each " in it as "", or use JSON Lines`, r.lastLine)
 		case trimCells(cells) || separatorLinePattern.MatchString(r.lines.line):
-		case !r.isHeader(cells):
-			return r.decodeCells(cells), nil
 		default:
+			if isHeader, err := r.isHeader(cells); err != nil {
+				return Row{}, err
+			} else if !isHeader {
+				return r.decodeCells(cells), nil
+			}
 			if err := r.replaceHeader(cells); err != nil {
 				return Row{}, err
 			}

@@ -320,3 +320,23 @@ func TestFieldThatResemblesThePandasIndexIsImported(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 7, records[0].Fields["index_level_0"].GetInt64())
 }
+
+func TestLaterHeaderIsNoRowWithAnUnconfirmedSchema(t *testing.T) {
+	options := newOptions(t, record.DefaultFieldTypes)
+	options.ConfirmSchema = func() error { return os.ErrDeadlineExceeded }
+	const first = "id,seller,category\na,s1,shoes"
+	for _, header := range []string{"\nSeller,Category,id", "id,Category,Seller"} {
+		records, err := readRecords(CSV, first+header+"\nb,bags,s2", options)
+		require.ErrorIs(t, err, ErrUnconfirmedSchema, header)
+		require.Less(t, len(records), 2, header)
+	}
+	records, err := readRecords(CSV, first+"\nc,s3,shoes,excess\nseller,category,id\ns2,bags,b", options)
+	require.ErrorContains(t, err, "the row has 4 cells")
+	require.Len(t, records, 2)
+
+	options.ConfirmSchema = func() error { return nil }
+	records, err = readRecords(CSV, first+"\nSeller,Category,id\ns2,bags,b", options)
+	require.NoError(t, err)
+	require.Len(t, records, 2)
+	require.Equal(t, "b", records[1].Id)
+}

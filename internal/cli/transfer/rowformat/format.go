@@ -78,9 +78,9 @@ type Writer interface {
 // ReadOptions says how columns map to records.
 type ReadOptions struct {
 	Schema *record.Schema
-	// SchemaError, if not nil, is why Schema may lack declared fields.
-	SchemaError error
-	Mode        Mode
+	// ConfirmSchema is nil if Schema is current. Otherwise it returns an error unless Schema has every declared field.
+	ConfirmSchema func() error
+	Mode          Mode
 	// IgnoredColumns are dropped.
 	IgnoredColumns []string
 	// PayloadColumns become the members of a JSON object that is the payload.
