@@ -16,5 +16,5 @@ A purge request that may have waited through a pause of over 500 ms is refused t
 **Tests.** `TestAbandonedPurgeDoesNotStartAfterItsRepeat` and `TestAbandonedPurgeDoesNotStartAfterAPause`.
 
 **Cost.** The fix needs every node upgraded. A silent node delays the creation of a purge by 500 ms. Of two concurrent purges with one filter, one may get a retryable error.
-For 2 s after a pause, a node refuses purges on the connections that it had by then.
+For 2 s after a pause, a node refuses purges on the connections that it had by then, except for [retries](bug-H60-purge-refused-while-node-stalls.md).
 The first version of this fix caused H42 and L49.

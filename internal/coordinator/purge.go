@@ -47,12 +47,15 @@ func (c *Coordinator) CreatePurge(ctx context.Context, message *lagboundv1.Creat
 		}
 		return &lagboundv1.CreatePurgeResponse{Count: count}, nil
 	}
+	callID, _ := request.ComputeAdminID(ctx, message) // It is 0 for an invalid key, which is ignored.
+	ctx = inflight.WithCallID(ctx, callID)
 	// The client may have given up during the pause, and have written matching records since.
 	if !inflight.FindRecentPause(ctx).IsZero() {
+		inflight.RecordRefusal(ctx)
 		return nil, apierror.New(apierror.Unavailable,
 			"this node was paused, so the purge request may be outdated; send it again if it still applies")
 	}
-	// The idempotency key is ignored, because the metadata does not keep the purge ID for a repeated attempt.
+	// The idempotency key deduplicates nothing, because the metadata does not keep the purge ID for a repeated attempt.
 	subject := cluster.PurgeSubjectPrefix + string(filter.Encode())
 	ctx, err = c.newAdminContext(request.WithAdminKeys(ctx, nil), subject, message)
 	if err != nil {

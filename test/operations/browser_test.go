@@ -114,7 +114,10 @@ func TestDashboardShowsClusterAndSearches(t *testing.T) {
 	b.submitSearch("", `{"color": "red"}`)
 	b.waitForText("#search-error", "INVALID_ARGUMENT")
 
-	code, body = c.sendRequest("POST", c.nodes[1].GetURL("/v1/purges"), c.getToken("write"), `{"filter": {"seller": "expired"}}`)
+	waitUntil(t, func(collect *assert.CollectT) {
+		code, body = c.sendRequest("POST", c.nodes[1].GetURL("/v1/purges"), c.getToken("write"), `{"filter": {"seller": "expired"}}`)
+		require.NotContains(collect, body, "this node was paused")
+	})
 	require.Equal(t, http.StatusOK, code, body)
 	b.waitForText("#purges", "#1done7")
 	c.nodes[2].Kill()

@@ -1,7 +1,9 @@
 package operations
 
 import (
+	"context"
 	"net/http"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -11,6 +13,8 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
 
@@ -123,4 +127,35 @@ func TestAbandonedPurgeDoesNotStartAfterAPause(t *testing.T) {
 	require.NoError(t, paused.Signal(syscall.SIGCONT))
 	require.Equal(t, http.StatusServiceUnavailable, abandoned.readStatus())
 	requireSuccess(t, "purge", "--filter", `{"seller":"a"}`, "--endpoints", paused.GRPCAddress)
+}
+
+func TestPurgeIsRetriedAtANodeThatStallsRepeatedly(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	node, ctx := c.nodes[0], newContext(t)
+	createPurges := func() {
+		_, err := c.client.CreatePurge(ctx, &lagboundv1.CreatePurgeRequest{Filter: client.Filter{"seller": client.Equal("a")}})
+		require.NoError(t, err)
+		waitUntil(t, func(collect *assert.CollectT) {
+			status, response := c.sendRequest(http.MethodPost, node.GetURL("/v1/purges"), "", `{"filter":{"seller":"b"}}`)
+			require.Equal(collect, http.StatusOK, status, response)
+		})
+	}
+	createPurges() // This opens both connections.
+	stallNode := func() {
+		assert.NoError(t, node.Signal(syscall.SIGSTOP))
+		time.Sleep(600 * time.Millisecond)
+		assert.NoError(t, node.Signal(syscall.SIGCONT))
+	}
+	stallNode()
+	stallContext, cancel := context.WithCancel(ctx)
+	var stalls sync.WaitGroup
+	stalls.Go(func() {
+		for concurrent.Sleep(stallContext, time.Second) {
+			stallNode()
+		}
+	})
+	defer stalls.Wait()
+	defer cancel()
+	createPurges()
 }

@@ -82,6 +82,8 @@ type acceptedSocket struct {
 	openedAfter time.Time
 	// isOutdated is set once the socket may have been unread for more than maxSocketWait.
 	isOutdated atomic.Bool
+	// refusalTimes has the last RecordRefusal of each call ID. The mutex of pauses guards it.
+	refusalTimes map[uint64]time.Time
 }
 
 func (s *acceptedSocket) recordWait(start time.Time) {

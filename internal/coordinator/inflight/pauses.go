@@ -14,6 +14,7 @@ const (
 	minShortPause = 500 * time.Millisecond
 	// backlogDuration is how long after a short pause a request may be one that waited through it.
 	backlogDuration = 2 * time.Second
+	maxRefusalCount = 256
 )
 
 // pauseDetector notices when the process has not run for more than maxSocketWait or minShortPause.
@@ -68,7 +69,34 @@ func FindRecentPause(ctx context.Context) time.Time {
 	if d.shortPauseEnd.Before(socket.openedAfter) || d.runningAt.Sub(d.shortPauseEnd) > backlogDuration {
 		return time.Time{}
 	}
+	if callID, _ := ctx.Value(callIDKey{}).(uint64); !d.shortPauseEnd.After(socket.refusalTimes[callID]) {
+		return time.Time{}
+	}
 	return d.shortPauseStart
+}
+
+type callIDKey struct{}
+
+// WithCallID returns the context of an attempt that is sent only after all earlier ones with callID were refused.
+// The callID 0 identifies no call.
+func WithCallID(ctx context.Context, callID uint64) context.Context {
+	return context.WithValue(ctx, callIDKey{}, callID)
+}
+
+// RecordRefusal makes FindRecentPause ignore the pauses so far for later attempts of the call of ctx on its socket.
+func RecordRefusal(ctx context.Context) {
+	socket, _ := ctx.Value(socketKey{}).(*acceptedSocket)
+	callID, _ := ctx.Value(callIDKey{}).(uint64)
+	if socket == nil || callID == 0 {
+		return
+	}
+	d := socket.pauses
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if socket.refusalTimes == nil || len(socket.refusalTimes) == maxRefusalCount {
+		socket.refusalTimes = map[uint64]time.Time{}
+	}
+	socket.refusalTimes[callID] = d.runningAt
 }
 
 // hasPausedSince is also right if the caller is the first goroutine to run after a pause.

@@ -74,7 +74,7 @@ func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
 			return err
 		}
 	}
-	if m.role == auth.Admin {
+	if m.role == auth.Admin || m.class == inflight.Control {
 		ctx = request.WithAdminKeys(ctx, metadata.ValueFromIncomingContext(ctx, lagboundv1.IdempotencyKeyHeader))
 	}
 	reservation, err := m.server.limiter.Admit(ctx, m.class)

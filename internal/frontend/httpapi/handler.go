@@ -78,6 +78,10 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	var failure *apierror.Error
 	if err := h.dispatch(e); err != nil {
 		failure = e.class.ConvertError(err)
+		if failure.Code == apierror.Unavailable && !inflight.FindRecentPause(request.Context()).IsZero() {
+			// Only a new connection shows that the retry did not wait through the pause too.
+			writer.Header().Set("Connection", "close")
+		}
 		e.writeError(failure)
 	}
 	e.requests.Record(start, failure)
