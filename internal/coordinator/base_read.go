@@ -61,7 +61,7 @@ func (s *session) readRecords(ctx context.Context, read baseRead, visit recordVi
 	if read.withEmbedding {
 		recordBytes += 4 * s.schema.Dimensions
 	}
-	roundBytes := int(min(maxRoundBytes, s.memory.budget.Limit()/8/roundCopies))
+	roundBytes := s.getRoundBytes()
 	for len(pending) > 0 {
 		if readCount := len(read.keys) - len(pending); readCount > 0 {
 			if err := s.memory.checkRoomForResponse(s.memory.usedBytes * int64(len(read.keys)) / int64(readCount)); err != nil {
@@ -169,4 +169,9 @@ func (s *session) assignKeys(read baseRead, pending []int) []routing.Assignment 
 		}
 	}
 	return s.router.Assign(ranges)
+}
+
+// getRoundBytes returns the limit on the responses of one round.
+func (s *session) getRoundBytes() int {
+	return int(min(maxRoundBytes, s.memory.budget.Limit()/8/roundCopies))
 }

@@ -159,3 +159,33 @@ func TestGroupedSearchOfOutdatedNodesNeedsBoundedMemory(t *testing.T) {
 		require.Equal(t, listIDs(0, 20), f.searchOrigin(&lagboundv1.SearchRequest{K: new(uint32(24)), GroupBy: groupBy}))
 	})
 }
+
+func TestLongScanIsRefusedEarlyOrFinishes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		var operations []*lagboundv1.Operation
+		for _, id := range listIDs(0, 10_000) {
+			operations = append(operations, newPut(id, 1, 1, 0, 0, 0))
+		}
+		f.mustWrite(operations...)
+		const budgetBytes = 4 << 20
+		coordinator := f.startCoordinatorWithBudget(1, budgetBytes)
+		budget, successCount, refusalCount := coordinator.budget, 0, 0
+		for otherBytes := int64(0); otherBytes < budgetBytes; otherBytes += budgetBytes / 16 {
+			require.NoError(t, budget.TryReserve(otherBytes))
+			_, err := coordinator.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: make([]float32, 4), Exact: true})
+			budget.Release(otherBytes)
+			if readCount, _ := f.takeSearchCost(); err == nil {
+				successCount++
+			} else {
+				refusalCount++
+				requireCode(t, apierror.Overloaded, err)
+				require.LessOrEqual(t, readCount*(candidateBytes+seenKeyBytes), budgetBytes/16, otherBytes)
+			}
+			waitUntilReleased(t, budget)
+		}
+		require.GreaterOrEqual(t, successCount, 8)
+		require.Positive(t, refusalCount)
+	})
+}

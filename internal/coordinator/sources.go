@@ -137,6 +137,9 @@ func (c *collector) widenSources(ctx context.Context, neededCount int) error {
 
 // runScans runs scans in parallel, and adds their sources.
 func (c *collector) runScans(ctx context.Context, scans []assignedScan) error {
+	if err := c.reserveLongScan(scans); err != nil {
+		return err
+	}
 	size := 0
 	for i := range scans {
 		size += (scans[i].limit + scans[i].expectedSpareCount) * candidateBytes
