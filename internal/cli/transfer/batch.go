@@ -39,6 +39,10 @@ type batch struct {
 	// firstDigest and firstID are those of the input's first row. Only the first batch has them. An invalid row has no id.
 	firstDigest []byte
 	firstID     string
+	// firstSourceDigest is Input.hashFirstRowSource.
+	firstSourceDigest []byte
+	// streamLength is the length of the whole input if mayBeTruncated is set.
+	streamLength int64
 	// sentAt precedes every attempt, of any run, whose outcome is unknown.
 	sentAt time.Time
 
@@ -105,7 +109,9 @@ func (r *batchReader) readBatch() *batch {
 			break
 		}
 		r.queuedRows = slices.Delete(r.queuedRows, 0, 1)
-		result.mayBeTruncated = row.mayBeTruncated
+		if result.mayBeTruncated = row.mayBeTruncated; row.mayBeTruncated {
+			result.streamLength = r.input.stream.byteCount
+		}
 		result.rowCount++
 		result.end.Position = row.Position
 		r.encoded = binary.AppendVarint(r.encoded[:0], row.Position)
@@ -114,7 +120,7 @@ func (r *batchReader) readBatch() *batch {
 		}
 		r.digest.Write(r.encoded)
 		if r.rowCount+result.rowCount == 1 {
-			result.firstDigest = r.digest.Sum(nil)
+			result.firstDigest, result.firstSourceDigest = r.digest.Sum(nil), r.input.hashFirstRowSource(row.Position)
 			if row.Err == nil {
 				result.firstID = row.Operation.Id
 			}

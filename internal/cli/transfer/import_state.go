@@ -45,6 +45,8 @@ type importState struct {
 	IsComplete  bool   `json:"complete"`
 	// FirstID is the id of the first row, or empty if that is invalid.
 	FirstID string `json:"first_id,omitempty"`
+	// FirstSourceDigest recognizes the first row if other flags or another schema decode it differently.
+	FirstSourceDigest []byte `json:"first_source_digest,omitempty"`
 }
 
 // sentBatch is what is known about an unfinished batch.
@@ -56,6 +58,8 @@ type sentBatch struct {
 	Outcomes string `json:"outcomes"`
 	// MayBeTruncated lets a resumed run find another row here.
 	MayBeTruncated bool `json:"may_be_truncated,omitempty"`
+	// StreamLength is then the number of bytes in the stream. Only a longer one has more of that row.
+	StreamLength int64 `json:"stream_length,omitempty"`
 }
 
 // listBoundaries returns the row counts at which the batches of earlier runs start or end.
@@ -101,7 +105,7 @@ func (i *importer) loadState(ctx context.Context) error {
 
 // checkFirstBatch starts a new run if the checkpoint is that of a complete import with another first row.
 func (i *importer) checkFirstBatch(ctx context.Context, first *batch) (err error) {
-	if i.state.IsComplete && (i.state.mayBeFirstRowPrefix(first) || bytes.Equal(i.state.FirstDigest, first.firstDigest)) {
+	if i.state.IsComplete && (i.state.mayBeFirstRowPrefix(first) || i.state.hasFirstRow(first)) {
 		return i.checkSameCluster(ctx)
 	}
 	// Such a stream may be the error message of a producer whose next attempt needs the checkpoint.
@@ -113,8 +117,17 @@ func (i *importer) checkFirstBatch(ctx context.Context, first *batch) (err error
 	}
 	if i.state.Finished.RowCount == 0 || i.state.FirstDigest == nil {
 		i.state.FirstDigest, i.state.FirstID = first.firstDigest, first.firstID
+		i.state.FirstSourceDigest = first.firstSourceDigest
 	}
 	return err
+}
+
+// hasFirstRow reports whether first starts with the checkpoint's first row. Until a row is imported, flags may change.
+func (s *importState) hasFirstRow(first *batch) bool {
+	// The id of a row with several lines may follow the first of them.
+	hasOtherID := s.FirstID != "" && first.firstID != "" && s.FirstID != first.firstID
+	return bytes.Equal(s.FirstDigest, first.firstDigest) ||
+		len(s.SampleIDs) > 0 && !hasOtherID && bytes.Equal(s.FirstSourceDigest, first.firstSourceDigest)
 }
 
 // mayBeFirstRowPrefix reports whether first may be the checkpoint's first row, truncated. That can be valid CSV.
@@ -170,6 +183,10 @@ func (s *importState) restoreOutcomes(next *batch) error {
 	case !isListed && next.countEarlierRows() < s.UnlistedRowCount:
 		sent.SentAt, sent.Outcomes = s.UnlistedSentAt, strings.Repeat(string(outcomeUnknown), len(next.updates))
 	case sent.MayBeTruncated && !bytes.Equal(sent.End.Digest, next.end.Digest):
+		if next.mayBeTruncated && next.streamLength <= sent.StreamLength {
+			return fmt.Errorf("%w: row %d differs, and the input has %d bytes where an earlier run read %d",
+				ErrNotResumable, next.end.RowCount, next.streamLength, sent.StreamLength)
+		}
 		return nil
 	case isListed && (!bytes.Equal(sent.End.Digest, next.end.Digest) || len(sent.Outcomes) != len(next.updates)):
 		return newChangedRowsError(next.end.RowCount)
@@ -197,7 +214,7 @@ func (s *importState) recordOutcomes(b *batch, isInFlight bool) {
 		outcomes[index], hasEffect = byte(outcome), hasEffect || outcome != outcomeNotApplied
 	}
 	if hasEffect {
-		s.Sent[b.countEarlierRows()] = sentBatch{b.end, b.sentAt, string(outcomes), b.mayBeTruncated}
+		s.Sent[b.countEarlierRows()] = sentBatch{b.end, b.sentAt, string(outcomes), b.mayBeTruncated, b.streamLength}
 	} else {
 		delete(s.Sent, b.countEarlierRows())
 	}

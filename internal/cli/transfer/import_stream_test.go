@@ -186,3 +186,42 @@ func TestStreamResumesAfterALineBreakInsideARow(t *testing.T) {
 		require.EqualValues(t, 2, f.prices["b"])
 	}
 }
+
+func TestShorterRetryKeepsTheLastRow(t *testing.T) {
+	f := newResumeFixture(t)
+	const rows = "id,price\nm1,1\nm2,1500"
+	for _, length := range []int{len(rows) - 1, len(rows), len(rows) - 2, len(rows) - 6, len(rows)} {
+		hasWholeRow := f.prices["m2"] == 1500
+		f.rows = rows[:length]
+		if _, err := f.runImport(); hasWholeRow && length < len(rows) {
+			require.ErrorIs(t, err, ErrNotResumable)
+			require.EqualValues(t, 1500, f.prices["m2"])
+		} else {
+			require.NoError(t, err)
+		}
+	}
+	require.EqualValues(t, 1500, f.prices["m2"])
+}
+
+func TestOtherFlagsDoNotRestartAFinishedStream(t *testing.T) {
+	for format, rows := range map[rowformat.Format]string{
+		rowformat.CSV:       "\nid,price,seller\nm1,1,s\nm2,2,s\n",
+		rowformat.JSONLines: `{"id":"m1","price":1,"color":"red"}` + "\n" + `{"id":"m2","price":2}` + "\n",
+	} {
+		f := newResumeFixture(t)
+		f.format, f.rows = format, rows
+		_, err := f.runImport()
+		require.NoError(t, err)
+		f.prices["m2"] = 99
+		for _, options := range []rowformat.ReadOptions{
+			{Schema: f.Schema, Mode: rowformat.Replace, IgnoredColumns: []string{"color"}},
+			{Schema: f.Schema, IgnoredColumns: []string{"seller", "color"}},
+		} {
+			f.Input, err = OpenInput(strings.NewReader(rows), format, options)
+			require.NoError(t, err)
+			_, err = Import(t.Context(), f.ImportConfig)
+			require.ErrorIs(t, err, ErrNotResumable)
+			require.EqualValues(t, 99, f.prices["m2"])
+		}
+	}
+}

@@ -1,6 +1,8 @@
 package transfer
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -25,6 +27,10 @@ type Input struct {
 	stream *countingReader
 	// hasDelimitedRows says that no prefix of a valid row is valid.
 	hasDelimitedRows bool
+	// text is nil unless the source is JSON Lines or CSV.
+	text *countingReader
+	// spoolDigest is that of a Parquet stream.
+	spoolDigest []byte
 }
 
 type countingReader struct {
@@ -32,11 +38,16 @@ type countingReader struct {
 	byteCount int64
 	lastByte  byte
 	hasEnded  bool
+	// prefix holds what was read, and is nil once the first row is known.
+	prefix *bytes.Buffer
 }
 
 func (r *countingReader) Read(buffer []byte) (int, error) {
 	count, err := r.Reader.Read(buffer)
 	r.byteCount += int64(count)
+	if r.prefix != nil {
+		r.prefix.Write(buffer[:count])
+	}
 	if count > 0 {
 		r.lastByte = buffer[count-1]
 	}
@@ -47,6 +58,22 @@ func (r *countingReader) Read(buffer []byte) (int, error) {
 // hasEndedInsideLine reports whether the source is a stream that has ended without a line feed.
 func (i *Input) hasEndedInsideLine() bool {
 	return i.stream != nil && i.stream.hasEnded && i.stream.lastByte != '\n'
+}
+
+// hashFirstRowSource returns a digest that no flag and no schema affects. For text it is that of the
+// lines up to position, where the first row starts. It may be called once.
+func (i *Input) hashFirstRowSource(position int64) []byte {
+	digest := sha256.New()
+	if i.text == nil {
+		fmt.Fprintf(digest, "%s%s", i.identity, i.spoolDigest)
+		return digest.Sum(nil)
+	}
+	for range position {
+		line, _ := i.text.prefix.ReadBytes('\n')
+		fmt.Fprintf(digest, "%s\n", bytes.TrimRight(line, "\r\n"))
+	}
+	i.text.prefix = nil
+	return digest.Sum(nil)
 }
 
 // OpenInput reads the header of source, which stays open after Close. A Parquet
@@ -69,6 +96,9 @@ func OpenInput(source io.Reader, format rowformat.Format, options rowformat.Read
 	}
 	if !isFile {
 		input.stream = counter
+	}
+	if format != rowformat.Parquet {
+		input.text, counter.prefix = counter, new(bytes.Buffer)
 	}
 	var err error
 	switch {
@@ -103,10 +133,12 @@ func (i *Input) spoolParquet(source io.Reader, options rowformat.ReadOptions) er
 	if err := os.Remove(spool.Name()); err != nil {
 		return err
 	}
-	size, err := io.Copy(spool, source)
+	digest := sha256.New()
+	size, err := io.Copy(spool, io.TeeReader(source, digest))
 	if err != nil {
 		return err
 	}
+	i.spoolDigest = digest.Sum(nil)
 	return i.openParquet(spool, size, options)
 }
 

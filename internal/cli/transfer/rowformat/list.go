@@ -14,7 +14,12 @@ import (
 // defaultListSeparator is the only common separator that keywords such as "41,5" rarely contain.
 const defaultListSeparator = "|"
 
+// postgresElementExpression matches an element as PostgreSQL prints it. An apostrophe is an ordinary character there.
+const postgresElementExpression = `(?:[^\s,"\\{}]+|"(?:[^"\\]|\\.)*")`
+
 var (
+	postgresElementPattern = regexp.MustCompile(postgresElementExpression)
+	postgresArrayPattern   = regexp.MustCompile(`^\{` + postgresElementExpression + `(?:,` + postgresElementExpression + `)*\}$`)
 	// nullElements are the unquoted forms of a missing element in JSON, SQL, Python and pandas.
 	nullElements = []string{"null", "NULL", "None", "nan", "NaN", "<NA>"}
 	// numberArrayPattern matches what NumPy prints between the brackets of several numbers.
@@ -38,6 +43,8 @@ func ParseKeywordList(text, separator string) ([]string, error) {
 		return nil, nil
 	case isBracketed && text[0] == '[' && numberArrayPattern.MatchString(strings.TrimSpace(content)):
 		return parseNumberArray(content, separator)
+	case strings.Contains(content, "'") && postgresArrayPattern.MatchString(text):
+		return parseArrayOrSet(content)
 	case isBracketed && (text[0] != '(' || separator == "," && isParenthesizedList(content)):
 		return parseElements(content, parseUnquotedElement)
 	case isBracketed && tuplePattern.MatchString(text):
@@ -74,6 +81,27 @@ func parseNumberArray(content, separator string) ([]string, error) {
 			`set --list-separator to " " to split it, or to %q`, content, defaultListSeparator)
 	}
 	return numbers, nil
+}
+
+// parseArrayOrSet parses the content of an array from PostgreSQL, which may also be a set from Python.
+func parseArrayOrSet(content string) ([]string, error) {
+	elements := postgresElementPattern.FindAllString(content, -1)
+	if keywords, err := parseElements(content, parseLiteral); err == nil && len(keywords) == len(elements) {
+		return keywords, nil
+	} else if err == nil {
+		return nil, fmt.Errorf(" is \"{%.64s}\", whose apostrophes may be quotes or text: write the list as JSON", content)
+	}
+	for index, element := range elements {
+		parseElement := parseUnquotedElement
+		if element[0] == '"' {
+			parseElement = unquoteElement
+		}
+		var err error
+		if elements[index], err = parseElement(element); err != nil {
+			return nil, fmt.Errorf("[%d]%w", index, err)
+		}
+	}
+	return elements, nil
 }
 
 func parseLiteral(text string) (string, error) { return parseKeyword(cell{text: text, isJSON: true}) }
