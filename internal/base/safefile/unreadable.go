@@ -1,6 +1,7 @@
 package safefile
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
@@ -14,11 +15,12 @@ const (
 	readRetryCount = 2
 	readRetryDelay = 100 * time.Millisecond
 	probeName      = "write-probe"
+	probeBytes     = 16 << 10
 )
 
 // NewDamageReportingFS returns a file system whose reads match ErrCorrupt if they keep failing with
 // EIO, which is how a drive reports a damaged sector. A volume that is unavailable also fails with
-// EIO, but is intact. So a failure counts only if a file in probeDirectory could just be synced.
+// EIO, but is intact. So a failure counts only if a file in probeDirectory could just be written and read.
 func NewDamageReportingFS(fs vfs.FS, probeDirectory string) vfs.FS {
 	return &damageReportingFS{FS: fs, probePath: fs.PathJoin(probeDirectory, probeName)}
 }
@@ -31,14 +33,26 @@ type damageReportingFS struct {
 
 func (f *damageReportingFS) Unwrap() vfs.FS { return f.FS }
 
+// isVolumeAvailable stores a block and reads it from the device. An empty file would prove too little: it
+// needs no data device, and a volume may accept writes into a cache while it serves no reads.
 func (f *damageReportingFS) isVolumeAvailable() bool {
 	f.probeMutex.Lock()
 	defer f.probeMutex.Unlock()
 	file, err := f.FS.Create(f.probePath, vfs.WriteCategoryUnspecified)
-	if err == nil {
-		err = errors.Join(file.Sync(), file.Close(), f.Remove(f.probePath))
+	if err != nil {
+		return false
 	}
-	return err == nil || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	// A file system may store a compressible block with its metadata, or not at all.
+	block := make([]byte, probeBytes)
+	_, _ = rand.Read(block) // It never fails.
+	if _, err = file.Write(block); err == nil {
+		err = file.Sync()
+	}
+	if err == nil {
+		EvictCleanPages(file, 0)
+		_, err = file.ReadAt(block, 0)
+	}
+	return errors.Join(err, file.Close(), f.Remove(f.probePath)) == nil
 }
 
 func readWithRetries[T any](f *damageReportingFS, read func() (T, error)) (T, error) {

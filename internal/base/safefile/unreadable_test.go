@@ -14,13 +14,15 @@ func TestOnlyALastingReadErrorOfAnAvailableVolumeIsDamage(t *testing.T) {
 	for name, test := range map[string]struct {
 		failureCount   int
 		syncError      error
+		probeReadError error
 		expectedError  error
 		expectedDamage bool
 	}{
-		"transient error":    {readRetryCount, nil, nil, false},
-		"bad sector":         {100, nil, syscall.EIO, true},
-		"on a full disk":     {100, syscall.ENOSPC, syscall.EIO, true},
-		"unavailable volume": {100, syscall.EIO, syscall.EIO, false},
+		"transient error":     {readRetryCount, nil, nil, nil, false},
+		"bad sector":          {100, nil, nil, syscall.EIO, true},
+		"on a full disk":      {100, syscall.ENOSPC, nil, syscall.EIO, false},
+		"unavailable volume":  {100, syscall.EIO, nil, syscall.EIO, false},
+		"only writes succeed": {100, nil, syscall.EIO, syscall.EIO, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -31,6 +33,8 @@ func TestOnlyALastingReadErrorOfAnAvailableVolumeIsDamage(t *testing.T) {
 				case operation.Kind == errorfs.OpFileRead && test.failureCount > 0:
 					test.failureCount--
 					return syscall.EIO
+				case operation.Kind == errorfs.OpFileReadAt:
+					return test.probeReadError
 				case operation.Kind == errorfs.OpFileSync:
 					return test.syncError
 				}
