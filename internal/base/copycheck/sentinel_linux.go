@@ -9,7 +9,8 @@ import (
 )
 
 // A file's sentinel is a block that is allocated far beyond its end. A copy has none, and a tool that
-// overwrites the file frees it, because it truncates the file. chown and chmod leave it.
+// restores a shorter version frees it, because it truncates the file. chown and chmod leave it.
+// So each write that the owner relies on must increase the file's size.
 const (
 	sentinelOffset = 1 << 36
 	sentinelBytes  = 4096

@@ -100,7 +100,7 @@ func TestEntriesSyncedAfterAFailedSyncSurviveAReboot(t *testing.T) {
 	require.NoError(t, log.Close())
 }
 
-// appendUntilFailure is one process, which fills and recycles segments. It returns its last acknowledged index, or 0.
+// appendUntilFailure is one process, which fills and removes segments. It returns its last acknowledged index, or 0.
 func appendUntilFailure(config wal.Config) (acknowledgedIndex uint64) {
 	results := make(chan error, 2)
 	config.OnFailure = func(err error) { results <- err }
@@ -123,7 +123,7 @@ func appendUntilFailure(config wal.Config) (acknowledgedIndex uint64) {
 	return acknowledgedIndex
 }
 
-// The failures also hit rotations, recycled segments, directories, and the rewrite of the last frame.
+// The failures also hit rotations, directories, and the rewrite of the last frame.
 func TestAcknowledgedEntriesSurviveAnyTwoFailedSyncs(t *testing.T) {
 	for processCount := 1; processCount <= 3; processCount++ {
 		disk.VisitSyncFailures(func(filesystem *disk.Disk, failSyncs func(), name string) {

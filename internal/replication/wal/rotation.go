@@ -67,16 +67,13 @@ func (l *Log) rotateSegment() error {
 }
 
 func (l *Log) removeFile(old *segment) error {
-	name := formatSegmentName(old.number)
 	failpoint.Reach("wal/before-remove")
-	if l.writer.spareName == "" && !old.isLegacy {
-		l.writer.spareName = name
-		return nil
-	}
-	return l.config.FS.Remove(l.getPath(name))
+	return l.config.FS.Remove(l.getPath(formatSegmentName(old.number)))
 }
 
-func (l *Log) createSegmentFile(next *segment) (err error) {
+// createSegmentFile never reuses a file. Each frame must increase the file's size, so that a
+// restore in place can remove it only by a truncation, which also removes the sentinel.
+func (l *Log) createSegmentFile(next *segment) error {
 	previous := l.writer
 	l.writer = segmentWriter{segment: next, salt: rand.Uint64() | 1, preallocatedBytes: l.getSegmentBytes()}
 	if previous.file != nil {
@@ -84,18 +81,11 @@ func (l *Log) createSegmentFile(next *segment) (err error) {
 			return err
 		}
 	}
-	var file vfs.File
-	if previous.spareName != "" {
-		file, err = l.config.FS.ReuseForWrite(l.getPath(previous.spareName), l.getPath(temporaryName), vfs.WriteCategoryUnspecified)
-	} else {
-		file, err = l.config.FS.Create(l.getPath(temporaryName), vfs.WriteCategoryUnspecified)
-	}
+	file, err := l.config.FS.Create(l.getPath(temporaryName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	l.writer.file, l.writer.isRecycled = file, previous.spareName != ""
-	// The previous content may be cached in large folios, each of which a small frame would dirty whole.
-	safefile.EvictCleanPages(file, 0)
+	l.writer.file = file
 	// Not every file system can preallocate, and a full disk fails a later write.
 	_ = file.Preallocate(0, l.writer.preallocatedBytes)
 	copycheck.AddSentinel(l.config.FS, l.getPath(temporaryName))

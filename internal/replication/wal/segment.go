@@ -26,8 +26,8 @@ const (
 
 	// A frame header holds the segment's salt (8 bytes), the sync counter (8),
 	// the payload's size (4) and checksum (4), and its own checksum (4). The
-	// random salt tells frames from entry data and from a recycled file's
-	// previous content.
+	// random salt tells frames from entry data and from the previous content
+	// of a file that an earlier release recycled.
 	frameHeaderBytes = 28
 	// The sync marker lies between the segment's header and its first frame. It is a frame header
 	// with the salt's complement, and with the end of the synced frames as its counter. Salts are
@@ -45,8 +45,6 @@ type segment struct {
 	// size is the end of the last intact frame.
 	size int64
 	file vfs.File
-	// isLegacy means that an earlier release wrote the file, which may have allocated far more than its size.
-	isLegacy bool
 }
 
 func (s *segment) readAt(data []byte, offset int64) error {
@@ -70,11 +68,6 @@ type segmentWriter struct {
 	preallocatedBytes int64
 	buffer            []byte
 	syncMarker        [frameHeaderBytes]byte
-	// spareName is an obsolete segment's file, kept because overwriting it
-	// needs no file system metadata in each sync.
-	spareName string
-	// isRecycled means that file was a spare, so stale bytes follow the frames.
-	isRecycled bool
 }
 
 // beginFrame returns a buffer to append the payload to.
@@ -113,10 +106,6 @@ func (w *segmentWriter) encodeSyncMarker(syncedSize int64) []byte {
 func (w *segmentWriter) writeFrame(frame []byte, counter uint64) error {
 	putFrameHeader(frame, w.salt, counter)
 	end := w.segment.size + int64(len(frame))
-	if w.isRecycled {
-		// The kernel would read the rest of a page that the frame covers only in part.
-		frame = append(frame, make([]byte, -end&(pageBytes-1))...)
-	}
 	if end > w.preallocatedBytes {
 		// XFS would allocate more than the segment's size for this write, and never free it.
 		_ = w.file.Preallocate(w.segment.size, int64(len(frame)))
@@ -172,9 +161,7 @@ func newFrameReader(s *segment) (*frameReader, error) {
 		return nil, err
 	}
 	r := &frameReader{segment: s, fileSize: info.Size(), offset: int64(segmentHeaderBytes)}
-	if marker := header[segmentHeaderBytes:]; marker[0]&1 != 0 {
-		s.isLegacy = true
-	} else {
+	if marker := header[segmentHeaderBytes:]; marker[0]&1 == 0 {
 		if !isValidHeader(marker) {
 			return nil, fmt.Errorf("%w: segment %d has an invalid sync marker", ErrCorrupt, s.number)
 		}
