@@ -8,7 +8,7 @@ later start exited. The cleaner, and a compaction of the saved results, retried 
 **Cause.** Only a wrong checksum or a missing or short file counted as damage.
 
 **Fix.** All of a node's reads pass through `safefile.NewDamageReportingFS`. A read that fails three times with `EIO` is `ErrCorrupt`, so each
-caller handles it as it does a wrong checksum. Before each retry a probe file must sync, because an outage of shared storage also
+caller handles it as it does a wrong checksum. Before each retry a probe file must sync and be [readable](bug-H61-read-outage-retires-all-nodes.md), because an outage of shared storage also
 gives `EIO`, and must not make every node set intact data aside. `resultstore` reports a background error that is `ErrCorrupt`.
 A node that cannot read its metadata uses the state in memory to decide whether it has the only copy.
 

@@ -10,6 +10,8 @@ because the file was preallocated.
 **Fix.** The writer preallocates that frame's range first. Segments of earlier releases are deleted instead of recycled, so that
 their excess goes too.
 
+No segment is recycled since [L61](bug-L61-restore-taken-for-chown.md).
+
 **Tests.** `TestEveryFrameIsWrittenToPreallocatedSpace`, `TestSegmentOfAnEarlierReleaseIsNotRecycled`, and the tester's script on XFS.
 
 **Cost.** One more `fallocate` per segment.
