@@ -8,7 +8,6 @@ Model testers collected these from the documents, the journal and the code of 0.
 | K5 | A split while any node runs 0.3.0 can leave the child's records on one disk, or the child without a leader. | stated |
 | K12 | Files from different times are not detected if only 0.3.0 wrote them, or if a stamp is over 1,024 starts old. The only voter after a recovery is set aside if it also loses all its metadata. | stated |
 | K13 | After `recover`, "lost" nodes that reach only each other acknowledge writes that are discarded. `recover` refuses survivors that missed a split. | stated |
-| K14 | A divergence that is not found before a split is copied to all of the child's replicas. A wrong majority replaces the right replica. | suspected |
 | K16 | A discarded 60-node run reported stale versions. The driver was blamed, without proof. It did not repeat on 15 to 20 nodes. | observed once |
 | K18 | Replicas that differ without an agreeing majority keep answering, and are never repaired. Digests omit saved results and retained changes. | stated |
 | K25 | After a suspend that stops the monotonic clock, a replica answers bounded queries from an index that is older than the bound. | suspected |

@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	comparisonTimeout = 500 * time.Millisecond
 	// verdictTimeout bounds the wait for a voter that responds, but is far behind.
 	verdictTimeout = 2 * time.Second
+	// digestWaitTimeout bounds a snapshot's wait for a voter's digest, below the time after which its stream stalls.
+	digestWaitTimeout = 10 * time.Second
 )
 
 type replicaKey struct{ shardID, replicaID uint64 }
@@ -41,6 +44,34 @@ func (r *Replica) waitForVerdict() {
 	for isRunning := true; isRunning; isRunning = concurrent.Sleep(ctx, barrierRetryDelay) {
 		if r.set.compareDigests(r) {
 			return
+		}
+	}
+}
+
+// confirmSnapshot repeats the comparison until it covers the records of state, and returns an error if they
+// must not be copied. The digests from before a split do not count: each half computes its own from the records.
+func (r *Replica) confirmSnapshot(state *store.ShardState) error {
+	var splitIndex uint64
+	if count := len(state.Splits); count > 0 {
+		splitIndex = state.Splits[count-1].Index
+	}
+	startedAt := time.Now()
+	for computingAt := startedAt; ; {
+		r.set.compareDigests(r)
+		r.digest.mutex.Lock()
+		isPending, isComputing := r.digest.tracker.GetPendingComparisons(splitIndex)
+		r.digest.mutex.Unlock()
+		if isComputing {
+			computingAt = time.Now()
+		}
+		if err := r.checkSnapshotSource(); err != nil || !isPending || time.Since(computingAt) > verdictTimeout {
+			return err
+		}
+		if isComputing && time.Since(startedAt) > digestWaitTimeout {
+			return errDigestPending
+		}
+		if !concurrent.Sleep(r.ctx, barrierRetryDelay) {
+			return r.ctx.Err()
 		}
 	}
 }

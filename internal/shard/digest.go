@@ -12,10 +12,14 @@ import (
 )
 
 var (
-	errNotCompared = errors.New("the replica has restarted, and has yet to compare its digest with its peers")
-	errDiverged    = errors.New("the replica differs from the majority of its shard, and is being replaced")
-	errDisputed    = errors.New("the replica differs from another, and no majority of its shard agrees")
+	errNotCompared   = errors.New("the replica has restarted, and has yet to compare its digest with its peers")
+	errDiverged      = errors.New("the replica differs from the majority of its shard, and is being replaced")
+	errDisputed      = errors.New("the replica differs from another, and no majority of its shard agrees")
+	errDigestPending = errors.New("the replica has yet to be compared with a voter that is computing its digest")
 )
+
+// digestScanTimeout is the duration of one scan after which peers no longer wait for this node's digests.
+const digestScanTimeout = time.Minute
 
 // digestState is what a replica knows about the equality of its shard's replicas.
 type digestState struct {
@@ -23,6 +27,8 @@ type digestState struct {
 	verdict atomic.Int32
 	// needsComparison is set from a restart until the first comparison after a read barrier.
 	needsComparison atomic.Bool
+	// hasFailedScan means that the last attempt to complete the digest failed, as on a full disk.
+	hasFailedScan atomic.Bool
 
 	// verdictMutex serializes changes of verdict, and is taken before mutex.
 	verdictMutex sync.Mutex
@@ -101,6 +107,10 @@ func (r *Replica) GetDigests() *peerpb.ReplicaDigests {
 	r.digest.mutex.Lock()
 	defer r.digest.mutex.Unlock()
 	digests.Samples = r.digest.tracker.ListSamples()
+	if count := len(digests.Samples); count > 0 && digests.Samples[count-1].GetContentHash() == 0 {
+		startedAt := r.set.digestScanStartedAt.Load()
+		digests.IsComputing = !r.digest.hasFailedScan.Load() && (startedAt == nil || time.Since(*startedAt) < digestScanTimeout)
+	}
 	return digests
 }
 
@@ -144,10 +154,13 @@ func (s *Set) completeDigests() {
 			if _, digest := s.config.Store.GetDigest(replica.id); digest.IsComplete {
 				continue
 			}
+			s.digestScanStartedAt.Store(new(time.Now()))
 			err := s.config.Store.RecomputeDigest(replica.id, func() error {
 				yielder.YieldIfDue()
 				return replica.ctx.Err()
 			})
+			s.digestScanStartedAt.Store(nil)
+			replica.digest.hasFailedScan.Store(err != nil)
 			if err != nil && replica.ctx.Err() == nil {
 				s.config.Logger.Warn("could not compute a digest, and will retry", "shard", replica.id, "error", err)
 			}

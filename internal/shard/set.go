@@ -64,6 +64,8 @@ type Set struct {
 	isOpen atomic.Bool
 	// divergedAt is the Unix time at which a replica was last found to have diverged.
 	divergedAt atomic.Int64
+	// digestScanStartedAt is nil while completeDigests scans no replica.
+	digestScanStartedAt atomic.Pointer[time.Time]
 	// lastRead is about the time of the latest RecordRead.
 	lastRead atomic.Pointer[time.Time]
 }

@@ -53,11 +53,11 @@ func (s *outgoingSnapshot) writeInOrder(destination io.Writer, order store.Recor
 	if err := s.Encode(counter, order); err != nil {
 		return counter.byteCount, err
 	}
-	s.replica.waitForVerdict()
+	err := s.replica.confirmSnapshot(s.State)
 	if s.HasWrongDigest() {
 		return counter.byteCount, fmt.Errorf("the records of shard %d contradict their digest", s.State.ID)
 	}
-	return counter.byteCount, s.replica.checkSnapshotSource()
+	return counter.byteCount, err
 }
 
 // countingWriter also lets requests precede the encoding of a snapshot.

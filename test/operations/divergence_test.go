@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/internal/storage/store"
@@ -271,6 +272,38 @@ func TestDivergedReplicaIsFoundAfterSplit(t *testing.T) {
 	require.NoError(t, added.Start())
 	waitForLog(t, altered, "(?s)split a shard.*differs from the majority.*removed a replica")
 	for _, node := range []*localcluster.Node{c.nodes[0], c.nodes[1], added} {
+		require.NotContains(t, readFile(t, node.LogPath), "differs from the majority")
+	}
+}
+
+// A move follows each split at once, and so before the other replicas have computed the digests of the halves.
+func TestDivergedLeaderIsNotCopiedAfterSplit(t *testing.T) {
+	t.Parallel()
+	c := startClusterToAlter(t)
+	altered := c.nodes[0]
+	alterRecords(t, altered, alterPayloadOnly(""))
+	require.NoError(t, altered.Start())
+	require.NoError(t, altered.WaitUntilReady(newContext(t)))
+	c.waitForLeadership(altered)
+	for range 3 {
+		added, err := c.AddNode()
+		require.NoError(t, err)
+		require.NoError(t, added.Start())
+	}
+	waitForLog(t, altered, fmt.Sprintf("(?s)(split a shard.*){%d}found a divergence", initialShardCount))
+	waitUntil(t, func(t *assert.CollectT) {
+		result, err := c.client.Verify(newContext(c.t), &lagboundv1.VerifyRequest{})
+		require.NoError(t, err)
+		require.True(t, result.GetConsistent(), "%v", result)
+	})
+	for i := range alteredRecordCount {
+		waitUntil(t, func(t *assert.CollectT) {
+			status, body := c.sendRequest("GET", c.nodes[1].GetURL(fmt.Sprint("/v1/records/a", i)), "", "")
+			require.Equal(t, http.StatusOK, status, body)
+			assert.NotContains(c.t, body, "altered")
+		})
+	}
+	for _, node := range c.GetNodes()[1:] {
 		require.NotContains(t, readFile(t, node.LogPath), "differs from the majority")
 	}
 }

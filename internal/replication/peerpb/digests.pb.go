@@ -119,8 +119,10 @@ type ReplicaDigests struct {
 	Diverged bool `protobuf:"varint,4,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// The replica needs a snapshot that does not fit on its disk beside it, and asks to be replaced.
 	LacksDiskSpace bool `protobuf:"varint,5,opt,name=lacks_disk_space,json=lacksDiskSpace,proto3" json:"lacks_disk_space,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The replica's digest is incomplete, and its node expects to complete it.
+	IsComputing   bool `protobuf:"varint,6,opt,name=is_computing,json=isComputing,proto3" json:"is_computing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaDigests) Reset() {
@@ -184,6 +186,13 @@ func (x *ReplicaDigests) GetDiverged() bool {
 func (x *ReplicaDigests) GetLacksDiskSpace() bool {
 	if x != nil {
 		return x.LacksDiskSpace
+	}
+	return false
+}
+
+func (x *ReplicaDigests) GetIsComputing() bool {
+	if x != nil {
+		return x.IsComputing
 	}
 	return false
 }
@@ -268,14 +277,15 @@ const file_lagbound_peer_v1_digests_proto_rawDesc = "" +
 	"\x11GetDigestsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\x04R\bshardIds\"R\n" +
 	"\x12GetDigestsResponse\x12<\n" +
-	"\breplicas\x18\x01 \x03(\v2 .lagbound.peer.v1.ReplicaDigestsR\breplicas\"\xca\x01\n" +
+	"\breplicas\x18\x01 \x03(\v2 .lagbound.peer.v1.ReplicaDigestsR\breplicas\"\xed\x01\n" +
 	"\x0eReplicaDigests\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x128\n" +
 	"\asamples\x18\x03 \x03(\v2\x1e.lagbound.peer.v1.DigestSampleR\asamples\x12\x1a\n" +
 	"\bdiverged\x18\x04 \x01(\bR\bdiverged\x12(\n" +
-	"\x10lacks_disk_space\x18\x05 \x01(\bR\x0elacksDiskSpace\"\x80\x01\n" +
+	"\x10lacks_disk_space\x18\x05 \x01(\bR\x0elacksDiskSpace\x12!\n" +
+	"\fis_computing\x18\x06 \x01(\bR\visComputing\"\x80\x01\n" +
 	"\fDigestSample\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +

@@ -70,6 +70,9 @@ type Tracker struct {
 	majority finding
 	// voters has a finding for each replica ID. It stays while that voter is unreachable.
 	voters map[uint64]finding
+	// responders has the voters that responded to the last comparison, and whether each was computing its digest.
+	responders map[uint64]bool
+	voterCount int
 }
 
 // NewTracker returns a tracker whose verdict is Diverged if isDiverged is set.
@@ -105,9 +108,14 @@ func (t *Tracker) ListSamples() []*peerpb.DigestSample { return slices.Clone(t.s
 func (t *Tracker) CompareWithVoters(voters map[uint64]*peerpb.ReplicaDigests) Verdict {
 	t.majority = t.updateFinding(t.majority, slices.Collect(maps.Values(voters)))
 	findings := make(map[uint64]finding, len(voters))
+	t.responders, t.voterCount = make(map[uint64]bool, len(voters)), len(voters)
 	for id, voter := range voters {
-		if !voter.GetDiverged() {
-			findings[id] = t.updateFinding(t.voters[id], []*peerpb.ReplicaDigests{voter})
+		if voter.GetDiverged() {
+			continue
+		}
+		findings[id] = t.updateFinding(t.voters[id], []*peerpb.ReplicaDigests{voter})
+		if voter != nil {
+			t.responders[id] = voter.GetIsComputing()
 		}
 	}
 	t.voters = findings
@@ -143,6 +151,20 @@ func (t *Tracker) IsConclusive(voters map[uint64]*peerpb.ReplicaDigests) bool {
 		}
 		return true
 	})
+}
+
+// GetPendingComparisons reports whether the content from minIndex on has yet to be compared with a voter that
+// responds, and whether such a voter is computing its digest. Both are false once a majority is equal.
+func (t *Tracker) GetPendingComparisons(minIndex uint64) (isPending, isComputing bool) {
+	if 2*t.countEqualVoters(minIndex) > t.voterCount {
+		return false, false
+	}
+	for id, isVoterComputing := range t.responders {
+		if found := t.voters[id]; found.relation == unknown || found.relation == equal && found.index < minIndex {
+			isPending, isComputing = true, isComputing || isVoterComputing
+		}
+	}
+	return isPending, isComputing
 }
 
 // updateFinding continues found with the samples from found.index on, against the majority of voters.

@@ -106,3 +106,28 @@ func TestBusyReplicasShareASample(t *testing.T) {
 		require.Equal(t, expected, trackers[i].CompareWithVoters(voters))
 	}
 }
+
+func TestComparisonIsPendingUntilAVoterHasADigestAfterTheSplit(t *testing.T) {
+	const splitIndex = 6
+	var tracker Tracker
+	before, after := newTestSample(splitIndex-1, 1), newTestSample(splitIndex, 2)
+	require.Equal(t, Consistent, compareSamples(&tracker, before, before, before))
+	tracker.AddSample(after)
+	type digests = peerpb.ReplicaDigests
+	behind, complete := &digests{Samples: []*peerpb.DigestSample{before}}, &digests{Samples: tracker.ListSamples()}
+	computing := &digests{Samples: []*peerpb.DigestSample{before, newTestSample(splitIndex, 0)}, IsComputing: true}
+	for i, step := range []struct {
+		second, third          *digests
+		isPending, isComputing bool
+	}{
+		{nil, nil, false, false},
+		{behind, nil, true, false},
+		{behind, computing, true, true},
+		{nil, &digests{Diverged: true, IsComputing: true}, false, false},
+		{complete, computing, false, false},
+	} {
+		tracker.CompareWithVoters(map[uint64]*digests{1: complete, 2: step.second, 3: step.third})
+		isPending, isComputing := tracker.GetPendingComparisons(splitIndex)
+		require.Equal(t, []bool{step.isPending, step.isComputing}, []bool{isPending, isComputing}, "step %d", i)
+	}
+}
