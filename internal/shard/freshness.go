@@ -24,10 +24,20 @@ const (
 )
 
 // barrier says that every write acknowledged before sentAt has a sequence of at
-// most sequence. Only the local monotonic clock is involved.
+// most sequence. Only local clocks are involved.
 type barrier struct {
 	sentAt   time.Time
 	sequence uint64
+}
+
+// getElapsedTime includes a suspend of the machine, which stops only the monotonic clock.
+// A wrong wall clock can only overstate the result, which costs a barrier.
+func getElapsedTime(start, end time.Time) time.Duration {
+	return max(end.Sub(start), end.Round(0).Sub(start.Round(0)))
+}
+
+func isWithinBound(coveredAt, now time.Time, lagBound time.Duration) bool {
+	return getElapsedTime(coveredAt, now).Seconds() < clockRateMargin*lagBound.Seconds()
 }
 
 // freshness tracks the latest barrier that the index has reached.
@@ -46,7 +56,7 @@ type freshness struct {
 func (f *freshness) add(completed barrier, spacing time.Duration) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if completed.sentAt.Sub(f.latestAt) >= spacing {
+	if getElapsedTime(f.latestAt, completed.sentAt) >= spacing && !completed.sentAt.Before(f.latestAt) {
 		const maxPendingCount = 4 * barriersPerBound
 		f.pending = append(f.pending[max(len(f.pending)-maxPendingCount, 0):], completed)
 		f.latestAt = completed.sentAt
@@ -122,7 +132,7 @@ func (r *Replica) GetIndexStatus() IndexStatus {
 		return status
 	}
 	coveredAt, latestAt := r.freshness.getTimes(status.Watermark)
-	status.Serving = time.Since(coveredAt).Seconds() < clockRateMargin*r.set.config.LagBound.Seconds()
+	status.Serving = isWithinBound(coveredAt, time.Now(), r.set.config.LagBound)
 	status.Serving = status.Serving && r.checkContent() == nil
 	if !latestAt.IsZero() {
 		status.Lag = max(status.Lag, time.Since(latestAt)-r.getBarrierInterval()-barrierRetryDelay)
