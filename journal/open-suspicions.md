@@ -9,8 +9,6 @@ Model testers collected these from the documents, the journal and the code of 0.
 | K12 | Files from different times are not detected if only 0.3.0 wrote them, or if a stamp is over 1,024 starts old. The only voter after a recovery is set aside if it also loses all its metadata. | stated |
 | K13 | After `recover`, "lost" nodes that reach only each other acknowledge writes that are discarded. `recover` refuses survivors that missed a split. | stated |
 | K16 | A discarded 60-node run reported stale versions. The driver was blamed, without proof. It did not repeat on 15 to 20 nodes. | observed once |
-| K18 | Replicas that differ without an agreeing majority keep answering, and are never repaired. Digests omit saved results and retained changes. | stated |
-| K25 | After a suspend that stops the monotonic clock, a replica answers bounded queries from an index that is older than the bound. | suspected |
 | K28 | Two destinations of a repair vanished in a run with 20,000,000 records per node. Memory exhaustion is not excluded: see B8 and H3. | observed once |
 | K35 | An append that is slower than the election timeout costs an election, which discards it, so a large entry may never commit. | seen in tests |
 | K39 | One client's legal large filter, or a connection flood, makes other clients' reads fail. | stated |

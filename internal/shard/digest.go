@@ -44,9 +44,10 @@ func (s *Set) GetLastDivergenceTime() int64 { return s.divergedAt.Load() }
 
 // checkContent returns an error if the replica must not answer from its records.
 func (r *Replica) checkContent() error {
+	if err := r.checkSnapshotSource(); err != nil {
+		return err
+	}
 	switch {
-	case r.GetVerdict() == divergence.Diverged:
-		return errDiverged
 	case r.digest.needsComparison.Load() && !r.freshness.isConnected.Load():
 		return errBehind // The comparison waits for a read barrier.
 	case r.digest.needsComparison.Load():
@@ -56,7 +57,7 @@ func (r *Replica) checkContent() error {
 	}
 }
 
-// checkSnapshotSource refuses a disputed replica too, because its copies would outvote the others.
+// checkSnapshotSource refuses a disputed replica too: its records may be wrong, and its copies would outvote the others.
 func (r *Replica) checkSnapshotSource() error {
 	switch r.GetVerdict() {
 	case divergence.Disputed:

@@ -216,7 +216,10 @@ func TestDivergedReplicasWithoutMajorityAreKept(t *testing.T) {
 	require.NoError(t, c.nodes[0].Start())
 	require.NoError(t, c.nodes[1].Start())
 	c.waitForDisputes(c.nodes...)
-	c.putRecords("b", 20)
+	for _, request := range [][3]string{{"GET", "/v1/records/a0"}, {"PUT", "/v1/records/b", "{}"}, {"POST", "/v1/query", "{}"}} {
+		status, body := c.sendRequest(request[0], c.nodes[0].GetURL(request[1]), "", request[2])
+		require.Equal(t, http.StatusServiceUnavailable, status, body)
+	}
 	c.waitForDisputes(c.nodes...)
 	for _, node := range c.nodes {
 		require.NotContains(t, readFile(t, node.LogPath), "differs from the majority")
@@ -228,6 +231,7 @@ func TestDivergedReplicasWithoutMajorityAreKept(t *testing.T) {
 	c.nodes[1].Kill()
 	c.recoverWithout(c.nodes[2], c.nodes[:2]...)
 	c.replaceDisks(c.nodes[:2]...)
+	c.putRecords("b", 20)
 	c.requireHealthy(alteredRecordCount + 20)
 }
 

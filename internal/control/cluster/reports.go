@@ -131,7 +131,7 @@ func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string
 		if replica.GetDiverged() {
 			warnings = append(warnings, subject+" differs from the majority: it answers nothing, and is being replaced")
 		} else if replica.GetDisputed() {
-			warnings = append(warnings, subject+" differs from another, and no majority agrees: answers may be wrong, "+
+			warnings = append(warnings, subject+" differs from another, and no majority agrees: it answers nothing, "+
 				"and no replica is copied or replaced; start the shard's other nodes, or choose the replica to keep")
 		}
 	}
