@@ -1,4 +1,4 @@
-# W16: `missing_shards` omitted the children of splits
+# W16: `missing_shards` omitted the children of splits (open)
 
 **Found by** a model tester of suspected faults.
 
@@ -15,6 +15,8 @@ A node that reaches some shard, but not the metadata leader, cannot tell whether
 It names the shards of its last metadata, and sets `missing_shards_unconfirmed`. Refusing would end `allow_partial` in the first case, which is the common one, although
 shards are promised to serve without the metadata. The other side could instead stop splitting while any shard lacks a majority, but repairs need splits.
 Listing the metadata group as shard 0 would break programs that look the IDs up. The change feed names its missing shards in the same way.
+
+The mark is no fix, because the promise is that an unavailable shard is named. `w16_missing_shards_omits_child.py` shows the remaining case.
 
 **Tests.** `TestMissingShardsIncludeTheChildOfAnUnknownSplit`, `TestPartialRequestFailsWithoutAnyShardOrTheMetadata`,
 `TestMissingShardsAreUnconfirmedWithoutTheMetadata` and `TestFeedNamesTheChildOfAnUnknownSplitOrMarksItsList`.
