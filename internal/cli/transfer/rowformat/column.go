@@ -99,13 +99,13 @@ func differByFieldPrefix(first, second string) bool {
 	return isFirstPrefixed != isSecondPrefixed && strings.EqualFold(first, second)
 }
 
-// resolveColumnWith is resolveColumn, and looks name up in the column flags with findIndex.
+// resolveColumnWith is resolveColumn, and looks name up in --ignore-columns with findIndex.
 func (o *ReadOptions) resolveColumnWith(findIndex func([]string, string) int, name string) (column, error) {
 	isNested := strings.HasPrefix(name, fieldPrefix)
 	if findIndex(o.IgnoredColumns, name) >= 0 || isNested && findName(o.IgnoredColumns, "fields") >= 0 {
 		return column{}, nil
 	}
-	if index := findIndex(o.PayloadColumns, name); index >= 0 {
+	if index := findName(o.PayloadColumns, name); index >= 0 {
 		return column{payloadMemberRole, o.PayloadColumns[index]}, nil
 	}
 	if role, isReserved := reservedRoles[normalizeName(name)]; isReserved {
@@ -181,7 +181,7 @@ func (o *ReadOptions) resolveHeader(names []string) ([]column, error) {
 		return nil, fmt.Errorf("the columns are %.64q, expected one called id", names)
 	}
 	for _, name := range o.PayloadColumns {
-		if findColumn(names, name) < 0 {
+		if findName(names, name) < 0 {
 			return nil, fmt.Errorf("--payload-columns names %q, expected one of %.64q", name, names)
 		}
 	}

@@ -44,6 +44,7 @@ func (r *csvReader) endsWithOtherHeader() (bool, error) {
 	if !slices.ContainsFunc(parts, endsWithIDName) {
 		return false, nil
 	}
+	parts = trimEmptyEnd(parts)
 	start := len(parts)
 	for ; start > 1; start-- {
 		if isName, err := r.options.isColumnName(strings.TrimSpace(parts[start-1])); err != nil {
@@ -52,10 +53,31 @@ func (r *csvReader) endsWithOtherHeader() (bool, error) {
 			break
 		}
 	}
+	// A header on a line of its own may have more empty cells than the current one.
+	if start == 1 && findName(r.header, trimMark(parts[0])) >= 0 && normalizeName(parts[0]) != "" {
+		return false, nil
+	}
 	names := parts[start:]
 	hasID := findName(names, "id") >= 0 || endsWithIDName(parts[start-1])
-	isCurrent := slices.EqualFunc(names, r.header[1:], func(a, b string) bool { return normalizeName(a) == normalizeName(b) })
-	return len(names) > 0 && hasID && !isCurrent, nil
+	header, isSameName := r.header[:r.requiredCount], func(a, b string) bool { return normalizeName(a) == normalizeName(b) }
+	isCurrent := slices.EqualFunc(names, header[1:], isSameName) || slices.EqualFunc(names, header, isSameName)
+	// A lone ID may be a country. If it ends a header, the rows below have too few cells.
+	isValue := len(names) == 1 && isIDName(names[0]) && r.requiredCount > 2
+	return len(names) > 0 && hasID && !isCurrent && !isValue, nil
+}
+
+func trimEmptyEnd(cells []string) []string {
+	for len(cells) > 1 && strings.TrimSpace(cells[len(cells)-1]) == "" {
+		cells = cells[:len(cells)-1]
+	}
+	return cells
+}
+
+// endsWithSeparatorLine reports whether the last line is a row without a line break, followed by a sep= line.
+func (r *csvReader) endsWithSeparatorLine() bool {
+	line := strings.TrimRight(r.lines.line, "\r\n")
+	start := len(line) - len("sep=;")
+	return start > 0 && line[start] == 's' && separatorLinePattern.MatchString(r.lines.line[start:])
 }
 
 func endsWithIDName(text string) bool { return strings.HasSuffix(normalizeName(text), "id") }

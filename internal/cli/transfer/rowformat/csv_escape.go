@@ -12,6 +12,9 @@ import (
 // replacementCharacter is what a decoder substitutes for invalid text, so that different texts become equal.
 const replacementCharacter = "\uFFFD"
 
+// nullMarker is a missing value in the text files of PostgreSQL, MySQL and Hive.
+const nullMarker = `\N`
+
 const monthExpression = `(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?)`
 
 var (
@@ -46,7 +49,7 @@ func isWidenedInteger(text string) bool {
 }
 
 func needsApostrophe(text string) bool {
-	return text == "" || isIDName(text) || trimMark(text) == "sep=" || isTotalLabel(text) || textualDatePattern.MatchString(text) ||
+	return text == "" || text == nullMarker || isIDName(text) || trimMark(text) == "sep=" || isTotalLabel(text) || textualDatePattern.MatchString(text) ||
 		convertiblePattern.MatchString(text) && !plainIntegerPattern.MatchString(text)
 }
 

@@ -195,9 +195,14 @@ func (r *csvReader) decodeCells(cells []string) Row {
 	if len(cells) < r.requiredCount || len(cells) > len(r.columns) && !trimCells(cells[len(r.columns):]) {
 		builder.setError(fmt.Errorf("the row has %d cells, expected %d as in the header: a cell that contains %q must be quoted", len(cells), r.requiredCount, r.rows.Comma))
 	}
+	if r.endsWithSeparatorLine() {
+		builder.setError(errors.New("the row seems to end with the sep= line of another file: end each file with a line break, or quote the cell"))
+	}
 	for index, text := range cells[:min(len(cells), len(r.columns))] {
 		switch {
 		case text == "":
+		case text == nullMarker && r.columns[index].role != ignoredRole:
+			builder.setError(fmt.Errorf("%s is %s, which a database writes for NULL: leave the cell empty, or write it as '%[2]s", r.columns[index].name, text))
 		case r.columns[index].role == idRole && isTotalLabel(text):
 			builder.setError(fmt.Errorf("id is %q, which suggests a summary row: delete the row, or write the id as '%s", text, text))
 		case r.columns[index].role.isText() && isRoundedNumber(text):

@@ -30,12 +30,12 @@ func TestColumnFlagsMatchNestedFields(t *testing.T) {
 	require.Empty(t, records[0].Fields)
 
 	options.IgnoredColumns, options.PayloadColumns = []string{"payload"}, []string{"price"}
-	for format, data := range map[Format]string{JSONLines: nested, CSV: "id,fields.price\na,1"} {
-		records, err = readRecords(format, data, options)
-		require.NoError(t, err)
-		require.NotContains(t, records[0].Fields, "price")
-		require.Contains(t, records[0].Payload, `"price"`)
-	}
+	records, err = readRecords(JSONLines, nested, options)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, records[0].Fields["price"].GetInt64(), "only --ignore-columns matches without the prefix")
+	require.Empty(t, records[0].Payload)
+	_, err = readRecords(CSV, "id,fields.price\na,1", options)
+	require.ErrorContains(t, err, `--payload-columns names "price"`)
 }
 
 func TestLinesOfAPayloadAreNeverRows(t *testing.T) {
@@ -339,4 +339,34 @@ func TestLaterHeaderIsNoRowWithAnUnconfirmedSchema(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, records, 2)
 	require.Equal(t, "b", records[1].Id)
+}
+
+func TestJoinedLinesAreToldFromBadRows(t *testing.T) {
+	for _, test := range []struct {
+		data, expectedError string
+		expectedCount       int
+	}{
+		{"id,seller,category,\na,s,c,id,category,seller,\nb,c,s,\n", "the header of another file", 0},
+		{"id,seller,category,\na,s,c,id,seller,category,\nb,s,c,\n", "the row has 7 cells", 1},
+		{"id,seller\na,sseller,id\ns,b\n", "the header of another file", 0},
+		{"sep=;\nid;seller;category\na;s;csep=;\r\nid;category;seller\nb;c;s\n", "the sep= line", 1},
+		{"id,seller,category\na,12\" vinyl,ID\nb,s,c\n", "bare", 1},
+		{"id,seller,category\na,Smith, Jones,ID\nb,s,c\n", "the row has 4 cells", 1},
+	} {
+		records, err := readRecords(CSV, test.data, newOptions(t, record.DefaultFieldTypes))
+		require.ErrorContains(t, err, test.expectedError, test.data)
+		require.Len(t, records, test.expectedCount, test.data)
+		for _, found := range records {
+			require.Equal(t, []string{"b", "s"}, []string{found.Id, found.Fields["seller"].GetKeyword()}, test.data)
+		}
+	}
+}
+
+func TestNullMarkerIsNoKeyword(t *testing.T) {
+	options := newOptions(t, record.DefaultFieldTypes)
+	options.IgnoredColumns = []string{"note"}
+	records, err := readRecords(CSV, "id,seller,note\na,\\N,\n\\N,s,\nb,"+escapeCell(`\N`)+",\\N\n", options)
+	require.ErrorContains(t, err, "which a database writes for NULL")
+	require.Len(t, records, 1)
+	require.Equal(t, `\N`, records[0].Fields["seller"].GetKeyword())
 }

@@ -200,7 +200,7 @@ func (r *jsonLinesReader) setMember(member jsonMember, builder *rowBuilder) (err
 		}
 	}
 	isAlias := func(other jsonMember) bool { return differByFieldPrefix(other.key, member.key) }
-	if (destination.role == ignoredRole || destination.role == payloadMemberRole) && slices.ContainsFunc(r.members, isAlias) {
+	if destination.role == ignoredRole && slices.ContainsFunc(r.members, isAlias) {
 		if destination, err = r.options.resolveColumnWith(findName, member.key); err != nil {
 			return err
 		}
