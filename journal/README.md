@@ -126,6 +126,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Model review of lists, filters, facets, pages and groups](review-results-pages.md)
 - [Review of the storage code and of index compaction](review-storage.md)
 - [Recorded and suspected faults without a test](open-suspicions.md)
+- [Leads on lag and memory that did not reproduce](lag-leads.md)
 - [What the fixes after 0.4.0 cost together](cost-of-fixes.md)
 
 ## Bugs
@@ -189,6 +190,12 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L57: after a return to copies of all directories, a later feed cursor skipped changes](bug-L57-cursor-after-rollback.md)
 - [L58: a resumed `--payload-columns` import restored a deleted record](bug-L58-resumed-merge-applies-twice.md)
 - [L59: after `recover`, lost nodes kept serving if they or the survivor had moved](bug-L59-lost-nodes-serve-after-move.md)
+- [L60: a repeated call retried past the retention of its key](bug-L60-repeat-outlives-key.md)
+- [L61: a restore in place by restic was taken for a `chown`](bug-L61-restore-taken-for-chown.md)
+- [L62: without the metadata group, import missed a concatenated header](bug-L62-header-missed-without-metadata.md)
+- [L63: `import --resume` with another `--mode` started a pipe over, and undid edits](bug-L63-other-flags-restart-a-pipe.md)
+- [L64: a retry that was cut inside the last row left the truncated value](bug-L64-shorter-retry-truncates-row.md)
+- [L65: import missed a joined header that ends with a delimiter, and stored a joined `sep=`](bug-L65-joined-header-still-missed.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
@@ -204,7 +211,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W13: after `recover`, a canceled purge resumed, and ended as `done` with matches left](bug-W13-canceled-purge-after-recover.md)
 - [W14: retries and search cursors took two ids with one 64-bit hash for one](bug-W14-colliding-ids.md)
 - [W15: a reused idempotency key applied a different operation on the same id](bug-W15-reused-idempotency-key.md)
-- [W16: `missing_shards` omitted the children of splits](bug-W16-missing-child-shards.md)
+- [W16: `missing_shards` omitted the children of splits (open)](bug-W16-missing-child-shards.md)
 - [W17: a minority showed a wrong record total](bug-W17-stale-record-total.md)
 - [W18: the dashboard showed false values](bug-W18-dashboard-values.md)
 - [W19: recall was 0.41 if the query used only the records' small dimensions](bug-W19-unequal-record-scales.md)
@@ -215,6 +222,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W24: a second `recover` from an earlier directory repeated lost versions and cursors](bug-W24-second-recover-repeats-versions.md)
 - [W25: import stored a number that pandas had rounded as a keyword](bug-W25-pandas-exponent-keywords.md)
 - [W26: importing a Parquet export dropped the field `index_level_0`](bug-W26-parquet-index-level-field.md)
+- [W27: import misread PostgreSQL arrays whose elements start with an apostrophe](bug-W27-postgresql-apostrophes.md)
+- [W28: import stored the null marker of a database as a keyword](bug-W28-null-marker-becomes-keyword.md)
+- [W29: `--payload-columns price` moved `fields.price` out of the rows that had no `price`](bug-W29-payload-column-moves-field.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
 - [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)
@@ -230,8 +240,11 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B12: the copies of one large filter exceeded the memory limit](bug-B12-large-filter-memory.md)
 - [B13: during an upgrade from 0.3.0, one entry copied 1,000 large records](bug-B13-upgrade-patch-memory.md)
 - [B14: a large filter was encoded for many peers at once](bug-B14-concurrent-peer-encodings.md)
+- [B15: deletes of records with long keywords, after cheap edits, exceeded the lag bound](bug-B15-deletes-of-long-keywords.md)
+- [B16: a purge on a node with many shards exceeded the lag bound](bug-B16-purge-overshoots-in-each-shard.md)
 - [B17: a batch held five copies of its bytes](bug-B17-batch-arena-copies.md)
 - [B18: after a restart with a much lower limit, the directory exceeded it](bug-B18-directory-exceeds-limit.md)
+- [B19: 16 purges on many shards took a node to twice its memory limit](bug-B19-concurrent-purge-memory.md)
 - [B20: a burst of new long keywords after repeated ones exceeded the lag bound](bug-B20-new-long-keywords.md)
 - [B21: `index drop` stopped the index for longer than the lag bound](bug-B21-column-drop-stall.md)
 - [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
@@ -287,11 +300,17 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H49: small records filled a disk so that deletes stopped for good](bug-H49-checkpoint-exceeds-headroom.md)
 - [H50: the only metadata voter ran on without its replica](bug-H50-missing-metadata-replica.md)
 - [H51: a Python call alternated between two silent endpoints](bug-H51-python-alternates-silent-endpoints.md)
+- [H52: one unavailable shard stopped a Go `Batcher`](bug-H52-batcher-blocked-by-one-shard.md)
 - [H53: a batch that deleted every embedding could panic the builder](bug-H53-cells-from-empty-sample.md)
 - [H54: deletes were refused until a hopeless rebuild had ended](bug-H54-deletes-refused-during-failing-pass.md)
 - [H55: a node whose replicas did not serve could not be decommissioned](bug-H55-decommission-waits-for-its-own-replicas.md)
 - [H56: two intact nodes formed no majority, if one had missed a move and the other had moved again](bug-H56-no-majority-after-missed-move.md)
 - [H58: with `--replicas 1`, a directory without metadata was set aside](bug-H58-only-copy-without-metadata.md)
+- [H59: an import that started during a short outage failed](bug-H59-import-fails-after-short-outage.md)
+- [H60: a node that stalled repeatedly refused every purge of a connected client](bug-H60-purge-refused-while-node-stalls.md)
+- [H61: 2 s of read errors made every node set its intact data aside](bug-H61-read-outage-retires-all-nodes.md)
+- [H64: concurrent searches that ended in a tie refused each other until their timeout](bug-H64-tied-searches-refuse-each-other.md)
+- [H65: the last part of a divided write was refused in every retry](bug-H65-last-part-always-refused.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
@@ -325,13 +344,21 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R33: a leader failover stopped an import whose pending rows were all rejected](bug-R33-failover-stops-import.md)
 - [R34: patches of scalars never measured the rate of changed entries](bug-R34-scalar-patches-not-metered.md)
 - [R35: `import --timeout 30m` stopped after 5 minutes of an outage](bug-R35-import-timeout-capped.md)
+- [R36: a payload with half a surrogate pair could not be restored over HTTP](bug-R36-payload-with-unpaired-surrogate.md)
+- [R37: a Python thread that outlived the main thread could not write over 1,000 operations](bug-R37-python-write-after-main-thread.md)
+- [R38: a Python write with a set in its payload could not be repeated by another process](bug-R38-python-payload-set.md)
+- [R39: with a long lag bound, changes expired while their shard was unavailable](bug-R39-feed-expires-with-long-lag-bound.md)
+- [R41: a bad row whose last cell was `ID` stopped the import](bug-R41-bad-row-taken-for-header.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)
+- [K14: a move after a split copied a divergence, and replaced an intact replica](bug-K14-divergence-copied-after-split.md)
 - [K15: the order of syncs in a snapshot install had no assertion](bug-K15-snapshot-install-order.md)
+- [K18: replicas that differ without a majority kept answering](bug-K18-disputed-replicas-answer.md)
 - [K21: searches missed records that were indexed before their group had a center](bug-K21-codes-before-their-center.md)
 - [K22: a complete facet could omit a tied value](bug-K22-facet-ties.md)
 - [K23: `verify` skipped the index rows of a child that split off](bug-K23-verify-skips-a-child.md)
 - [K24: the reported lag could not show a breach](bug-K24-lag-breach.md)
+- [K25: a suspend hid the age of a replica's index](bug-K25-suspend-stops-the-clock.md)
 - [K32: a purge waited for a full index, and failing checkpoints retained the change log](bug-K32-full-index-purge-and-change-log.md)
 - [K37: a killed Parquet export blocked the next one](bug-K37-killed-parquet-export-blocks-next.md)
 - [K44: a batch of existing keywords was refused as if they were new](bug-K44-existing-keywords-refused-as-new.md)

@@ -84,8 +84,10 @@ func TestStoreReservesSpaceForItsNextCheckpoint(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		require.EqualValues(t, recordCount*keydir.EntryBytes, reservedBytes.Load())
+		synctest.Wait() // The maintenance goroutine reads what saveCheckpoint writes.
 		require.NoError(t, opened.saveCheckpoint())
 		require.Zero(t, reservedBytes.Load(), "a written checkpoint counts as used space")
+		opened.maintenance.wakeups <- struct{}{}
 		time.Sleep(time.Minute)
 		require.EqualValues(t, recordCount*keydir.EntryBytes, reservedBytes.Load())
 	})
