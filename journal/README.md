@@ -266,7 +266,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H15: an empty node joined although a shard had no majority](bug-H15-empty-node-counts-a-copy.md)
 - [H16: a restart after `recover` set aside the only copy of a shard](bug-H16-recovered-register-lineage.md)
 - [H17: a copy made a healthy original set its data aside](bug-H17-copy-displaces-original.md)
-- [H18: `chown -R` after a crash made a node wait for all other voters](bug-H18-chown-after-crash.md)
+- [H18: `chown -R` after a crash made a node wait for all other voters (open)](bug-H18-chown-after-crash.md)
 - [H19: a refused start of an earlier release changed the directory](bug-H19-refused-downgrade.md)
 - [H20: one broken link failed metadata commands, `restore` and `verify`](bug-H20-metadata-calls-have-no-relay.md)
 - [H21: a running backup failed when one endpoint was cut off from its peers](bug-H21-backup-fails-at-a-cut-off-endpoint.md)

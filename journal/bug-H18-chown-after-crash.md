@@ -1,4 +1,4 @@
-# H18: `chown -R` after a crash made a node wait for all other voters
+# H18: `chown -R` after a crash made a node wait for all other voters (open)
 
 **Found by** a model tester of the known issues.
 
@@ -13,7 +13,7 @@ sentinel, the change time of each file with a sentinel is ignored. Inodes, birth
 
 **Rejected.** Ignoring the change time, with a more frequent anchor, would miss a restore in place that `chown` follows.
 
-**Limits.** Without `FIEMAP` or `fallocate`, and after a crash of an earlier release, the node waits as before. A rollback that never truncates
+**Limits.** Without `FIEMAP` or `fallocate`, and after a crash of an earlier release, the node waits as before, so the bug is open there: only the change time shows a restore in place. A rollback that never truncates
 a file, as of a volume in place, is not recognized, and a `chown` after it no longer reveals it by accident.
 
 **Tests.** `TestChangedModeAfterACrashMattersOnlyWithoutSentinels` and `TestNewSegmentsAreNoCopyAfterAChangeOfMode`.
