@@ -6,8 +6,9 @@
 
 **Cause.** Since the fix of [W23](bug-W23-ties-hide-rare-components.md) each reads every tied record. Its reservation doubled in steps up to a third of the request memory, so each was refused after most of its work.
 
-**Fix.** A request whose candidates pass a sixteenth of the request memory reserves the most that they can need, or is refused then.
+**Fix.** A request whose candidates pass a sixteenth of the request memory is a long scan. It takes a permit, and reserves the most that they can need. Permits cover half of the memory.
+Without one, it releases its memory, waits up to 3 s, and starts again. A first fix had only the reservation. With 80 clients, the requests below that threshold filled the memory, and 79 failed.
 
-**Test.** `TestLongScanIsRefusedEarlyOrFinishes` fails without the fix.
+**Test.** `TestLongScanIsRefusedEarlyOrFinishes` fails without the fix. `TestConcurrentLongScansAllFinish` covers the wait.
 
-**Cost.** A 128 MiB node coordinates one such request at a time, from about 6,000 candidates on. The others get `OVERLOADED` with a delay of 1 s.
+**Cost.** A 128 MiB node coordinates one such request at a time, from about 6,000 candidates on. The others get `OVERLOADED` after that wait.

@@ -4,9 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
-	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -15,43 +13,11 @@ import (
 // minScanLength keeps a request that has little memory for each node from dividing every scan.
 const minScanLength = 256
 
-const (
-	// A request whose candidates need over 1/longScanDivisor of the budget reserves the most that they can need.
-	longScanDivisor    = 16
-	longScanRetryDelay = time.Second
-)
-
 // computeMaxScanLength returns scan.maxLength for sourceCount sources, whose candidates and taken keys
 // then fit in a third of the budget.
 func (c *collector) computeMaxScanLength(sourceCount int) int {
 	length := int(c.memory.budget.Limit()) / 3 / (candidateBytes + c.groups.getBytesPerKey()) / max(1, sourceCount)
 	return min(max(length, minScanLength), peerpb.MaxCandidateCount)
-}
-
-// reserveLongScan refuses a long scan early, or reserves its memory to the end. If concurrent ones grew in steps,
-// they would fill the budget, and each would be refused after most of its work.
-func (c *collector) reserveLongScan(scans []assignedScan) error {
-	count, bytesPerCandidate := 0, candidateBytes+c.groups.getBytesPerKey()
-	for i := range c.sources {
-		count += len(c.sources[i].candidates)
-	}
-	for i := range scans {
-		count += scans[i].limit
-	}
-	if count*bytesPerCandidate <= int(c.memory.budget.Limit())/longScanDivisor {
-		return nil
-	}
-	maxBytes := c.firstSourceCount * c.computeMaxScanLength(c.firstSourceCount) * bytesPerCandidate
-	size := min(maxBytes, int(c.memory.budget.Limit())/3) - len(c.seen)*c.groups.getBytesPerKey()
-	for i := range c.sources {
-		size -= measureCandidates(c.sources[i].candidates)
-	}
-	size = min(size+roundCopies*c.getRoundBytes(), int(c.memory.getChargeableBytes()))
-	if c.memory.reserveHeadroom(size) != nil {
-		return apierror.NewOverloaded(longScanRetryDelay, "a scan of %d candidates or more needs %d further bytes of "+
-			"request memory, and %d of %d are in use", count, size, c.memory.budget.Used(), c.memory.budget.Limit())
-	}
-	return nil
 }
 
 // needsDivision reports whether s is used up, and no scan of its ranges can return more.

@@ -189,3 +189,34 @@ func TestLongScanIsRefusedEarlyOrFinishes(t *testing.T) {
 		require.Positive(t, refusalCount)
 	})
 }
+
+func TestConcurrentLongScansAllFinish(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const searchCount = 8
+		f := newFixture(t, 1)
+		var operations []*lagboundv1.Operation
+		for _, id := range listIDs(0, 10_000) {
+			operations = append(operations, newPut(id, 1, 1, 0, 0, 0))
+		}
+		f.mustWrite(operations...)
+		coordinator := f.startCoordinatorWithBudget(1, 4<<20)
+		// Every search finds the permit taken, and must wait for it without memory.
+		require.True(t, coordinator.fanOut.bounded.longScanShares.TryAcquire(longScanShareCount))
+		results := make(chan error, searchCount)
+		for range searchCount {
+			go func() {
+				_, err := coordinator.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: make([]float32, 4), Exact: true})
+				results <- err
+			}()
+			synctest.Wait()
+		}
+		require.Empty(t, results)
+		require.Zero(t, coordinator.budget.Used())
+		coordinator.fanOut.bounded.longScanShares.Release(longScanShareCount)
+		for range searchCount {
+			require.NoError(t, <-results)
+		}
+		require.True(t, coordinator.fanOut.bounded.longScanShares.TryAcquire(longScanShareCount))
+	})
+}

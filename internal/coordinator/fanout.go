@@ -24,6 +24,8 @@ const (
 type fanOutLimiter struct {
 	limit     int64
 	available *semaphore.Weighted
+	// longScanShares is that of longScanPermit. All requests have one budget, so they use that of the bounded limiter.
+	longScanShares *semaphore.Weighted
 }
 
 // fanOutLimiters keeps queries that wait for a builder from delaying the others.
@@ -31,7 +33,7 @@ type fanOutLimiters struct{ bounded, strong *fanOutLimiter }
 
 func newFanOutLimiter() *fanOutLimiter {
 	limit := int64(callsPerProcessor * min(runtime.GOMAXPROCS(0), 8))
-	return &fanOutLimiter{limit: limit, available: semaphore.NewWeighted(limit)}
+	return &fanOutLimiter{limit: limit, available: semaphore.NewWeighted(limit), longScanShares: semaphore.NewWeighted(longScanShareCount)}
 }
 
 // run calls query once there is room for its calls to nodeCount nodes.

@@ -28,6 +28,7 @@ type session struct {
 	memory       reservation
 	fanOut       fanOutLimiters
 	batcher      *queryBatcher
+	longScan     longScanPermit
 	retryTimeout time.Duration
 	// indexTimeout bounds a call that may wait for a builder.
 	indexTimeout time.Duration
@@ -47,6 +48,7 @@ func (c *Coordinator) startSession() (*session, error) {
 	return &session{
 		router: c.router, schema: table.State.Schema, clusterID: table.State.ClusterID, memory: reservation{budget: c.budget},
 		missing: missingShardLister{coordinator: c}, fanOut: c.fanOut, batcher: &c.batcher,
+		longScan:     longScanPermit{available: c.fanOut.bounded.longScanShares},
 		retryTimeout: c.retryTimeout, indexTimeout: table.State.LagBound + c.retryTimeout,
 	}, nil
 }
@@ -66,8 +68,24 @@ func (s *session) checkFailures(failures []routing.Failure) error {
 
 // runOnAvailableShards calls run with a cover of all keys. With AllowPartial, it calls it
 // again without the shards that were unavailable, and returns their IDs. A shard
-// therefore contributes either all its matches or none.
+// therefore contributes either all its matches or none. A long scan that has to wait does so without memory, and starts again.
 func (s *session) runOnAvailableShards(
+	ctx context.Context, selection *request.Selection, run func(context.Context, []routing.Assignment) error,
+) ([]uint64, error) {
+	defer s.longScan.releaseShares()
+	missingShards, err := s.runCovers(ctx, selection, run)
+	if !s.longScan.isRefused() {
+		return missingShards, err
+	}
+	s.memory.release()
+	if !s.longScan.acquireWithin(ctx, s.retryTimeout) {
+		return nil, err
+	}
+	return s.runCovers(ctx, selection, run)
+}
+
+// runCovers is runOnAvailableShards without the wait for other long scans.
+func (s *session) runCovers(
 	ctx context.Context, selection *request.Selection, run func(context.Context, []routing.Assignment) error,
 ) ([]uint64, error) {
 	if err := s.router.GetTable().State.CheckFilterSupport(selection.Filter); err != nil {

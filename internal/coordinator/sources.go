@@ -137,7 +137,7 @@ func (c *collector) widenSources(ctx context.Context, neededCount int) error {
 
 // runScans runs scans in parallel, and adds their sources.
 func (c *collector) runScans(ctx context.Context, scans []assignedScan) error {
-	if err := c.reserveLongScan(scans); err != nil {
+	if err := c.reserveLongScan(ctx, scans); err != nil {
 		return err
 	}
 	size := 0

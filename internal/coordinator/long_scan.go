@@ -1,0 +1,83 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+)
+
+const (
+	// A request is a long scan once its candidates need over 1/longScanDivisor of the budget.
+	longScanDivisor = 16
+	// The long scans of a node together have half of its budget, in longScanShareCount shares.
+	longScanShareCount = 64
+	// longScanMemoryTimeout is how long an admitted scan waits for other requests to release its memory.
+	longScanMemoryTimeout, longScanPollInterval = time.Second, 2 * time.Millisecond
+	longScanRetryDelay                          = time.Second
+)
+
+// longScanPermit admits a request's long scan. If all grew at once, they would fill the
+// budget, and each would be refused after most of its work.
+type longScanPermit struct {
+	available *semaphore.Weighted
+	// shareCount is 0 until the request becomes a long scan.
+	shareCount int64
+	isHeld     bool
+}
+
+// isRefused reports whether the request has stopped because other long scans are running.
+func (p *longScanPermit) isRefused() bool { return p.shareCount > 0 && !p.isHeld }
+
+func (p *longScanPermit) acquireWithin(ctx context.Context, timeout time.Duration) bool {
+	p.isHeld = concurrent.AcquireWithin(ctx, p.available, p.shareCount, timeout)
+	return p.isHeld
+}
+
+func (p *longScanPermit) releaseShares() {
+	if p.isHeld {
+		p.available.Release(p.shareCount)
+	}
+	p.shareCount, p.isHeld = 0, false
+}
+
+// reserveLongScan refuses a long scan early, or reserves the most that it can need.
+func (c *collector) reserveLongScan(ctx context.Context, scans []assignedScan) error {
+	count, bytesPerCandidate, limit := 0, candidateBytes+c.groups.getBytesPerKey(), int(c.memory.budget.Limit())
+	heldBytes := len(c.seen) * c.groups.getBytesPerKey()
+	for i := range c.sources {
+		count += len(c.sources[i].candidates)
+		heldBytes += measureCandidates(c.sources[i].candidates)
+	}
+	for i := range scans {
+		count += scans[i].limit
+	}
+	// A request that has waited for its permit takes its memory at once.
+	if count*bytesPerCandidate <= limit/longScanDivisor && !c.longScan.isHeld {
+		return nil
+	}
+	maxCount := c.firstSourceCount * c.computeMaxScanLength(c.firstSourceCount)
+	maxBytes := min(maxCount*bytesPerCandidate, limit/3) + roundCopies*c.getRoundBytes()
+	if permit := &c.longScan; !permit.isHeld {
+		permit.shareCount = int64(1 + maxBytes/(limit/2/longScanShareCount))
+		if permit.isHeld = permit.available.TryAcquire(permit.shareCount); !permit.isHeld {
+			return apierror.NewOverloaded(longScanRetryDelay, "a scan of %d candidates or more needs %d bytes of "+
+				"request memory, and other long scans hold their half of %d", count, maxBytes, limit)
+		}
+	}
+	return c.memory.accumulateHeadroom(ctx, min(maxBytes-heldBytes, int(c.memory.getChargeableBytes())))
+}
+
+// accumulateHeadroom is reserveHeadroom, but takes the memory in steps as other requests release it.
+func (r *reservation) accumulateHeadroom(ctx context.Context, size int) error {
+	for deadline := time.Now().Add(longScanMemoryTimeout); r.reservedBytes-r.usedBytes < int64(size); {
+		next := min(int64(size), r.reservedBytes-r.usedBytes+r.budget.Limit()/longScanShareCount)
+		if err := r.reserveHeadroom(int(next)); err != nil && (time.Now().After(deadline) || !concurrent.Sleep(ctx, longScanPollInterval)) {
+			return err
+		}
+	}
+	return nil
+}
