@@ -339,7 +339,7 @@ func TestWriteBeyondTheKeywordWindowIsJudgedByItsKeywords(t *testing.T) {
 	}
 }
 
-func TestWriteIsDividedIfItsKeywordsFitInFewParts(t *testing.T) {
+func TestWriteIsDividedIfItsPartsFit(t *testing.T) {
 	policy := Policy{KeywordWindow: 1000, KeywordBytes: 10_000, DiskWindow: 1 << 20}
 	for name, test := range map[string]struct {
 		request  Request
@@ -349,9 +349,28 @@ func TestWriteIsDividedIfItsKeywordsFitInFewParts(t *testing.T) {
 		"half of the bytes":    {Request{Weight: 1 << 20, KeywordBytes: 5000}, false},
 		"few parts by weight":  {Request{Weight: 10_000, KeywordBytes: 1 << 20}, true},
 		"few parts by bytes":   {Request{Weight: 1 << 20, KeywordBytes: 5001}, true},
-		"too many parts":       {Request{Weight: 1 << 20, KeywordBytes: 1 << 20}, false},
+		"many parts":           {Request{Weight: 1 << 20, KeywordBytes: 1 << 20}, true},
 		"larger than the disk": {Request{Weight: 10_000, KeywordBytes: 1 << 20, Bytes: 2 << 20}, false},
 	} {
 		require.Equal(t, test.expected, policy.ShouldDivide(test.request), name)
+	}
+	full := Policy{KeywordWindow: 10, KeywordBytes: 1000, DiskWindow: 1 << 20}
+	require.True(t, full.ShouldDivide(Request{Weight: 1000, KeywordBytes: 10_000}), "few small parts")
+	require.False(t, full.ShouldDivide(Request{Weight: 1000, KeywordBytes: 100_000}), "many small parts")
+}
+
+func TestFirstPartSeparatesOperationsThatCannotFit(t *testing.T) {
+	policy := Policy{KeywordBytes: 1000}
+	for _, test := range []struct {
+		keywordBytes  []uint64
+		expectedCount int
+	}{
+		{[]uint64{200, 0, 300, 1}, 3}, {[]uint64{900, 900}, 1}, {[]uint64{2000, 2000, 10}, 2}, {[]uint64{10, 2000}, 1},
+	} {
+		var operations []Request
+		for _, size := range test.keywordBytes {
+			operations = append(operations, Request{Weight: 10, KeywordBytes: size})
+		}
+		require.Equal(t, test.expectedCount, policy.CountFirstPart(operations), "%v", test.keywordBytes)
 	}
 }

@@ -14,8 +14,9 @@ const (
 	elasticWindowDivisor = 5
 	// Neither waiting reads nor a minority's window limit writes to less than floorShare of the majority's drain rate.
 	floorShare = 0.5
-	// Each part of a divided write may wait for a report, and maxPartCount of them fit in a request's timeout.
-	maxPartCount = 32
+	// Each part of a divided write may wait for a report. A shard without room for parts of minPartBytes
+	// is full, and so divides only a write of at most maxSmallPartCount.
+	minPartBytes, maxSmallPartCount = 4 << 10, 32
 )
 
 // Report is the latest news from one replica of a shard.
@@ -86,16 +87,37 @@ func (p *Policy) allowsKeywords(request Request) bool {
 	return request.Weight <= p.KeywordWindow || request.KeywordBytes > 0 && request.KeywordBytes <= p.KeywordBytes
 }
 
-// ShouldDivide reports whether request is too large for one part, and has at most about maxPartCount.
+// ShouldDivide reports whether request is too large for one part, and the shard has room for its parts.
 // A request that exceeds DiskWindow stays whole, because the refusal of a part would hold back its later deletes.
 func (p *Policy) ShouldDivide(request Request) bool {
-	return request.getDiskBytes() <= p.DiskWindow && !p.AllowsPart(request) &&
-		p.AllowsPart(Request{Weight: request.Weight/maxPartCount + 1, KeywordBytes: request.KeywordBytes/maxPartCount + 1})
+	return request.getDiskBytes() <= p.DiskWindow && !p.allowsPart(request) && p.allowsPart(Request{
+		Weight:       min(request.Weight/maxSmallPartCount+1, minPartBytes/indexBytesPerWeight),
+		KeywordBytes: min(request.KeywordBytes/maxSmallPartCount+1, minPartBytes),
+	})
 }
 
-// AllowsPart reports whether part takes at most half of the keyword memory,
+// CountFirstPart returns how many of operations, at least one, form the first part of a divided write.
+// Consecutive operations whose keywords do not fit even alone share a part.
+func (p *Policy) CountFirstPart(operations []Request) (count int) {
+	for count < len(operations) && operations[count].KeywordBytes > 0 && !p.allowsKeywords(operations[count]) {
+		count++
+	}
+	if count > 0 {
+		return count
+	}
+	var part Request
+	for i, operation := range operations {
+		part.Weight, part.KeywordBytes = part.Weight+operation.Weight, part.KeywordBytes+operation.KeywordBytes
+		if !p.allowsPart(part) {
+			return max(i, 1)
+		}
+	}
+	return len(operations)
+}
+
+// allowsPart reports whether part takes at most half of the keyword memory,
 // so that it is still allowed after a report that includes its predecessor, or other shards' writes.
-func (p *Policy) AllowsPart(part Request) bool {
+func (p *Policy) allowsPart(part Request) bool {
 	return 2*part.Weight <= p.KeywordWindow || 2*part.KeywordBytes <= p.KeywordBytes
 }
 

@@ -37,7 +37,7 @@ type Cluster interface {
 	Init(context.Context, *lagboundv1.InitRequest) (created bool, err error)
 	Decommission(ctx context.Context, name string) error
 	Recover(context.Context, *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error)
-	PublishAndWait(context.Context) (unconfirmed []cluster.Node)
+	PublishAndWait(ctx context.Context, timeout time.Duration) (unconfirmed []cluster.Node)
 }
 
 var _ Cluster = (*cluster.Manager)(nil)

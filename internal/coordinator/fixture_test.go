@@ -43,7 +43,7 @@ func (c fakeCluster) GetState() *cluster.State { return c.state.Load() }
 
 func (c fakeCluster) Refresh(context.Context) (*cluster.State, error) { return c.state.Load(), nil }
 
-func (fakeCluster) PublishAndWait(context.Context) []cluster.Node { return nil }
+func (fakeCluster) PublishAndWait(context.Context, time.Duration) []cluster.Node { return nil }
 
 func (c fakeCluster) IsLeader() bool { return c.leader.Load() == uint64(c.self) }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -16,6 +17,8 @@ import (
 const (
 	// minVersionEntryVersion is the log entry version of the first release that applies Restore.MinVersion.
 	minVersionEntryVersion = 3
+	// livenessTimeout is how long a node may take to confirm a state that it has already stored.
+	livenessTimeout = 500 * time.Millisecond
 )
 
 // BeginRestore reserves an empty cluster for one backup, or reports how far the
@@ -81,15 +84,15 @@ func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.Begi
 		return &lagboundv1.BeginRestoreResponse{Done: true, Resumed: true}, nil
 	}
 	// A recovery from a node without the confirmation would release a reservation that has records.
-	if err := c.publishRestore(ctx); err != nil {
+	if err := c.publishRestore(ctx, cluster.ReservationTimeout); err != nil {
 		return nil, err
 	}
 	return &lagboundv1.BeginRestoreResponse{}, nil
 }
 
 // publishRestore returns an error unless every node has stored this node's copy of the state.
-func (c *Coordinator) publishRestore(ctx context.Context) error {
-	if unconfirmed := c.cluster.PublishAndWait(ctx); len(unconfirmed) > 0 {
+func (c *Coordinator) publishRestore(ctx context.Context, timeout time.Duration) error {
+	if unconfirmed := c.cluster.PublishAndWait(ctx, timeout); len(unconfirmed) > 0 {
 		return apierror.New(apierror.Unavailable, "node %s has not confirmed the restore, and could still accept writes; "+
 			"start or replace it, or run `lagbound decommission %[1]s` if enough nodes remain", unconfirmed[0].Name)
 	}
@@ -134,7 +137,7 @@ func (c *Coordinator) reserveCluster(ctx context.Context, state *cluster.State, 
 			"purge %d is running, and would delete restored records: wait for it or cancel it", job.ID)
 	}
 	// Attempts while a node is down must not interrupt other clients.
-	if err := c.publishRestore(ctx); err != nil {
+	if err := c.publishRestore(ctx, livenessTimeout); err != nil {
 		return err
 	}
 	state.Restore = cluster.Restore{BackupID: message.BackupId, VersionFloor: message.MaxVersion, Unconfirmed: true}
@@ -158,7 +161,7 @@ func (c *Coordinator) confirmRestore(ctx context.Context, state *cluster.State, 
 	}
 	if restore.Unconfirmed {
 		// Each node checks its own copy of the state before a write.
-		if err := c.publishRestore(ctx); err != nil {
+		if err := c.publishRestore(ctx, cluster.ReservationTimeout); err != nil {
 			return err
 		}
 	}

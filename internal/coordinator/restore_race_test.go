@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,9 +18,9 @@ type observedCluster struct {
 	onPublish func()
 }
 
-func (c observedCluster) PublishAndWait(ctx context.Context) []cluster.Node {
+func (c observedCluster) PublishAndWait(ctx context.Context, timeout time.Duration) []cluster.Node {
 	c.onPublish()
-	return c.Cluster.PublishAndWait(ctx)
+	return c.Cluster.PublishAndWait(ctx, timeout)
 }
 
 func TestCreateBeforeTheConfirmationFailsTheRestoreWithoutAChange(t *testing.T) {
@@ -35,5 +36,33 @@ func TestCreateBeforeTheConfirmationFailsTheRestoreWithoutAChange(t *testing.T) 
 		_, err := f.BeginRestore(t.Context(), &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: describeSchema(initial.Schema)})
 		require.ErrorContains(t, err, "holds 3 records, expected an empty cluster")
 		require.Zero(t, f.metadata.state.Load().Restore)
+	})
+}
+
+// slowCluster has a node that takes storeDuration to store a reservation.
+type slowCluster struct {
+	Cluster
+	storeDuration time.Duration
+}
+
+func (c slowCluster) PublishAndWait(_ context.Context, timeout time.Duration) []cluster.Node {
+	if !c.GetState().Restore.Unconfirmed {
+		return nil
+	}
+	if time.Sleep(min(timeout, c.storeDuration)); timeout < c.storeDuration {
+		return []cluster.Node{{Name: "slow"}}
+	}
+	return nil
+}
+
+func TestRestoreWaitsForANodeWithASlowDisk(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.cluster = slowCluster{f.cluster, 3 * time.Second}
+		schema := describeSchema(f.metadata.state.Load().Schema)
+		_, err := f.BeginRestore(t.Context(), &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: schema})
+		require.NoError(t, err)
+		require.Equal(t, cluster.Restore{BackupID: "b1"}, f.metadata.state.Load().Restore)
 	})
 }

@@ -25,6 +25,7 @@ type Stats struct {
 	// RecordCapacity is the number of rows, each with a distinct embedding, that
 	// fit in the budget with 7% more slots, the present keywords, a reserve
 	// for new ones, and their cells unless those are optional.
+	// It is at least 1, because 0 stands for an index that is not loaded.
 	RecordCapacity int
 	TombstoneCount int
 	// SpareSlotCount is the number of graph inserts possible before a sweep must finish.
@@ -52,7 +53,7 @@ func (x *Index) GetStats() Stats {
 		graph := x.graph.GetStats()
 		stats = Stats{
 			RowCount:       x.table.GetRowCount(),
-			RecordCapacity: x.computeRecordCapacity(graph, !x.areCellsOptional(), x.getKeywordReserveBytes()),
+			RecordCapacity: max(1, x.computeRecordCapacity(graph, !x.areCellsOptional(), x.getKeywordReserveBytes())),
 			TombstoneCount: graph.TombstoneCount, SweepInProgress: graph.SweepInProgress, KeywordReserveBytes: x.getKeywordReserveBytes(),
 		}
 		_, freeBytes := x.table.GetKeywordBytes()
@@ -71,13 +72,16 @@ func (x *Index) GetStats() Stats {
 // GetRestoreStats is GetStats for an index that loads a backup. The source's records may have taken the memory of
 // the cells and the keyword reserve, so these may too. The limits therefore omit the cells, and borrow the size
 // of the reserve, or restoreLoanPercent, from the slots for tombstones, which a restore leaves unallocated.
+// The loan is at most half of those slots, which are few if keywords fill the index.
 func (x *Index) GetRestoreStats() Stats {
 	stats := x.GetStats()
 	err := x.runShortRead(func() error {
 		graph := x.graph.GetStats()
 		_, freeBytes := x.table.GetKeywordBytes()
-		loanBytes := max(stats.KeywordReserveBytes, x.config.Budget.Limit()*restoreLoanPercent/100)
-		stats.RecordCapacity = x.computeRecordCapacity(graph, false, stats.KeywordReserveBytes-loanBytes)
+		count := max(stats.RowCount, stats.RecordCapacity)
+		slackBytes := x.estimateCompactBytes(count) - x.estimateArrayBytes(count, count)
+		loanBytes := min(max(stats.KeywordReserveBytes, x.config.Budget.Limit()*restoreLoanPercent/100), slackBytes/2)
+		stats.RecordCapacity = max(1, x.computeRecordCapacity(graph, false, min(0, stats.KeywordReserveBytes-loanBytes)))
 		stats.KeywordBytesAvailable = freeBytes + max(0, x.computeUnassignedBytes(graph, false)+loanBytes)
 		return nil
 	})

@@ -48,3 +48,24 @@ func TestMeanRecordSizePredictsTheFinalCapacity(t *testing.T) {
 	}
 	require.InEpsilon(t, expectedCount, x.GetStats().RowCount, 0.02)
 }
+
+func TestIndexThatKeywordsFillOffersNoMissingMemoryAndHasACapacity(t *testing.T) {
+	t.Parallel()
+	config := newConfig(t, 64, 28<<20)
+	var err error
+	config.Schema, err = record.NewSchema(64, vector.Cosine, map[string]string{"tags": "keyword_list"})
+	require.NoError(t, err)
+	x := newIndex(t, config)
+	for number := 0; x.GetRestoreStats().KeywordBytesAvailable >= 128<<10; number++ {
+		var keywords []string
+		for i := range record.MaxListLength {
+			keywords = append(keywords, fmt.Sprintf("%200d %d", number, i))
+		}
+		change := Change{Key: record.NewKey(fmt.Sprint(number)), Version: 1, Fields: record.Fields{}.Append(0, record.NewKeywordList(keywords...))}
+		require.NoError(t, x.Apply([]Change{change}), "row %d", number)
+		_, freeBytes := x.table.GetKeywordBytes()
+		require.LessOrEqual(t, x.GetRestoreStats().KeywordBytesAvailable, freeBytes+config.Budget.Limit()-config.Budget.Used(), "row %d", number)
+	}
+	require.Positive(t, x.GetStats().RecordCapacity)
+	require.Less(t, x.GetStats().RecordCapacity, x.GetStats().RowCount)
+}

@@ -121,6 +121,10 @@ func (r *Replica) decideLocked(proposal *Proposal) admission.Action {
 	if request.KeywordBytes == 0 && request.Weight > p.controller.GetPolicy().KeywordWindow {
 		request.KeywordBytes = statemachine.SumKeywordCosts(proposal.command, index.GetValueCost)
 	}
+	// The last records of a backup belong to few shards, so one record may exceed its shard's share of the free memory.
+	if restore, isRestore := proposal.command.(*statemachine.Restore); isRestore && restore.HasSingleRecord() {
+		request.KeywordBytes = min(request.KeywordBytes, p.controller.GetPolicy().KeywordBytes)
+	}
 	decision := p.controller.Decide(now, r.getLeaderStateLocked(), *request)
 	switch decision.Action {
 	case admission.Admit:

@@ -91,3 +91,10 @@ func interpolateBytes(limit, minMebibytes, referenceMebibytes int64) int64 {
 	const spanMebibytes = (referenceLimit - MinLimit) / mebibyte
 	return minMebibytes*mebibyte + (min(limit, referenceLimit)-MinLimit)*(referenceMebibytes-minMebibytes)/spanMebibytes
 }
+
+// ComputeRecordBytes returns Plan.Records for limit, or for MinLimit if that is higher.
+func ComputeRecordBytes(limit int64) int64 {
+	// NewPlan fails only below MinLimit.
+	plan, _ := NewPlan(max(limit, MinLimit))
+	return plan.Records
+}

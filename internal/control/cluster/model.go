@@ -27,7 +27,7 @@ func newModel(state *State, reports map[transport.NodeID]*peerpb.NodeReport, get
 		report := reports[node.ID]
 		modelNode := placement.Node{
 			ID: placement.NodeID(node.ID), Name: node.Name, Zone: node.Zone,
-			Weight: computeWeight(node), Capacity: getCapacity(state, reports, node, sample),
+			Weight: uint64(memory.ComputeRecordBytes(node.MemoryLimit)), Capacity: getCapacity(state, reports, node, sample),
 			Full: report.GetDiskFull() || report.GetKeywordsFull(), Decommissioning: node.Decommissioning, Copyset: node.Copyset,
 			SpareDiskBytes: report.GetSpareDiskBytes(), HasDiskReport: report != nil && report.SpareDiskBytes != nil,
 		}
@@ -65,13 +65,6 @@ func newModel(state *State, reports map[transport.NodeID]*peerpb.NodeReport, get
 		model.Shards = append(model.Shards, modelShard)
 	}
 	return model
-}
-
-// computeWeight returns the bytes that node's memory limit leaves for records.
-func computeWeight(node Node) uint64 {
-	// NewPlan fails only below MinLimit.
-	plan, _ := memory.NewPlan(max(node.MemoryLimit, memory.MinLimit))
-	return uint64(plan.Records)
 }
 
 // findFullestReport returns the report that measures the keywords of the most records, or nil. Keys are hashed,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -101,10 +102,10 @@ func (m *Manager) logPublishFailure(state *encodedState, err error) {
 }
 
 // PublishAndWait sends the local copy to every node, and returns those that have not
-// stored it within pollTimeout. The leader sends it to them again.
-func (m *Manager) PublishAndWait(ctx context.Context) (unconfirmed []Node) {
+// stored it within timeout. The leader sends it to them again.
+func (m *Manager) PublishAndWait(ctx context.Context, timeout time.Duration) (unconfirmed []Node) {
 	state := m.localCopy.current.Load()
-	responses, err := callInParallel(ctx, pollTimeout, listNodeIDs(state.Nodes), func(ctx context.Context, id transport.NodeID) (*peerpb.PublishResponse, error) {
+	responses, err := callInParallel(ctx, timeout, listNodeIDs(state.Nodes), func(ctx context.Context, id transport.NodeID) (*peerpb.PublishResponse, error) {
 		if id == m.config.Self.ID {
 			return &peerpb.PublishResponse{}, nil
 		}

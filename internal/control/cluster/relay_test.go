@@ -37,7 +37,7 @@ func TestMetadataCallsPassABrokenLinkToTheLeader(t *testing.T) {
 			state, err := node.Update(c.newContext(), incrementPurgeID)
 			require.NoError(t, err)
 			require.Equal(t, expectedID, state.NextPurgeID)
-			require.Empty(t, node.PublishAndWait(c.newContext()))
+			require.Empty(t, node.PublishAndWait(c.newContext(), pollTimeout))
 			require.Len(t, node.CollectReports(c.newContext()), 3)
 			_, err = node.Init(c.newContext(), &lagboundv1.InitRequest{})
 			require.NoError(t, err)

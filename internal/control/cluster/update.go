@@ -56,7 +56,7 @@ func (m *Manager) Update(ctx context.Context, mutate func(*State) error) (*State
 func (m *Manager) commitAndPublish(ctx context.Context, mutate func(*State) error) (*State, error) {
 	result, mustPublish, err := m.commitUpdate(ctx, mutate)
 	if mustPublish {
-		m.PublishAndWait(ctx)
+		m.PublishAndWait(ctx, pollTimeout)
 	}
 	return result, err
 }

@@ -78,6 +78,7 @@ func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *p
 			}
 			reported := source.report.FindReplica(state.ID)
 			report := source.newAdmissionReport(reported, member)
+			report.RecordLimit = source.getRecordLimit(state.ID, report.Age, own.report)
 			entryVersion = min(entryVersion, e.getEntryVersion(member.Node, source))
 			if reported != nil {
 				reports = append(reports, report)
@@ -145,6 +146,14 @@ func (e *reportExchange) pollIfDue(ctx context.Context, node transport.NodeID, p
 			e.updatePolicies(skipPoll)
 		}
 	})
+}
+
+// getRecordLimit estimates the limit of a silent node, whose index must still hold the shard when it returns.
+func (p *peerReport) getRecordLimit(shardID uint64, age time.Duration, own *peerpb.NodeReport) uint64 {
+	if age < admission.ReportLifetime {
+		return p.report.FindReplica(shardID).GetRecordLimit()
+	}
+	return p.report.EstimateRecordLimit(shardID, own)
 }
 
 func (p *peerReport) newAdmissionReport(replica *peerpb.ReplicaReport, member membership.Member) admission.Report {

@@ -48,13 +48,19 @@ func (s *Service) execute(
 type writeProposal struct {
 	replica   *shard.Replica
 	isElastic bool
+	// fitting holds the first operations of the write. The others are deferred, so that the
+	// coordinator sends them again, and no call waits for a series of reports.
+	fitting   *statemachine.Write
 	firstPart *shard.Proposal
 }
 
 func (s *Service) proposeWrite(replica *shard.Replica, write *statemachine.Write, isElastic bool) *writeProposal {
 	s.refreshPolicy(replica)
-	part := replica.TakeNextPart(write, &statemachine.Result{})
-	return &writeProposal{replica, isElastic, replica.Propose(part, isElastic)}
+	if statemachine.SupportsDeferral(s.data.Load().GetEntryVersionLimit()) {
+		write = replica.TakeFittingOperations(write)
+	}
+	part := write.TakeNextPart(&statemachine.Result{}, replica.GetOperationLimit())
+	return &writeProposal{replica, isElastic, write, replica.Propose(part, isElastic)}
 }
 
 // waitForWrite proposes each later part once its predecessor is applied, so that a refusal cannot reorder operations.
@@ -66,9 +72,9 @@ func (s *Service) waitForWrite(
 	if refusal != nil {
 		return result, refusal
 	}
-	operationCount := statemachine.CountOperations(write)
+	operationCount := statemachine.CountOperations(proposal.fitting)
 	for len(result.Versions) < operationCount && !result.IsTruncated() && ctx.Err() == nil {
-		part := proposal.replica.TakeNextPart(write, &result)
+		part := proposal.fitting.TakeNextPart(&result, proposal.replica.GetOperationLimit())
 		if part == nil {
 			break
 		}
@@ -80,6 +86,6 @@ func (s *Service) waitForWrite(
 		}
 		result.Append(next)
 	}
-	result.DeferRemaining(operationCount)
+	result.DeferRemaining(statemachine.CountOperations(write))
 	return result, nil
 }

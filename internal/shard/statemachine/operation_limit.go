@@ -9,10 +9,13 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
+// SupportsDeferral reports whether a coordinator of entryVersion sends deferred operations again.
+func SupportsDeferral(entryVersion uint32) bool { return entryVersion >= deferralVersion }
+
 // ComputeOperationLimit returns the most operations that an entry of entryVersion may have. An entry before
 // deferralVersion cannot end early, so its author must assume that each record is as large as schema allows.
 func ComputeOperationLimit(entryVersion uint32, schema *record.Schema) int {
-	if entryVersion >= deferralVersion {
+	if SupportsDeferral(entryVersion) {
 		return math.MaxInt
 	}
 	return maxEntryFieldBytes / max(schema.ComputeMaxFieldsBytes()-uncountedFieldBytes, 1)
@@ -59,17 +62,13 @@ func (w *Write) TakeNextPart(result *Result, operationLimit int) *Write {
 	return part
 }
 
-// CountFittingOperations returns how many operations from start fit together, given their weight and keyword costs.
-func (w *Write) CountFittingOperations(start int, getCost func(record.Value) int, fits func(admission.Request) bool) int {
-	var part admission.Request
-	for i := start; i < len(w.operations); i++ {
-		part.Weight += computeWeight(&w.operations[i])
-		part.KeywordBytes += sumValueCosts(&w.operations[i], getCost)
-		if !fits(part) {
-			return i - start
-		}
+// ListOperationCosts returns the weight and the keyword cost of each operation.
+func (w *Write) ListOperationCosts(getCost func(record.Value) int) []admission.Request {
+	costs := make([]admission.Request, len(w.operations))
+	for i := range w.operations {
+		costs[i] = admission.Request{Weight: computeWeight(&w.operations[i]), KeywordBytes: sumValueCosts(&w.operations[i], getCost)}
 	}
-	return len(w.operations) - start
+	return costs
 }
 
 // sliceOptional returns the elements from start to end that values has.

@@ -28,6 +28,9 @@ func (r *Restore) GetWeight() uint64 {
 	return r.Records.GetWeight()
 }
 
+// HasSingleRecord reports whether r has exactly one record.
+func (r *Restore) HasSingleRecord() bool { return r.Records != nil && len(r.Records.operations) == 1 }
+
 // GetSize implements Command.
 func (r *Restore) GetSize() int { return len(r.getEncodedRecords()) + 32 }
 
