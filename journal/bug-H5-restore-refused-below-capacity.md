@@ -16,3 +16,6 @@ into an identical node, which then passed `verify`, took edits, and was ready af
 **Test.** `TestBackupOfAFullClusterFitsInAnIdenticalOne`.
 
 **Cost.** The last records of a full cluster load in small batches. A backup that does not fit takes up to eight more requests to fail. The `restore` command of 0.4.0 does not halve.
+
+**A remainder**, found by a model tester of this fix: edits had filled a source of 32 shards, whose largest then exceeded its share of the target's capacity, in 1 of 3 runs.
+During a restore, a shard may now exceed its share by five standard deviations, while the node has room. Three runs then passed. `TestRestoreLimitAllowsUnevenShardsWithinTheNodeCapacity` covers only the formula.

@@ -1,0 +1,13 @@
+# R31: the last report of a down node kept refusing creates
+
+**Found by** a model tester of the core.
+
+**How it showed.** Keywords had lowered the capacity to a quarter. A node was killed and a purge freed the memory, but creates failed at the former limit.
+
+**Cause.** A leader kept a silent voter's last limit, which reflected keywords that had since been deleted.
+
+**Fix.** A silent node with as much memory for the shard as the leader has at least the leader's limit. A smaller one gains the rows that fit in the deleted keywords.
+
+**Tests.** `TestRecordLimitOfASilentNodeFollowsFreedMemory`.
+
+**Cost.** None. A smaller silent node gains nothing from the columns of a dropped index, or if it runs an earlier release.
