@@ -85,7 +85,6 @@ func TestDividedWriteRefusesLaterOperationsOnAFailedID(t *testing.T) {
 func startKeywordFixture(t *testing.T, keywordBytes uint64) (*splitFixture, record.Operation) {
 	const unlimited = 1 << 30
 	f, put := startSplitFixture(t), machinetest.NewOperation(record.Put, "a")
-	f.service.data.Load().GetEntryVersionLimit = func() uint32 { return statemachine.EntryVersion }
 	f.replica.SetReports(shard.Reports{VoterCount: 1, EntryVersion: statemachine.EntryVersion, Replicas: []admission.Report{{
 		Serving: true, Window: unlimited, DiskWindow: unlimited, RecordLimit: unlimited,
 		IndexedWeight: unlimited, KeywordBytes: keywordBytes,
