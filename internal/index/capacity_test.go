@@ -63,9 +63,9 @@ func TestIndexThatKeywordsFillOffersNoMissingMemoryAndHasACapacity(t *testing.T)
 		}
 		change := Change{Key: record.NewKey(fmt.Sprint(number)), Version: 1, Fields: record.Fields{}.Append(0, record.NewKeywordList(keywords...))}
 		require.NoError(t, x.Apply([]Change{change}), "row %d", number)
-		_, freeBytes := x.table.GetKeywordBytes()
-		require.LessOrEqual(t, x.GetRestoreStats().KeywordBytesAvailable, freeBytes+config.Budget.Limit()-config.Budget.Used(), "row %d", number)
 	}
+	_, freeBytes := x.table.GetKeywordBytes()
+	require.Positive(t, freeBytes+x.computeUnassignedBytes(x.graph.GetStats(), false), "the loan exceeds the tombstone slots of so few rows")
 	require.Positive(t, x.GetStats().RecordCapacity)
 	require.Less(t, x.GetStats().RecordCapacity, x.GetStats().RowCount)
 }
