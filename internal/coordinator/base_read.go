@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -62,6 +63,12 @@ func (s *session) readRecords(ctx context.Context, read baseRead, visit recordVi
 		recordBytes += 4 * s.schema.Dimensions
 	}
 	roundBytes := s.getRoundBytes()
+	if recordBytes*len(pending) > roundBytes && s.memory.budget.GetShare(memory.Reads).Used() > int64(roundBytes) {
+		// Beside other reads, one of several rounds starts only if they keep room to finish.
+		if err := s.memory.checkRoomForResponse(roundCopies * int64(roundBytes)); err != nil {
+			return err
+		}
+	}
 	for len(pending) > 0 {
 		if readCount := len(read.keys) - len(pending); readCount > 0 {
 			if err := s.memory.checkRoomForResponse(s.memory.usedBytes * int64(len(read.keys)) / int64(readCount)); err != nil {

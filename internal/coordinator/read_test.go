@@ -97,6 +97,28 @@ func TestLargeReadIsRefusedEarlyWithoutRoomForItsResponse(t *testing.T) {
 	})
 }
 
+func TestReadOfSeveralRoundsDoesNotStartWithoutRoom(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.budget = memory.NewBudget("requests", 16<<20)
+		// A round of 2 MiB fits the budget, but not the ceiling of 11 MiB on large responses.
+		reads := f.budget.GetShare(memory.Reads)
+		require.NoError(t, reads.TryReserve(10<<20))
+		message := &lagboundv1.ReadRequest{Ids: listIDs(0, 1000)}
+		_, err := f.Read(t.Context(), message)
+		requireCode(t, apierror.Overloaded, err)
+		require.Empty(t, takeCalls[*peerpb.ReadRequest](f))
+		_, err = f.Read(t.Context(), &lagboundv1.ReadRequest{Ids: listIDs(0, 400)})
+		require.NoError(t, err, "a read of one round has no ceiling")
+
+		reads.Release(10 << 20)
+		require.NoError(t, f.budget.GetShare(memory.Writes).TryReserve(10<<20))
+		_, err = f.Read(t.Context(), message)
+		require.NoError(t, err, "writes do not prevent its start")
+	})
+}
+
 func TestReadsGoAroundFailedReplicas(t *testing.T) {
 	faults := map[string]func(*fixture){
 		"paused local node": func(f *fixture) { f.change(func(data *fakeData) { data.paused[1] = true }) },

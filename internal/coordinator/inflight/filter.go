@@ -13,6 +13,15 @@ const (
 	parsedValueBytes, encodedValueBytes = 40, 8
 )
 
+// ReserveBody is ReserveHeadroom for a body of length bytes that decodes to decodedBytes. A large read is a filter,
+// so this includes its copies. Otherwise two such reads would each hold what the other needs in ChargeFilter.
+func (r *Reservation) ReserveBody(length, decodedBytes int64) error {
+	if r.class == Read && length > largeBytes {
+		decodedBytes += encodedFilterCopies * length
+	}
+	return r.ReserveHeadroom(decodedBytes)
+}
+
 // ChargeFilter charges the copies that the coordinator makes of the filter of a decoded message, if it has one.
 // They can be several times the largest reservation, so a request for which the node has no room is refused.
 func (r *Reservation) ChargeFilter(message any) error {

@@ -85,7 +85,7 @@ func (c *call) readMessage(stream transportStream, transfer *inflight.Transfer, 
 			c.protectConnection()
 			// Beside the decoded message, a chunk is held as frames and as one buffer.
 			if err = c.reservation.Charge(int64(2 * size)); err == nil {
-				err = c.reservation.ReserveHeadroom(int64(length - offset))
+				err = c.reservation.ReserveBody(int64(length), int64(length-offset))
 			}
 		}
 		if err != nil {

@@ -89,7 +89,7 @@ func decodeBody[T any](e *exchange, decode func(jsonapi.Input) (T, error)) (resu
 	}
 	if length := e.request.ContentLength; length >= inflight.PrefixBytes {
 		// Refuse at once what would be refused after its prefix had been decoded.
-		if err := e.reservation.ReserveHeadroom(jsonapi.EstimateCharge(length)); err != nil {
+		if err := e.reservation.ReserveBody(length, jsonapi.EstimateCharge(length)); err != nil {
 			return result, err
 		}
 		e.reservation.ReleaseUnused()
@@ -132,7 +132,8 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	}
 	if wasInPrefix && r.byteCount >= inflight.PrefixBytes {
 		e.protectConnection()
-		if reserveError := e.reservation.ReserveHeadroom(jsonapi.EstimateCharge(e.request.ContentLength)); reserveError != nil {
+		length := e.request.ContentLength
+		if reserveError := e.reservation.ReserveBody(length, jsonapi.EstimateCharge(length)); reserveError != nil {
 			return 0, reserveError
 		}
 	}
