@@ -305,10 +305,13 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H54: deletes were refused until a hopeless rebuild had ended](bug-H54-deletes-refused-during-failing-pass.md)
 - [H55: a node whose replicas did not serve could not be decommissioned](bug-H55-decommission-waits-for-its-own-replicas.md)
 - [H56: two intact nodes formed no majority, if one had missed a move and the other had moved again](bug-H56-no-majority-after-missed-move.md)
+- [H57: `restore` never started while one node's syncs took 700 ms](bug-H57-restore-fails-with-slow-disk.md)
 - [H58: with `--replicas 1`, a directory without metadata was set aside](bug-H58-only-copy-without-metadata.md)
 - [H59: an import that started during a short outage failed](bug-H59-import-fails-after-short-outage.md)
 - [H60: a node that stalled repeatedly refused every purge of a connected client](bug-H60-purge-refused-while-node-stalls.md)
 - [H61: 2 s of read errors made every node set its intact data aside](bug-H61-read-outage-retires-all-nodes.md)
+- [H62: `restore` succeeded with a backup that exceeded the index](bug-H62-restore-overfills-index.md)
+- [H63: a node that keywords had filled accepted creates without limit](bug-H63-zero-capacity-lifts-record-limit.md)
 - [H64: concurrent searches that ended in a tie refused each other until their timeout](bug-H64-tied-searches-refuse-each-other.md)
 - [H65: the last part of a divided write was refused in every retry](bug-H65-last-part-always-refused.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
@@ -340,6 +343,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R28: after a restart, puts with unchanged embeddings were refused](bug-R28-repeated-embeddings-refused.md)
 - [R29: `import --resume` refused a new stream of one row](bug-R29-one-row-stream-is-refused.md)
 - [R30: a truncated invalid first row discarded a pipe's checkpoint](bug-R30-truncated-invalid-row.md)
+- [R31: the last report of a down node kept refusing creates](bug-R31-down-node-keeps-record-limit.md)
 - [R32: `import --resume` refused a stream that had ended at a line break inside a row](bug-R32-stream-ends-inside-row.md)
 - [R33: a leader failover stopped an import whose pending rows were all rejected](bug-R33-failover-stops-import.md)
 - [R34: patches of scalars never measured the rate of changed entries](bug-R34-scalar-patches-not-metered.md)
@@ -348,7 +352,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R37: a Python thread that outlived the main thread could not write over 1,000 operations](bug-R37-python-write-after-main-thread.md)
 - [R38: a Python write with a set in its payload could not be repeated by another process](bug-R38-python-payload-set.md)
 - [R39: with a long lag bound, changes expired while their shard was unavailable](bug-R39-feed-expires-with-long-lag-bound.md)
+- [R40: a divided write had an unknown outcome in a healthy cluster](bug-R40-divided-write-times-out.md)
 - [R41: a bad row whose last cell was `ID` stopped the import](bug-R41-bad-row-taken-for-header.md)
+- [K5: a split while a node runs 0.3.0 (open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)
 - [K14: a move after a split copied a divergence, and replaced an intact replica](bug-K14-divergence-copied-after-split.md)

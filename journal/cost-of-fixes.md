@@ -18,6 +18,22 @@ The host withheld 222, 50 and 1 CPU seconds from the runs of 0.4.0, and 102, 0 a
 
 A new cluster loads more slowly, by up to 30% in the undisturbed runs. The smaller first windows of admission are the likely cause. Steady throughput is equal.
 
+## Throughput, at 37c3d97
+
+The same command with `--mix churn --closed-loop --duration 12s`, after the second sync of [L19](bug-L19-damaged-last-frame.md) and the further limits of admission.
+The host withheld 38, 6 and 0 CPU seconds from the runs of 0.4.0, and 64, 1 and 1 from the others. No run had a violation.
+
+| load | 0.4.0 | 37c3d97 |
+|---|---|---|
+| Loading 500,000 records of 64 dimensions | 51, 63, 68 | 60, 52, 61 |
+| Then `churn` | 96, 107, 123 | 92, 101, 114 |
+| Loading 100,000 records of 768 dimensions | 27, 28, 30 | 18, 20, 21 |
+| Then `churn` | 49, 51, 58 | 48, 56, 57 |
+| Single writes from 16 clients, for 6 s | 4.8, 5.2, 5.6 | 3.9, 4.2, 4.3 |
+| Their median latency, in ms | 3.2, 2.9, 2.7 | 4.0, 3.7, 3.6 |
+
+Single writes lose a fifth of their throughput, presumably to the second sync. Batches at 64 dimensions are 5-7% slower in each pair of runs.
+
 ## Faults, at b4ac733
 
 `lagbound bench --nodes 3 --mix churn --duration 30s --purge-fraction 0.08 --purge-start 5s --kill n2@15s`, with 1,000,000 records, before the fixes of admission.
