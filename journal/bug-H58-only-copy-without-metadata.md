@@ -1,6 +1,6 @@
 # H58: with `--replicas 1`, a directory without metadata was set aside
 
-**Found by** a model fixer, from the suspicion K12.
+**Found by** a model developer, from the suspicion K12.
 
 **Symptom.** `current/cluster` was missing. The node moved the only copy to `retired-*` and started empty, instead of exiting.
 
