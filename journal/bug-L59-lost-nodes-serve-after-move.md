@@ -23,5 +23,7 @@ because lost nodes that have elected a leader run no discovery. An emptied node 
 
 **Tests.** `TestLostNodesSetTheirDataAsideAcrossAMove` failed before the fix in 4 of its 5 cases. `TestOriginalIgnoresARecoveredCopyInItsJoin` guards the drill.
 
-**Cost.** While a member is silent, the leader resolves `--join` and makes up to three calls per poll. An original whose `--join` names a recovered copy
-sets its data aside, and keeps it, if the copy's original is down and it has not seen that node run since the copy. Nothing tells that from a move.
+**Cost.** While a member is silent, the leader resolves `--join` and makes up to three calls per poll.
+
+**Open remainder.** The fix made the originals of a recovered copy set their data aside ([L66](bug-L66-recovered-copy-retires-original.md)). Since then, a survivor
+at a new address must name the lost nodes' cluster in its own `--join`. That entry proves that both cases cannot be right. The script is `l59_lost_nodes_ignore_unjoined_survivor.py`.

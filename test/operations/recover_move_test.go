@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -78,5 +79,38 @@ func TestLostNodesSetTheirDataAsideAcrossAMove(t *testing.T) {
 				require.Len(t, listRetired(t, node, "store"), 1)
 			}
 		})
+	}
+}
+
+func TestOriginalKeepsItsWritesIfOnlyItsJoinNamesARecoveredCopy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	c.putRecords("a", 10)
+	c.requireHealthy(10)
+	c.Kill()
+	copied, originals := newCluster(t, localcluster.Config{NodeCount: 1}).nodes[0], c.nodes[1:]
+	copied.DataDirectory, copied.Arguments = copyDataDirectory(t, c.nodes[0]), []string{"--join", copied.PeerAddress}
+	require.NoError(t, copied.Start())
+	c.recoverWithout(copied, originals...)
+	waitForLog(t, copied, "has a new incarnation")
+
+	for _, node := range originals {
+		node.Arguments = []string{"--join", copied.PeerAddress}
+	}
+	require.NoError(t, originals[0].Start())
+	waitForLog(t, originals[0], "its --join names no node of this cluster")
+	require.NoError(t, originals[1].Start())
+	for _, node := range originals {
+		require.NoError(t, node.WaitUntilReady(newContext(t)))
+		require.Empty(t, listRetired(t, node, "store"))
+	}
+
+	// A --join that leads to the originals, here by another name, makes the copy a node that has moved.
+	copied.Kill()
+	aliases := strings.ReplaceAll(originals[0].PeerAddress+","+originals[1].PeerAddress, "127.0.0.1", "localhost")
+	copied.Arguments = []string{"--join", aliases}
+	require.NoError(t, copied.Start())
+	for _, node := range originals {
+		waitForLog(t, node, "is set aside")
 	}
 }

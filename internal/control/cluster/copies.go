@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,6 +17,9 @@ type inspection struct {
 	// clusterID is 0 if the node is in no cluster. state is nil then, and for a node of release 0.3.0.
 	clusterID uint64
 	state     *encodedState
+	// address is where the node was reached, and seeds are the addresses of its --join.
+	address string
+	seeds   []string
 }
 
 // isAtRecordedAddress reports whether the node's own state lists it at its address.
@@ -33,7 +37,9 @@ func (m *Manager) inspectAddressSince(ctx context.Context, address string, state
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	response, err := m.getAnonymousClient(address).Discover(ctx, &peerpb.DiscoverRequest{StateVersion: stateVersion})
-	result := inspection{node: newNode(response.GetNode()), clusterID: response.GetClusterId()}
+	result := inspection{
+		node: newNode(response.GetNode()), clusterID: response.GetClusterId(), address: address, seeds: response.GetPeerAddresses(),
+	}
 	if len(response.GetState()) > 0 {
 		result.state, err = decodeState(response.State)
 	}
@@ -72,6 +78,11 @@ func (m *Manager) checkNotInCopy(ctx context.Context, state *State, address stri
 	}
 	if err == nil && peer.isAtRecordedAddress() {
 		err = m.checkNotDuplicated(ctx, peer.state.State, m.config.Self)
+	}
+	// A recovered copy begins its incarnation only after its first election.
+	self := inspection{node: m.config.Self, state: &encodedState{State: state}}
+	if err == nil && peer.state != nil && !peer.isAtRecordedAddress() && self.isGivenUpBy(peer) && self.mayBeOriginalOf(peer) {
+		err = errors.New("it was recovered at a new address, which it has not recorded yet")
 	}
 	if err != nil {
 		return newCopyError(address, err)
@@ -115,7 +126,8 @@ func (m *Manager) checkSeedsNotInCopy(address string, seeds map[string]*peerpb.D
 // mayFollow reports whether the node is in the incarnation of other, or can still enter it, if only as an empty node.
 // Both have a state.
 func (i inspection) mayFollow(other inspection) bool {
-	return i.state.getIncarnationID() == other.state.getIncarnationID() || i.isLostTo(other) ||
+	return i.state.getIncarnationID() == other.state.getIncarnationID() ||
+		i.isGivenUpBy(other) && !i.mayBeOriginalOf(other) ||
 		other.state.descendsFrom(i.state.State) && other.state.expectsNode(i.node)
 }
 

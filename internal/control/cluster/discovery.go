@@ -42,6 +42,8 @@ type addressBook struct {
 	member string
 	// inviter is the address of a member that last asked this node to enter its cluster, or its incarnation.
 	inviter atomic.Pointer[string]
+	// invitingIncarnationID is the other incarnation that last invited this node, or 0.
+	invitingIncarnationID atomic.Uint64
 }
 
 func (b *addressBook) addAddresses(addresses ...string) {
@@ -91,6 +93,10 @@ func (m *Manager) serveDiscover(_ context.Context, request *peerpb.DiscoverReque
 		Node:          newDescriptor(m.config.Self),
 		PeerAddresses: slices.Concat(m.config.Join, m.addresses.listAddresses()),
 	}
+	if request.Node == nil {
+		// An inspection tells whom this node seeks. Any caller can add to the learned addresses.
+		response.PeerAddresses = m.listSeeds()
+	}
 	callerAddress := request.Node.GetPeerAddress()
 	switch current := m.localCopy.current.Load(); {
 	case current != nil:
@@ -98,6 +104,7 @@ func (m *Manager) serveDiscover(_ context.Context, request *peerpb.DiscoverReque
 		witnessed := lineage.Stamp{Epoch: request.WitnessedEpoch, Counter: request.WitnessedCounter}
 		response.LacksWitnessedStamp = !m.host.GetWitness().ContainsStamp(witnessed)
 		if request.IncarnationId != 0 && request.IncarnationId != response.IncarnationId {
+			m.addresses.invitingIncarnationID.Store(request.IncarnationId)
 			m.addresses.inviter.Store(&callerAddress)
 			break
 		}

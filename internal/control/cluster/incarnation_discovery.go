@@ -23,6 +23,11 @@ func (m *Manager) discoverOtherIncarnation(ctx context.Context, state *State, ad
 		_, err := m.getAnonymousClient(address).Discover(ctx, m.newDiscoverRequest(state, address))
 		return err
 	}
+	// An invitation shows that a --join leads here by another name.
+	if self.isGivenUpBy(peer) && self.mayBeOriginalOf(peer) && m.addresses.invitingIncarnationID.Load() != next.getIncarnationID() {
+		return newCopyError(address, fmt.Errorf("it was recovered without node %s, and its --join names no node of this cluster: "+
+			"if the recovery was meant for this cluster, start this node on an empty directory", self.node.Name))
+	}
 	if err := m.checkMayFollow(ctx, state, peer, isLost, slices.Contains(m.listSeeds(), address)); err != nil {
 		return newCopyError(address, err)
 	}
@@ -68,6 +73,33 @@ func (i inspection) isLostTo(survivor inspection) bool {
 		(slices.Contains(recovered.LostNodes, id) || isUnknown)
 }
 
+// isGivenUpBy is isLostTo for any member of a recovered cluster, such as the replacement of a lost node.
+func (i inspection) isGivenUpBy(member inspection) bool {
+	return i.isLostTo(member) || slices.Contains(member.state.LostNodes, i.node.ID)
+}
+
+// mayBeOriginalOf reports whether recovered may be in a copy that joins only copies, while the cluster of i
+// takes writes without the copied nodes. A node that has moved has a --join that leads to its cluster.
+func (i inspection) mayBeOriginalOf(recovered inspection) bool {
+	isSought := func(node Node) bool { return slices.Contains(recovered.seeds, node.PeerAddress) }
+	if i.state.hasKeptAddress(recovered) || isSought(i.node) || slices.Contains(recovered.seeds, i.address) ||
+		slices.ContainsFunc(i.state.Nodes, isSought) {
+		return false
+	}
+	return slices.ContainsFunc(i.state.listGroups(), func(group *Shard) bool {
+		uncopied := slices.DeleteFunc(slices.Clone(group.Members), func(id transport.NodeID) bool {
+			return recovered.state.FindNode(id) != nil
+		})
+		return 2*len(uncopied) > len(group.Members)
+	})
+}
+
+// hasKeptAddress reports whether peer is at its address in s, or has missed the move that cleared that address.
+func (s *State) hasKeptAddress(peer inspection) bool {
+	return s.hasRecordedAddress(peer.node) ||
+		s.expectsNode(peer.node) && s.descendsFrom(peer.state.State) && peer.isAtRecordedAddress()
+}
+
 // expectsNode reports whether node is a member, and no process at another address has taken its place in s.
 func (s *State) expectsNode(node Node) bool {
 	recorded := s.FindNode(node.ID)
@@ -87,10 +119,10 @@ func (m *Manager) checkMayFollow(ctx context.Context, state *State, peer inspect
 		return node.PeerAddress != "" && m.host.GetWitness().GetWitnessedStamp(uint64(node.ID)) != lineage.Stamp{}
 	})
 	hasDeparted := hasStamp && next.HasDeparted(m.config.Self.ID) || isLost && (hasStamp || isSeed)
-	// No other process runs as an expected survivor in this incarnation, so it is no copy of one.
 	isSurvivorExpected, isDescendant := isLost && state.expectsNode(peer.node), next.descendsFrom(state)
 	switch {
-	case isSurvivorExpected && isSeed:
+	// No other process runs as such a survivor in this incarnation, so it is no copy of one.
+	case isLost && isSeed && state.hasKeptAddress(peer):
 		return nil
 	case !isDescendant && !isLost:
 		return fmt.Errorf("it is in incarnation %016x, and this node is in %016x",

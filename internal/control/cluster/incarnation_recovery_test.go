@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
@@ -52,4 +53,30 @@ func TestOriginalIgnoresARecoveredCopyInItsJoin(t *testing.T) {
 		_, err = original.discoverNode(c.newContext(), "n1:2")
 		require.ErrorContains(t, err, "lacks part of its log")
 	})
+}
+
+func TestCopyWithoutAnIncarnationIsNoNodeThatMissedAMove(t *testing.T) {
+	t.Parallel()
+	moved := &State{Nodes: []Node{{ID: 1}}, Incarnations: []Incarnation{{ID: 5}}}
+	recovered := &encodedState{State: &State{Nodes: []Node{{ID: 1, PeerAddress: "n1:1"}}}}
+	require.True(t, moved.hasKeptAddress(inspection{node: Node{ID: 1, PeerAddress: "n1:1"}, state: recovered}))
+	require.False(t, moved.hasKeptAddress(inspection{node: Node{ID: 1, PeerAddress: "n1:2"}, state: recovered}))
+}
+
+func TestEmptyNodeWaitsForALostNodeOnlyIfTheRecoveredClusterSeeksIt(t *testing.T) {
+	t.Parallel()
+	survivor, lost := Node{ID: 1, PeerAddress: "n1:1"}, Node{ID: 2, PeerAddress: "n2:1"}
+	otherLost, replacement := Node{ID: 3, PeerAddress: "n3:1"}, Node{ID: 4, PeerAddress: "n3:2"}
+	original := &State{ClusterID: 1, Nodes: []Node{survivor, lost, otherLost}, Metadata: Shard{Members: []transport.NodeID{1, 2, 3}}}
+	survivor.PeerAddress = "n1:2"
+	recovered := &State{
+		ClusterID: 1, Nodes: []Node{survivor, replacement}, LostNodes: []transport.NodeID{2, 3}, Incarnations: []Incarnation{{ID: 5}},
+	}
+	returned := inspection{node: lost, state: &encodedState{State: original}, address: "alias:1"}
+	for seed, expected := range map[string]bool{"n2:1": true, "n3:1": true, "alias:1": true, "n1:2": false} {
+		for _, node := range recovered.Nodes {
+			member := inspection{node: node, state: &encodedState{State: recovered}, seeds: []string{seed}}
+			require.Equal(t, expected, returned.mayFollow(member), "node %d with --join %s", node.ID, seed)
+		}
+	}
 }
