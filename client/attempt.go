@@ -48,6 +48,7 @@ type rpc[Request, Response any] struct {
 	findRetryable func(Response) *Error
 	// isAtMostOnce means that an attempt is not abandoned once it may have been sent, because no other could follow.
 	isAtMostOnce bool
+	options      []grpc.CallOption
 }
 
 // outcome is the result of one attempt.
@@ -72,6 +73,7 @@ func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint, opt
 	var receiver peer.Peer
 	var trailer metadata.MD
 	service := lagboundv1.NewLagboundClient(connection)
+	options = append(options, r.options...)
 	response, err := r.method(service, ctx, r.request, append(options, grpc.Peer(&receiver), grpc.Trailer(&trailer))...)
 	var failure *Error
 	if err != nil {

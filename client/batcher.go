@@ -83,7 +83,8 @@ func (b *Batcher) Submit(ctx context.Context, operation *lagboundv1.Operation, c
 		return newError(InvalidArgument, "callback is nil, so a failure would be lost")
 	}
 	queued := &queuedOperation{id: operation.GetId(), operation: operation, callback: callback}
-	queued.byteCount = min(int64(proto.Size(operation))+queuedOperationOverheadBytes, b.config.MaxPendingBytes)
+	// The operation counts twice, because a request that waits for a node holds an encoded copy.
+	queued.byteCount = min(2*int64(proto.Size(operation))+queuedOperationOverheadBytes, b.config.MaxPendingBytes)
 	if err := b.memory.Acquire(ctx, queued.byteCount); err != nil {
 		return &Error{Code: Unavailable, Message: "operation was not queued: " + err.Error(), cause: err}
 	}
@@ -188,7 +189,8 @@ func (r *runningBatch) run() (isReplaced bool) {
 	for i, queued := range r.queued {
 		operations[i] = queued.operation
 	}
-	write := &writeCall{client: r.batcher.client, onAttempt: r.handleAttempt}
+	// During an outage any number of requests wait.
+	write := &writeCall{client: r.batcher.client, onAttempt: r.handleAttempt, options: newLowMemoryOptions()}
 	write.run(context.Background(), operations, "")
 	var remaining []*operationState
 	for i, queued := range r.queued {

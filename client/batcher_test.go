@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -68,6 +70,39 @@ func TestBatcherBlocksAtMemoryLimit(t *testing.T) {
 	require.NoError(t, batcher.Flush(t.Context()))
 	require.Len(t, store.getPayloads("a"), 1)
 	require.Empty(t, store.getPayloads("b"))
+}
+
+// The test is not parallel, because it measures the heap of the process.
+func TestWaitingBatchesKeepNoEncodedRequests(t *testing.T) {
+	const batchCount, payloadBytes, maxPendingBytes = 64, 40 << 10, 24 << 20
+	store, received, gate := newFakeStore(), make(chan struct{}, batchCount), make(chan struct{})
+	node := (&fakeNode{store: store, onWrite: func(ctx context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+		received <- struct{}{}
+		select {
+		case <-gate:
+		case <-ctx.Done():
+		}
+		return store.applyWrite(request, nil), nil
+	}}).start(t)
+	config := BatcherConfig{MaxPendingBytes: maxPendingBytes, MaxConcurrency: batchCount}
+	batcher, err := newTestClient(t, Config{Timeout: MaxWriteTimeout}, node.address).NewBatcher(config)
+	require.NoError(t, err)
+	measureHeap := func() int64 {
+		runtime.GC()
+		runtime.GC() // The second collection empties sync.Pool.
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	baseline := measureHeap()
+	for i := range batchCount {
+		operation := newPut(fmt.Sprint(i), strings.Repeat("1", payloadBytes))
+		require.NoError(t, batcher.Submit(t.Context(), operation, func(*lagboundv1.OperationResult) {}))
+		<-received
+	}
+	require.Less(t, measureHeap()-baseline, int64(maxPendingBytes))
+	close(gate)
+	require.NoError(t, batcher.Flush(t.Context()))
 }
 
 // The node refuses the ids of one shard until the others have succeeded, including later operations on them.

@@ -164,7 +164,7 @@ func (w *writeCall) sendRequest(ctx context.Context, target *endpoint, request *
 	}
 	remote := writeRPC{
 		method: lagboundv1.LagboundClient.Write, request: request,
-		kind: mutationCall, findRetryable: findRetryableResult,
+		kind: mutationCall, findRetryable: findRetryableResult, options: w.options,
 	}
 	if w.client.config.DisableRetries {
 		attempt = remote.sendMonitored(ctx, target, initialSilenceTimeout)

@@ -9,6 +9,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -112,6 +113,8 @@ type writeCall struct {
 	// onAttempt, unless nil, receives the groups that an attempt has made final, and which the call does not
 	// read again in their stage. isThrottled means that the cluster was too busy for the others. Calls are concurrent.
 	onAttempt func(finished []*idGroup, isThrottled bool)
+	// options apply to each request.
+	options []grpc.CallOption
 }
 
 // planStages groups operations by id. Stages run in order, and an id continues in
