@@ -30,6 +30,7 @@ type BatcherConfig struct {
 	MaxPendingBytes int64
 	// MaxConcurrency bounds the batches in flight. The default is 4. A batch whose
 	// remaining operations wait for an unavailable shard or node does not count.
+	// It also bounds the retries in flight for each shard.
 	MaxConcurrency int
 }
 
@@ -42,9 +43,10 @@ type BatcherConfig struct {
 //
 // A Batcher is safe for concurrent use. It has no goroutine while it is idle.
 type Batcher struct {
-	client *Client
-	config BatcherConfig
-	memory *semaphore.Weighted
+	client     *Client
+	config     BatcherConfig
+	memory     *semaphore.Weighted
+	retrySlots retrySlots
 	// callbackMutex serializes callbacks, and guards each runningBatch. It precedes mutex.
 	callbackMutex sync.Mutex
 
@@ -72,7 +74,10 @@ func (c *Client) NewBatcher(config BatcherConfig) (*Batcher, error) {
 	}
 	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, 32<<20)
 	config.MaxConcurrency = cmp.Or(config.MaxConcurrency, 4)
-	return &Batcher{client: c, config: config, memory: semaphore.NewWeighted(config.MaxPendingBytes), lastByID: map[string]*queuedOperation{}}, nil
+	return &Batcher{
+		client: c, config: config, memory: semaphore.NewWeighted(config.MaxPendingBytes), lastByID: map[string]*queuedOperation{},
+		retrySlots: retrySlots{countPerShard: config.MaxConcurrency, byFirstHash: map[uint64]chan struct{}{}},
+	}, nil
 }
 
 // Submit queues operation, blocking while MaxPendingBytes is in use. If it returns
@@ -190,7 +195,7 @@ func (r *runningBatch) run() (isReplaced bool) {
 		operations[i] = queued.operation
 	}
 	// During an outage any number of requests wait.
-	write := &writeCall{client: r.batcher.client, onAttempt: r.handleAttempt, options: newLowMemoryOptions()}
+	write := &writeCall{client: r.batcher.client, onAttempt: r.handleAttempt, options: newLowMemoryOptions(), retrySlots: &r.batcher.retrySlots}
 	write.run(context.Background(), operations, "")
 	var remaining []*operationState
 	for i, queued := range r.queued {

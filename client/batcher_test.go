@@ -2,10 +2,10 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +14,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 // startGatedNode returns a node that holds writes until gate is closed, and
@@ -96,13 +97,87 @@ func TestWaitingBatchesKeepNoEncodedRequests(t *testing.T) {
 	}
 	baseline := measureHeap()
 	for i := range batchCount {
-		operation := newPut(fmt.Sprint(i), strings.Repeat("1", payloadBytes))
+		operation := newPut(strconv.Itoa(i), strings.Repeat("1", payloadBytes))
 		require.NoError(t, batcher.Submit(t.Context(), operation, func(*lagboundv1.OperationResult) {}))
 		<-received
 	}
 	require.Less(t, measureHeap()-baseline, int64(maxPendingBytes))
 	close(gate)
 	require.NoError(t, batcher.Flush(t.Context()))
+}
+
+// A node holds a request for an unavailable shard, and its memory, for seconds.
+func TestBatcherLimitsTheRetriesOfAShard(t *testing.T) {
+	const batchCount = 4
+	store, gate := newFakeStore(), make(chan struct{})
+	var retryCount atomic.Int64
+	var refusedKeys sync.Map
+	refused := make(chan struct{}, batchCount)
+	node := (&fakeNode{store: store, onWrite: func(ctx context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+		if _, isRetry := refusedKeys.LoadOrStore(request.IdempotencyKey, true); !isRetry {
+			refused <- struct{}{}
+			return store.applyWrite(request, func(*lagboundv1.Operation) *apierror.Error {
+				return apierror.New(apierror.Unavailable, "the shard has no leader")
+			}), nil
+		}
+		retryCount.Add(1)
+		select {
+		case <-gate:
+		case <-ctx.Done():
+		}
+		return store.applyWrite(request, nil), nil
+	}}).start(t)
+	batcher, err := newTestClient(t, Config{Timeout: MaxWriteTimeout}, node.address).NewBatcher(BatcherConfig{MaxConcurrency: 1})
+	require.NoError(t, err)
+	for i := range batchCount {
+		require.NoError(t, batcher.Submit(t.Context(), newPut(strconv.Itoa(i), "1"), func(*lagboundv1.OperationResult) {}))
+		<-refused
+	}
+	require.LessOrEqual(t, retryCount.Load(), int64(1))
+	close(gate)
+	require.NoError(t, batcher.Flush(t.Context()))
+	for i := range batchCount {
+		require.Equal(t, []string{"1"}, store.getPayloads(strconv.Itoa(i)))
+	}
+}
+
+func TestBatcherSendsNothingNewToABlockedShard(t *testing.T) {
+	store, gate, received := newFakeStore(), make(chan struct{}), make(chan struct{}, 10)
+	idsByShard := map[uint64][]string{}
+	for i := range 20 {
+		shard := record.NewKey(strconv.Itoa(i)).Hash() >> 63
+		idsByShard[shard] = append(idsByShard[shard], strconv.Itoa(i))
+	}
+	retriedID, queuedID, availableID := idsByShard[0][0], idsByShard[0][1], idsByShard[1][0]
+	node := (&fakeNode{store: store, onWrite: func(ctx context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+		if request.Operations[0].Id == retriedID {
+			received <- struct{}{}
+			if len(received) == 1 {
+				return store.applyWrite(request, func(*lagboundv1.Operation) *apierror.Error {
+					return apierror.New(apierror.Unavailable, "the shard has no leader")
+				}), nil
+			}
+			select {
+			case <-gate:
+			case <-ctx.Done():
+			}
+		}
+		return store.applyWrite(request, nil), nil
+	}}).start(t)
+	store.routes = []*lagboundv1.Route{{GrpcAddress: node.address}, {FirstHash: 1 << 63, GrpcAddress: node.address}}
+	client := newTestClient(t, Config{Timeout: MaxWriteTimeout}, node.address)
+	require.Eventually(t, func() bool { return len(client.router.getTable(routeTTL)) == 2 }, time.Minute, time.Millisecond)
+	batcher, err := client.NewBatcher(BatcherConfig{MaxConcurrency: 1})
+	require.NoError(t, err)
+	require.NoError(t, batcher.Submit(t.Context(), newPut(retriedID, "1"), func(*lagboundv1.OperationResult) {}))
+	require.Eventually(t, func() bool { return len(received) == 2 }, time.Minute, time.Millisecond)
+	require.NoError(t, batcher.Submit(t.Context(), newPut(queuedID, "1"), func(*lagboundv1.OperationResult) {}))
+	_, err = batcher.Write(t.Context(), newPut(availableID, "1"))
+	require.NoError(t, err)
+	require.Empty(t, store.getPayloads(queuedID))
+	close(gate)
+	require.NoError(t, batcher.Flush(t.Context()))
+	require.Equal(t, []string{"1"}, store.getPayloads(queuedID))
 }
 
 // The node refuses the ids of one shard until the others have succeeded, including later operations on them.

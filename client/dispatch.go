@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,7 +29,13 @@ type (
 // succeeded or finally failed.
 func (w *writeCall) dispatchGroups(ctx context.Context, key string, groups []*idGroup) {
 	var leaders errgroup.Group
-	partitions := partitionByLeader(w.client.router.getTable(routeTTL), groups)
+	table := w.client.router.getTable(routeTTL)
+	if w.retrySlots != nil {
+		var shards sync.WaitGroup
+		defer shards.Wait()
+		groups = w.divertBlockedGroups(ctx, key, table, groups, &shards)
+	}
+	partitions := partitionByLeader(table, groups)
 	for leader, partition := range partitions {
 		batches := splitIntoBatches(partition)
 		if len(partitions) == 1 && len(batches) == 1 {
@@ -48,6 +55,35 @@ func (w *writeCall) dispatchGroups(ctx context.Context, key string, groups []*id
 		})
 	}
 	_ = leaders.Wait() // Failures are in the operations' states.
+}
+
+// divertBlockedGroups queues the groups of each shard that has no free retry slot as if they had been refused,
+// in goroutines of shards. It returns the others.
+func (w *writeCall) divertBlockedGroups(ctx context.Context, key string, table routeTable, groups []*idGroup, shards *sync.WaitGroup) []*idGroup {
+	// Without routes, the available shards share their slots with the others.
+	if len(table) == 0 || !w.retrySlots.hasBlockedShard() {
+		return groups
+	}
+	var others []*idGroup
+	for slots, partition := range w.retrySlots.partitionByShard(table, groups) {
+		if len(slots) < cap(slots) {
+			others = append(others, partition...)
+			continue
+		}
+		for _, group := range partition {
+			for _, state := range group.operations {
+				state.failure = newError(Unavailable, "not sent, because earlier writes to its shard were still being retried")
+			}
+		}
+		w.onAttempt(nil, false)
+		shards.Go(func() {
+			target := w.client.pool.selectEndpoint(mutationCall, nil)
+			for _, batch := range splitIntoBatches(partition) {
+				w.runAttempts(ctx, key, target, batch, retrier{client: w.client}, slots)
+			}
+		})
+	}
+	return others
 }
 
 // partitionByLeader assigns each group an endpoint. The nil key means any endpoint.
@@ -85,13 +121,15 @@ func splitIntoBatches(groups []*idGroup) [][]*idGroup {
 // sendBatch sends groups to target, or to any endpoint if it is nil, and retries
 // those that fail retryably. A retry resends every operation of an affected id.
 func (w *writeCall) sendBatch(ctx context.Context, key string, target *endpoint, groups []*idGroup) {
-	pool := w.client.pool
 	if target == nil || !target.checkResponsive() {
-		target = pool.selectEndpoint(mutationCall, target)
+		target = w.client.pool.selectEndpoint(mutationCall, target)
 	}
-	retries := retrier{client: w.client}
-	for {
-		w.attemptBatch(ctx, key, target, groups)
+	w.runAttempts(ctx, key, target, groups, retrier{client: w.client}, nil)
+}
+
+// runAttempts is sendBatch, in which each attempt takes one of slots, unless that is nil.
+func (w *writeCall) runAttempts(ctx context.Context, key string, target *endpoint, groups []*idGroup, retries retrier, slots chan struct{}) {
+	for w.attemptInSlot(ctx, key, target, groups, slots) {
 		var remaining, finished []*idGroup
 		var retryAfter time.Duration
 		isOnlyOverloaded := true
@@ -107,15 +145,46 @@ func (w *writeCall) sendBatch(ctx context.Context, key string, target *endpoint,
 		if w.onAttempt != nil {
 			w.onAttempt(finished, isOnlyOverloaded && len(remaining) > 0)
 		}
+		var table routeTable
 		if !isOnlyOverloaded {
-			w.client.router.getTable(minRouteAge)
-			target = pool.selectEndpoint(mutationCall, target)
+			table = w.client.router.getTable(minRouteAge)
+			target = w.client.pool.selectEndpoint(mutationCall, target)
 		}
 		groups = remaining
-		if len(groups) == 0 || !retries.waitForRetry(ctx, retryAfter) || time.Since(w.startedAt) > MaxWriteTimeout {
+		if len(groups) == 0 || !retries.waitForRetry(ctx, retryAfter) || w.isExpired() {
+			return
+		}
+		if w.retrySlots != nil && slots == nil && !isOnlyOverloaded {
+			var shards sync.WaitGroup
+			for slots, partition := range w.retrySlots.partitionByShard(table, groups) {
+				shards.Go(func() { w.runAttempts(ctx, key, target, partition, retries, slots) })
+			}
+			shards.Wait()
 			return
 		}
 	}
+}
+
+func (w *writeCall) isExpired() bool { return time.Since(w.startedAt) > MaxWriteTimeout }
+
+// attemptInSlot calls attemptBatch, or returns false if the call ends before one of slots is free.
+func (w *writeCall) attemptInSlot(ctx context.Context, key string, target *endpoint, groups []*idGroup, slots chan struct{}) bool {
+	if slots != nil {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		case <-ctx.Done():
+			return false
+		}
+		if w.isExpired() {
+			return false
+		}
+		if !target.checkResponsive() {
+			target = w.client.pool.selectEndpoint(mutationCall, target)
+		}
+	}
+	w.attemptBatch(ctx, key, target, groups)
+	return true
 }
 
 // attemptBatch makes one attempt and records its outcome in each operation's state.

@@ -25,14 +25,23 @@ type route struct {
 // routeTable is sorted by firstHash, and immutable.
 type routeTable []route
 
-// findLeader returns the responsive leader of the shard that owns id, or nil.
-func (t routeTable) findLeader(id string) *endpoint {
+// findRoute returns the route of the shard that owns id, or the zero route.
+func (t routeTable) findRoute(id string) route {
 	hash := record.NewKey(id).Hash()
 	index := sort.Search(len(t), func(i int) bool { return t[i].firstHash > hash }) - 1
-	if index < 0 || t[index].leader == nil || !t[index].leader.checkResponsive() {
+	if index < 0 {
+		return route{}
+	}
+	return t[index]
+}
+
+// findLeader returns the responsive leader of the shard that owns id, or nil.
+func (t routeTable) findLeader(id string) *endpoint {
+	leader := t.findRoute(id).leader
+	if leader == nil || !leader.checkResponsive() {
 		return nil
 	}
-	return t[index].leader
+	return leader
 }
 
 // router caches the shard leaders. Routes only save a network hop, because any

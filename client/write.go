@@ -115,6 +115,8 @@ type writeCall struct {
 	onAttempt func(finished []*idGroup, isThrottled bool)
 	// options apply to each request.
 	options []grpc.CallOption
+	// retrySlots is nil if onAttempt is.
+	retrySlots *retrySlots
 }
 
 // planStages groups operations by id. Stages run in order, and an id continues in

@@ -13,3 +13,4 @@ unfinished batch. The delay bounds the rate at which retrying batches accumulate
 
 **Cost.** Callbacks run one at a time. During an outage more than `MaxConcurrency` batches are retried. The waiting operations still fill `MaxPendingBytes`,
 so a submitter that is fast enough is still slowed. An operation that shares a request with one of an unavailable shard waits for that response.
+The first version of this fix caused [B22](bug-B22-batcher-memory-during-outage.md) and [H68](bug-H68-batcher-fills-request-memory.md).
