@@ -11,8 +11,8 @@ Model testers collected these from the documents, the journal and the code of 0.
 | K16 | A discarded 60-node run reported stale versions. The driver was blamed, without proof. It did not repeat on 15 to 20 nodes. | observed once |
 | K28 | Two destinations of a repair vanished in a run with 20,000,000 records per node. Memory exhaustion is not excluded: see B8 and H3. | observed once |
 | K35 | An append that is slower than the election timeout costs an election, which discards it, so a large entry may never commit. | seen in tests |
-| K39 | One client's legal large filter, or a connection flood, makes other clients' reads fail. | stated |
+| K39 | A flood of connections or calls makes other clients' reads fail. | stated; [observed](bug-K42-memory-without-a-budget.md) for calls |
 | K40 | The goal is every change in all of a shard's indexes within 5 s. A slow replica's index lags without limit and may never catch up, while it refuses queries. | stated |
 | K41 | A 3x burst makes reads fail: 0.7% in 1 of 15 runs, and 2.8% of searches and 4.1% of sorted queries on 58 machines. | stated |
-| K42 | Some memory has no budget: gRPC buffers before admission, decoded requests, peers' responses, graph traversals, and scans above their whole budget. B8 to B12 were a part of it. | suspected |
+| K42 | A scan above its whole budget runs alone, and may exceed the memory limit. [Other parts](bug-K42-memory-without-a-budget.md) have an outcome. | suspected |
 | K48 | A JSON Lines export changes line breaks in a payload. One operation with invalid UTF-8 fails a whole batch. Other documents disagree too. | stated |

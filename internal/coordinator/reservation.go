@@ -15,6 +15,8 @@ const (
 	overloadRetryDelay = 50 * time.Millisecond
 	// shardBytes is what a request holds for each shard that it asks: its range, barrier or proposal, and refusals.
 	shardBytes = 1 << 10
+	// fanOutBytes is what an index query holds in the stacks and timers of its calls, hedges and isolation check.
+	fanOutBytes = 48 << 10
 )
 
 // reservation is one request's share of the budget. It is not safe for

@@ -93,7 +93,7 @@ func (s *session) runCovers(
 	}
 	shardMemory := reservation{budget: s.memory.budget}
 	defer shardMemory.release()
-	if err := shardMemory.reserveHeadroom(shardBytes * len(s.router.GetTable().Shards)); err != nil {
+	if err := shardMemory.reserveHeadroom(fanOutBytes + shardBytes*len(s.router.GetTable().Shards)); err != nil {
 		return nil, err
 	}
 	allowPartial, fanOut := selection.AllowPartial, s.fanOut.bounded

@@ -14,7 +14,7 @@ func TestCountReservesMemoryForEachShard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const shardCount = 4
 		f := newFixture(t, shardCount)
-		heldBytes := f.budget.Limit() - shardCount*shardBytes
+		heldBytes := f.budget.Limit() - fanOutBytes - shardCount*shardBytes
 		require.NoError(t, f.budget.TryReserve(heldBytes+1))
 		defer f.budget.Release(heldBytes)
 		_, err := f.Count(t.Context(), &lagboundv1.CountRequest{})
