@@ -196,6 +196,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L63: `import --resume` with another `--mode` started a pipe over, and undid edits](bug-L63-other-flags-restart-a-pipe.md)
 - [L64: a retry that was cut inside the last row left the truncated value](bug-L64-shorter-retry-truncates-row.md)
 - [L65: import missed a joined header that ends with a delimiter, and stored a joined `sep=`](bug-L65-joined-header-still-missed.md)
+- [L66: `recover` on a copy that joined only itself made a healthy original lose its writes](bug-L66-recovered-copy-retires-original.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
@@ -247,6 +248,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B19: 16 purges on many shards took a node to twice its memory limit](bug-B19-concurrent-purge-memory.md)
 - [B20: a burst of new long keywords after repeated ones exceeded the lag bound](bug-B20-new-long-keywords.md)
 - [B21: `index drop` stopped the index for longer than the lag bound](bug-B21-column-drop-stall.md)
+- [B22: during an outage a Go `Batcher` exceeded `MaxPendingBytes`](bug-B22-batcher-memory-during-outage.md)
+- [B23: the goroutines of index queries were in no budget](bug-B23-index-query-goroutines.md)
+- [B24: gRPC calls take memory before their admission (open)](bug-B24-grpc-calls-before-admission.md)
 - [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
 - [S2: an invalid tokens file made a revoked token valid again](bug-S2-deleted-token-valid-again.md)
 - [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)
@@ -314,6 +318,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H63: a node that keywords had filled accepted creates without limit](bug-H63-zero-capacity-lifts-record-limit.md)
 - [H64: concurrent searches that ended in a tie refused each other until their timeout](bug-H64-tied-searches-refuse-each-other.md)
 - [H65: the last part of a divided write was refused in every retry](bug-H65-last-part-always-refused.md)
+- [H66: after `recover`, an emptied node exited if its `--join` named a replacement and another lost node](bug-H66-emptied-node-exits-after-recover.md)
+- [H68: a Go `Batcher`'s retries made nodes refuse writes to available shards](bug-H68-batcher-fills-request-memory.md)
+- [H69: concurrent large reads made each other fail](bug-H69-large-reads-refuse-each-other.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
@@ -367,6 +374,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [K25: a suspend hid the age of a replica's index](bug-K25-suspend-stops-the-clock.md)
 - [K32: a purge waited for a full index, and failing checkpoints retained the change log](bug-K32-full-index-purge-and-change-log.md)
 - [K37: a killed Parquet export blocked the next one](bug-K37-killed-parquet-export-blocks-next.md)
+- [K42: memory without a budget](bug-K42-memory-without-a-budget.md)
 - [K44: a batch of existing keywords was refused as if they were new](bug-K44-existing-keywords-refused-as-new.md)
 - [K45: the backup of a full 0.3.0 cluster did not fit in the same memory](bug-K45-backup-of-a-full-older-cluster.md)
 - [K46: a replica without a leader deferred all sweeps of a restarted node](bug-K46-catch-up-never-ends.md)
