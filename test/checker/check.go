@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 // Promise names one of the promises in docs/guarantees.md.
@@ -42,13 +43,14 @@ type analysis struct {
 	sortedKeys []*keyHistory
 	cohorts    []cohort
 	distances  Distances
+	shardTimes map[uint64]time.Duration
 	violations []Violation
 	counts     map[Promise]int
 }
 
 // Check returns the violations in history, at most 10 for each promise.
 func Check(history *History) []Violation {
-	a := &analysis{history: history, distances: Distances{}, counts: map[Promise]int{}}
+	a := &analysis{history: history, distances: Distances{}, shardTimes: history.findShardTimes(), counts: map[Promise]int{}}
 	a.groupByKey()
 	for _, write := range history.Writes {
 		a.checkRetries(write)
@@ -91,12 +93,11 @@ func (a *analysis) cacheVectors() {
 // checkInParallel calls check for each index below count. Each worker collects its own violations.
 func (a *analysis) checkInParallel(count int, check func(worker *analysis, index int)) {
 	const maxWorkerCount = 8
-	workers := make([]analysis, min(runtime.GOMAXPROCS(0), maxWorkerCount))
+	workers := make([]*analysis, min(runtime.GOMAXPROCS(0), maxWorkerCount))
 	var running sync.WaitGroup
 	for workerIndex := range workers {
-		worker := &workers[workerIndex]
-		*worker = *a
-		worker.violations, worker.counts = nil, map[Promise]int{}
+		worker := a.copyWithoutViolations()
+		workers[workerIndex] = worker
 		running.Go(func() {
 			for i := workerIndex; i < count; i += len(workers) {
 				check(worker, i)
@@ -105,9 +106,19 @@ func (a *analysis) checkInParallel(count int, check func(worker *analysis, index
 	}
 	running.Wait()
 	for _, worker := range workers {
-		for _, violation := range worker.violations {
-			a.report(violation.Promise, "%s", violation.Message)
-		}
+		a.addViolations(worker.violations)
+	}
+}
+
+func (a *analysis) copyWithoutViolations() *analysis {
+	copied := *a
+	copied.violations, copied.counts = nil, map[Promise]int{}
+	return &copied
+}
+
+func (a *analysis) addViolations(violations []Violation) {
+	for _, violation := range violations {
+		a.report(violation.Promise, "%s", violation.Message)
 	}
 }
 
@@ -161,7 +172,7 @@ func (a *analysis) checkCodes() {
 		a.checkCode("read", read.Call)
 	}
 	for _, query := range a.history.Queries {
-		if call := query.GetLastPage().Call; !a.isIndexRefusal(call) {
+		if call := query.GetLastPage().Call; !a.isIndexRefusal(call) && !a.checkExampleRefusal(&query) {
 			a.checkCode(string(query.Kind), call)
 		}
 	}

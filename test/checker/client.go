@@ -134,7 +134,10 @@ func (c *Client) Query(ctx context.Context, request QueryRequest) Query {
 		query.Pages = []Page{c.countFacets(ctx, &request)}
 	case request.Kind == Count:
 		response, call := invoke(ctx, c, c.Service.Count, &lagboundv1.CountRequest{Filter: filter, Consistency: consistency, AllowPartial: request.AllowsPartial})
-		query.Pages = []Page{{Call: call, Count: int(response.GetCount()), MissingShards: response.GetMissingShards()}}
+		query.Pages = []Page{{
+			Call: call, Count: int(response.GetCount()),
+			MissingShards: response.GetMissingShards(), IsUnconfirmed: response.GetMissingShardsUnconfirmed(),
+		}}
 	case request.Kind == Search:
 		query.Pages = c.searchPages(ctx, &request, func() *Client { return c })
 	default:
@@ -146,7 +149,8 @@ func (c *Client) Query(ctx context.Context, request QueryRequest) Query {
 			response, call := invoke(ctx, c, c.Service.Query, message)
 			message.Cursor = response.GetNextCursor()
 			query.Pages = append(query.Pages, Page{
-				Call: call, Records: decodeRecords(response.GetRecords()), HasCursor: message.Cursor != "", MissingShards: response.GetMissingShards(),
+				Call: call, Records: decodeRecords(response.GetRecords()), HasCursor: message.Cursor != "",
+				MissingShards: response.GetMissingShards(), IsUnconfirmed: response.GetMissingShardsUnconfirmed(),
 			})
 		}
 	}
@@ -179,6 +183,7 @@ func (c *Client) GetStatus(ctx context.Context) (*lagboundv1.StatusResponse, Cal
 	}
 	sample := Status{Call: call}
 	for _, shard := range response.GetShards() {
+		sample.ShardIDs = append(sample.ShardIDs, shard.Id)
 		for _, replica := range shard.Replicas {
 			if replica.State == lagboundv1.ReplicaState_REPLICA_STATE_SERVING {
 				sample.MaxIndexLag = max(sample.MaxIndexLag, time.Duration(replica.IndexLagMs)*time.Millisecond)

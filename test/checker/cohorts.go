@@ -37,6 +37,7 @@ func (a *analysis) buildCohorts() {
 		query := &a.history.Queries[i]
 		horizon = min(horizon, query.Pages[0].Start-a.history.LagBound-1)
 		query.Filter.collectIDs(filteredIDs)
+		filteredIDs[query.LikeID] = true
 	}
 	for _, purge := range a.history.Purges {
 		horizon = min(horizon, purge.Start-1)

@@ -9,6 +9,10 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 )
 
+// minIncompleteValueCount is the fewest distinct values for which a facet may be in incomplete_facets.
+// docs/results-pages.md allows that only for thousands of values, or for a limit of 1,000 on many nodes.
+const minIncompleteValueCount = 1000
+
 // Facet asks for the most frequent values of seller, category or sizes, or for ranges of price.
 type Facet struct {
 	Field      string
@@ -27,6 +31,8 @@ type Bucket struct {
 	Name  string
 	Count int
 }
+
+func compareBuckets(a, b Bucket) int { return cmp.Or(b.Count-a.Count, cmp.Compare(a.Name, b.Name)) }
 
 func formatRange(gte, lt *int64) string {
 	formatBound := func(bound *int64) string {
@@ -73,7 +79,15 @@ func (c *Client) countFacets(ctx context.Context, request *QueryRequest) Page {
 		}
 	}
 	response, call := invoke(ctx, c, c.Service.Facets, message)
-	page := Page{Call: call, Count: int(response.GetCount()), MissingShards: response.GetMissingShards()}
+	page := Page{
+		Call: call, Count: int(response.GetCount()),
+		MissingShards: response.GetMissingShards(), IsUnconfirmed: response.GetMissingShardsUnconfirmed(),
+	}
+	for _, field := range response.GetIncompleteFacets() {
+		if message.Facets[field] == nil {
+			page.Code, page.Message = Malformed, fmt.Sprintf("incomplete_facets has %q, which was not requested", field)
+		}
+	}
 	page.checkLength(len(response.GetFacets()), len(request.Facets))
 	for _, facet := range request.Facets {
 		result := FacetResult{IsIncomplete: slices.Contains(response.GetIncompleteFacets(), facet.Field)}
@@ -88,7 +102,7 @@ func (c *Client) countFacets(ctx context.Context, request *QueryRequest) Page {
 // computeBucketBounds returns, by bucket, the records that were in it throughout, and those that can have been.
 func (c *queryCheck) computeBucketBounds(facet *Facet) (minimums, maximums map[string]int) {
 	minimums, maximums = map[string]int{}, map[string]int{}
-	rangeNames, stateCounts := facet.listRangeNames(), map[string]int{}
+	rangeNames, stateCounts, required := facet.listRangeNames(), map[string]int{}, map[string]requiredCounts{}
 	for _, cohort := range c.cohorts {
 		totalCount := 0
 		countState := func(state *possibleState) bool {
@@ -103,8 +117,11 @@ func (c *queryCheck) computeBucketBounds(facet *Facet) (minimums, maximums map[s
 		clear(stateCounts)
 		cohort.visitStates(c.coveredUntil, c.end, countState)
 		for name, count := range stateCounts {
-			if count == totalCount && c.missingCount == 0 {
-				minimums[name] += len(cohort.members)
+			if count == totalCount {
+				if required[name] == nil {
+					required[name] = requiredCounts{}
+				}
+				c.addRequired(required[name], cohort.members)
 			}
 		}
 		clear(stateCounts)
@@ -113,11 +130,18 @@ func (c *queryCheck) computeBucketBounds(facet *Facet) (minimums, maximums map[s
 			maximums[name] += len(cohort.members)
 		}
 	}
+	for name, counts := range required {
+		minimums[name] = c.sumRequired(counts)
+	}
 	return minimums, maximums
 }
 
 func (c *queryCheck) checkFacet(facet *Facet, result *FacetResult) {
 	minimums, maximums := c.computeBucketBounds(facet)
+	if result.IsIncomplete && len(maximums) < minIncompleteValueCount {
+		c.reportQuery(c.coverage, "%s is in incomplete_facets, although the matches had at most %d values",
+			facet.Field, len(maximums))
+	}
 	for _, bucket := range result.Buckets {
 		if bucket.Count < minimums[bucket.Name] {
 			c.reportQuery(c.coverage, "%s has %+v, but %d records matched throughout", facet.Field, bucket, minimums[bucket.Name])
@@ -133,16 +157,16 @@ func (c *queryCheck) checkFacet(facet *Facet, result *FacetResult) {
 		}
 		return
 	}
-	isSorted := slices.IsSortedFunc(result.Buckets, func(a, b Bucket) int { return cmp.Or(b.Count-a.Count, cmp.Compare(a.Name, b.Name)) })
-	length, lastCount := len(result.Buckets), 0
+	isSorted := slices.IsSortedFunc(result.Buckets, compareBuckets)
+	length, last := len(result.Buckets), Bucket{}
 	if !isSorted || length > facet.Limit || length > 0 && result.Buckets[length-1].Count == 0 {
 		c.reportQuery(P3, "%s has the values %v, expected positive counts in order, up to the limit", facet.Field, result.Buckets)
 	}
 	if length == facet.Limit {
-		lastCount = result.Buckets[length-1].Count
+		last = result.Buckets[length-1]
 	}
 	for name, minimum := range minimums {
-		if minimum > lastCount && !result.IsIncomplete {
+		if compareBuckets(Bucket{name, minimum}, last) < 0 && !result.IsIncomplete {
 			c.reportQuery(c.coverage, "%s has the values %v, and omits %q, which %d records had throughout", facet.Field, result.Buckets, name, minimum)
 			return
 		}

@@ -26,7 +26,7 @@ func (s *script) addSnapshot(records ...Record) {
 // addPartial adds a strong query of "a" and "b", which are in different shards.
 func (s *script) addPartial(kind QueryKind, missingShards ...uint64) {
 	s.addCreate("b", expensive)
-	s.InitialHashes = []uint64{0, max(HashID("a"), HashID("b"))}
+	s.InitialShardCount = 2
 	s.addPages(QueryRequest{Kind: kind, Limit: 10, IsStrong: true, AllowsPartial: true}, Page{Call: s.newCall(""), MissingShards: missingShards})
 }
 

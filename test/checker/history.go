@@ -26,9 +26,10 @@ type History struct {
 	Statuses  []Status
 	Feeds     []*Feed
 	Snapshots []Snapshot
-	// InitialHashes are the first hashes of the shards before any split. They are
-	// required if a query allows partial results.
-	InitialHashes []uint64
+	// InitialShardCount is the number of shards before any split. It is required if a query allows partial results.
+	InitialShardCount uint64
+	// ChildRanges maps the ID of a split's child to the range with which it was created.
+	ChildRanges map[uint64]HashRange
 	// RebuiltIndexes are the fields whose indexes were dropped and added again.
 	RebuiltIndexes []string
 	// PeakMemory maps a node's name to its highest resident set size in bytes.
@@ -177,6 +178,8 @@ type QueryRequest struct {
 	IsDescending bool      `json:",omitempty"`
 	Embedding    Embedding `json:",omitempty"`
 	IsExact      bool      `json:",omitempty"`
+	// LikeID, unless it is empty, names the record whose embedding replaces Embedding.
+	LikeID string `json:",omitempty"`
 	// GroupField, unless it is empty, limits a search to GroupLimit records for each value.
 	GroupField string `json:",omitempty"`
 	GroupLimit int    `json:",omitempty"`
@@ -198,6 +201,8 @@ type Page struct {
 	Count         int           `json:",omitempty"`
 	Facets        []FacetResult `json:",omitempty"`
 	MissingShards []uint64      `json:",omitempty"`
+	// IsUnconfirmed is missing_shards_unconfirmed.
+	IsUnconfirmed bool `json:",omitempty"`
 }
 
 // GetLastPage returns the page whose Code says whether the query succeeded.
@@ -227,6 +232,7 @@ type Status struct {
 	Call
 	// MaxIndexLag is the highest lag among serving replicas.
 	MaxIndexLag time.Duration
+	ShardIDs    []uint64 `json:",omitempty"`
 }
 
 // Convergence is the state after the faults were healed and the writes stopped.

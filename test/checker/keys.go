@@ -50,6 +50,9 @@ func (a *analysis) groupByKey() {
 		}
 	}
 	for _, query := range a.history.Queries {
+		if query.LikeID != "" {
+			getKey(query.LikeID)
+		}
 		for _, page := range query.Pages {
 			for i, record := range page.Records {
 				key := getKey(record.ID)

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,24 +25,38 @@ func TestFacetsAreChecked(t *testing.T) {
 		result   FacetResult
 		expected Promise
 	}{
-		"right values":           {sellers, FacetResult{Buckets: []Bucket{{"x", 2}, {"y", 1}}}, ""},
-		"right ranges":           {prices, FacetResult{Buckets: []Bucket{{"[, 100)", 0}, {"[100, )", 3}}}, ""},
-		"right list elements":    {sizes, FacetResult{Buckets: []Bucket{{"41", 3}, {"x1", 1}}}, ""},
-		"admittedly incomplete":  {top, FacetResult{Buckets: []Bucket{{"y", 1}}, IsIncomplete: true}, ""},
-		"top value is omitted":   {top, FacetResult{Buckets: []Bucket{{"y", 1}}}, P2},
-		"list is short":          {sellers, FacetResult{Buckets: []Bucket{{"x", 2}}}, P2},
-		"a node's share is lost": {top, FacetResult{Buckets: []Bucket{{"x", 1}}, IsIncomplete: true}, P2},
-		"record counts twice":    {sizes, FacetResult{Buckets: []Bucket{{"41", 6}, {"x1", 1}}}, P3},
-		"values are misordered":  {sellers, FacetResult{Buckets: []Bucket{{"y", 1}, {"x", 2}}}, P3},
-		"value is repeated":      {sellers, FacetResult{Buckets: []Bucket{{"x", 2}, {"x", 2}, {"y", 1}}}, P3},
-		"deleted record counts":  {prices, FacetResult{Buckets: []Bucket{{"[, 100)", 1}, {"[100, )", 3}}}, P3},
-		"range is omitted":       {prices, FacetResult{Buckets: []Bucket{{"[100, )", 3}}}, P3},
+		"right values":             {sellers, FacetResult{Buckets: []Bucket{{"x", 2}, {"y", 1}}}, ""},
+		"right ranges":             {prices, FacetResult{Buckets: []Bucket{{"[, 100)", 0}, {"[100, )", 3}}}, ""},
+		"right list elements":      {sizes, FacetResult{Buckets: []Bucket{{"41", 3}, {"x1", 1}}}, ""},
+		"incomplete with 2 values": {top, FacetResult{Buckets: []Bucket{{"x", 2}}, IsIncomplete: true}, P2},
+		"tied value is omitted":    {sizes, FacetResult{Buckets: []Bucket{{"41", 3}, {"x2", 1}}}, P2},
+		"top value is omitted":     {top, FacetResult{Buckets: []Bucket{{"y", 1}}}, P2},
+		"list is short":            {sellers, FacetResult{Buckets: []Bucket{{"x", 2}}}, P2},
+		"a node's share is lost":   {top, FacetResult{Buckets: []Bucket{{"x", 1}}, IsIncomplete: true}, P2},
+		"record counts twice":      {sizes, FacetResult{Buckets: []Bucket{{"41", 6}, {"x1", 1}}}, P3},
+		"values are misordered":    {sellers, FacetResult{Buckets: []Bucket{{"y", 1}, {"x", 2}}}, P3},
+		"value is repeated":        {sellers, FacetResult{Buckets: []Bucket{{"x", 2}, {"x", 2}, {"y", 1}}}, P3},
+		"deleted record counts":    {prices, FacetResult{Buckets: []Bucket{{"[, 100)", 1}, {"[100, )", 3}}}, P3},
+		"range is omitted":         {prices, FacetResult{Buckets: []Bucket{{"[100, )", 3}}}, P3},
 	} {
 		requireFirstViolation(t, name, test.expected, func(s *script) {
 			s.addSellers()
 			s.addDelete()
 			request := QueryRequest{Kind: Count, IsStrong: true, Facets: []Facet{test.facet}}
 			s.addPages(request, Page{Call: s.newCall(""), Count: 3, Facets: []FacetResult{test.result}})
+		})
+	}
+}
+
+func TestFacetWithManyValuesMayBeIncomplete(t *testing.T) {
+	for count, expected := range map[int]Promise{1: "", 2: P3} {
+		requireFirstViolation(t, fmt.Sprint("count ", count), expected, func(s *script) {
+			for i := range minIncompleteValueCount {
+				s.addCreate(fmt.Sprint(i), Content{Seller: fmt.Sprint("s", i)})
+			}
+			request := QueryRequest{Kind: Count, IsStrong: true, Facets: []Facet{{Field: "seller", Limit: 1}}}
+			results := []FacetResult{{Buckets: []Bucket{{"s7", count}}, IsIncomplete: true}}
+			s.addPages(request, Page{Call: s.newCall(""), Count: minIncompleteValueCount + 1, Facets: results})
 		})
 	}
 }

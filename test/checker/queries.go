@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"iter"
 	"math"
-	"slices"
-	"sort"
 	"time"
 )
 
@@ -22,8 +20,7 @@ type queryCheck struct {
 	coveredUntil, start, end time.Duration
 	// coverage is the promise that an omitted record breaks.
 	coverage Promise
-	// missingCount is the number of shards that the pages list as missing.
-	missingCount int
+	missing  missingShards
 	// search is set for a page of a search.
 	search *searchProgress
 }
@@ -60,13 +57,11 @@ func (a *analysis) newQueryCheck(query *Query, pages []Page) *queryCheck {
 	if state := a.history.Convergence; state != nil && c.start >= state.Start {
 		c.coverage = P5
 	}
-	var missingShards []uint64
-	for _, page := range pages {
-		missingShards = append(missingShards, page.MissingShards...)
-	}
-	slices.Sort(missingShards)
-	if c.missingCount = len(slices.Compact(missingShards)); c.missingCount > 0 && !query.AllowsPartial {
-		c.reportQuery(P2, "missing_shards is not empty without allow_partial")
+	for i := range pages {
+		c.addMissingShards(&pages[i])
+		if len(pages[i].MissingShards) > 0 && !query.AllowsPartial {
+			c.reportQuery(P2, "missing_shards is not empty without allow_partial")
+		}
 	}
 	return c
 }
@@ -77,7 +72,7 @@ func (c *queryCheck) reportQuery(promise Promise, format string, arguments ...an
 }
 
 func (c *queryCheck) matches(id string, content *Content) bool {
-	return c.query.Filter.Matches(id, content) && (c.query.Kind != Search || content.Embedding != 0)
+	return c.query.Filter.Matches(id, content) && (c.query.Kind != Search || content.Embedding != 0 && id != c.query.LikeID)
 }
 
 // computeRank returns a number that rises along the result, for content that matches.
@@ -96,41 +91,18 @@ func (c *queryCheck) computeRank(content *Content) float64 {
 	}
 }
 
-// getRangeIndex returns the initial shard of key. The API does not give a shard's
-// range, but a missing shard lies within one initial shard.
-func (c *queryCheck) getRangeIndex(key *keyHistory) int {
-	if c.missingCount == 0 {
-		return 0
-	}
-	return sort.Search(len(c.history.InitialHashes), func(i int) bool { return c.history.InitialHashes[i] > key.hash })
-}
-
-func (c *queryCheck) countByRange(counts []int, keys []*keyHistory) {
-	if c.missingCount == 0 {
-		counts[0] += len(keys)
-		return
-	}
-	for _, key := range keys {
-		counts[c.getRangeIndex(key)]++
-	}
-}
-
 func (c *queryCheck) checkCount() {
-	var minimum, maximum int
-	rangeMinimums := make([]int, len(c.history.InitialHashes)+1)
+	required, maximum := requiredCounts{}, 0
 	for _, cohort := range c.cohorts {
 		matches := func(content *Content) bool { return c.matches(cohort.id, content) }
 		if cohort.mayHold(c.start, c.end, matches) {
 			maximum += len(cohort.members)
 			if cohort.alwaysHolds(c.coveredUntil, c.end, matches) {
-				c.countByRange(rangeMinimums, cohort.members)
+				c.addRequired(required, cohort.members)
 			}
 		}
 	}
-	slices.Sort(rangeMinimums)
-	for _, rangeMinimum := range rangeMinimums[:max(0, len(rangeMinimums)-c.missingCount)] {
-		minimum += rangeMinimum
-	}
+	minimum := c.sumRequired(required)
 	if count := c.pages[0].Count; count < minimum {
 		c.reportQuery(c.coverage, "the count is %d, but %d records matched throughout", count, minimum)
 	} else if count > maximum {
@@ -199,18 +171,18 @@ func (c *queryCheck) checkCoverage(returned map[string]int, lastRank float64) {
 	if isTruncated && !c.query.OrderByPrice && !c.query.IsExact {
 		return
 	}
-	incompleteRanges := map[int]bool{}
+	incompleteRanges := map[uint64]bool{}
 	for key := range c.selectCandidates(isTruncated, lastRank) {
 		isRequired := func(content *Content) bool {
 			return c.matches(key.id, content) && (!isTruncated || c.computeRank(content) < lastRank-distanceTolerance) &&
 				c.hasRoomFor(key.id, content)
 		}
-		if !key.alwaysHolds(c.coveredUntil, c.end, isRequired) {
+		if c.missing.contains(key) || !key.alwaysHolds(c.coveredUntil, c.end, isRequired) {
 			continue
 		}
 		// A record that changes between pages may move behind the cursor.
 		if _, isReturned := returned[key.id]; !isReturned && (len(c.pages) == 1 || key.isUnchanged(c.start, c.end)) {
-			if incompleteRanges[c.getRangeIndex(key)] = true; len(incompleteRanges) <= c.missingCount {
+			if incompleteRanges[c.getRangeIndex(key)] = true; len(incompleteRanges) <= len(c.missing.unknownIDs) {
 				continue
 			}
 			var states []Content

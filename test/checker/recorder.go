@@ -15,8 +15,11 @@ type Recorder struct {
 // NewRecorder starts the clock of a history.
 func NewRecorder(seed uint64, lagBound time.Duration, memoryLimit int64) *Recorder {
 	return &Recorder{
-		origin:  time.Now(),
-		history: History{Seed: seed, LagBound: lagBound, MemoryLimit: memoryLimit, PeakMemory: map[string]int64{}},
+		origin: time.Now(),
+		history: History{
+			Seed: seed, LagBound: lagBound, MemoryLimit: memoryLimit,
+			PeakMemory: map[string]int64{}, ChildRanges: map[uint64]HashRange{},
+		},
 	}
 }
 

@@ -28,7 +28,7 @@ func (c *Client) searchPages(ctx context.Context, request *QueryRequest, getNext
 	message := &lagboundv1.SearchRequest{
 		Embedding: request.Embedding.GenerateVector(), K: new(uint32(request.Limit)), Exact: request.IsExact,
 		Filter: request.Filter.encode(), Consistency: request.encodeConsistency(),
-		WithEmbedding: true, AllowPartial: request.AllowsPartial,
+		WithEmbedding: true, AllowPartial: request.AllowsPartial, LikeId: request.LikeID,
 	}
 	if request.GroupField != "" {
 		message.GroupBy = &lagboundv1.GroupBy{Field: request.GroupField, Limit: new(uint32(request.GroupLimit))}
@@ -39,6 +39,7 @@ func (c *Client) searchPages(ctx context.Context, request *QueryRequest, getNext
 		pages = append(pages, Page{
 			Call: call, Records: decodeRecords(response.GetRecords()),
 			HasCursor: message.Cursor != "", MissingShards: response.GetMissingShards(),
+			IsUnconfirmed: response.GetMissingShardsUnconfirmed(),
 		})
 		if message.Cursor == "" || len(pages) >= request.MaxPages {
 			return pages
@@ -82,7 +83,11 @@ func (a *analysis) checkSearch(query *Query, pages []Page) {
 		if query.MaxPages > 1 && len(page.Records) == query.Limit && len(progress.ids) < maxSearchDepth && !page.HasCursor {
 			c.reportQuery(c.coverage, "page %d is full, and has no next_cursor", i)
 		}
-		c.checkCoverage(c.checkRecords())
+		if query.LikeID != "" {
+			c.checkExamplePage()
+		} else {
+			c.checkCoverage(c.checkRecords())
+		}
 	}
 }
 

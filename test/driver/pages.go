@@ -3,9 +3,13 @@ package driver
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/lagbound/lagbound/test/checker"
 )
+
+// PartialTimeout is long enough for a node to give up on an unavailable shard.
+const PartialTimeout = 8 * time.Second
 
 // generateFacets returns a facet for each field that the workload uses, except expires_at.
 func (g Generator) generateFacets() []checker.Facet {
@@ -46,11 +50,20 @@ func (g Generator) generatePagedSearch(isStrong bool) checker.QueryRequest {
 	if g.IsChosen(65) {
 		request.GroupField, request.GroupLimit = []string{"seller", "seller", "category", "price"}[g.IntN(4)], max(1, g.IntN(4))
 	}
+	if g.IsChosen(30) {
+		request.LikeID, request.Embedding = g.GenerateID(), 0
+	}
 	return request
 }
 
-// GeneratePartialQuery returns a request with allow_partial, of any kind that the cluster supports.
-func (g Generator) GeneratePartialQuery() (request checker.QueryRequest) {
+// SendPartialQuery sends a request with allow_partial.
+func (w *Workload[N]) SendPartialQuery(_ context.Context, random Generator, node N) {
+	request := random.generatePartialQuery()
+	RunWithTimeout(PartialTimeout, func(ctx context.Context) { node.GetClient().Query(ctx, request) })
+}
+
+// generatePartialQuery returns a request with allow_partial, of any kind that the cluster supports.
+func (g Generator) generatePartialQuery() (request checker.QueryRequest) {
 	kinds := []checker.QueryKind{checker.FieldQuery, checker.Count, checker.Search}
 	switch choice := g.IntN(5); {
 	case choice < len(kinds) || g.omitsUpserts:

@@ -80,6 +80,7 @@ func newTestCluster(t *testing.T, config clusterConfig) *testCluster {
 		HotSetLifetime: config.hotSetLifetime, PurgeInterval: config.purgeInterval,
 		ListNodes: c.getNodes, Fatalf: t.Fatalf, LogEvent: c.logEvent,
 	}
+	c.Recorder.GetHistory().InitialShardCount = uint64(cmp.Or(config.shardCount, config.nodeCount))
 	return c
 }
 
@@ -196,12 +197,13 @@ func (c *testCluster) reportViolations(violations []checker.Violation) {
 var crashPattern = regexp.MustCompile(`(?m)^.*(panic: |fatal error: |DATA RACE|found a divergence).*$`)
 
 // checkLog finds crashes that the node recovered from, other than injected ones, and
-// divergences, whose repair would hide their cause.
+// divergences, whose repair would hide their cause. It also records the splits.
 func (n *testNode) checkLog() error {
 	if n.cluster.processes == nil {
 		return nil
 	}
 	content, err := os.ReadFile(n.LogPath)
+	n.cluster.Recorder.RecordSplits(string(content))
 	for _, line := range crashPattern.FindAllString(string(content), -1) {
 		if !strings.Contains(line, faultinject.PanicMessage) {
 			return fmt.Errorf("%s reports a crash or a divergence: %.1000s", n.LogPath, line)

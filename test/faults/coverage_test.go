@@ -119,7 +119,7 @@ func (e *externalWorkload) summarizeCoverage(start, end time.Duration) {
 		{"answered key reads", countMatches(history.Reads, func(read checker.Read) bool { return read.Code == "" })},
 		{"answered queries", countMatches(history.Queries, func(query checker.Query) bool { return query.GetLastPage().Code == "" })},
 		{"finished purges", countMatches(history.Purges, func(purge *checker.Purge) bool { return purge.DoneAt != 0 })},
-		{"shard splits", len(hashes) - len(history.InitialHashes)},
+		{"shard splits", len(hashes) - e.initialRouteCount},
 		{"replica moves", e.topology.moveCount},
 		{"decommissioned nodes", e.decommissionCount},
 		{"backups", len(e.backups)},

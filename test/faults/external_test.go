@@ -63,6 +63,8 @@ func TestExternalCluster(t *testing.T) {
 	connectExternalCluster(t, endpoints, len(endpoints)-*joiningNodeCount).run(*externalDuration)
 }
 
+func getExternalShardCount() int { return int(1 + *externalSeed%2) }
+
 func initializeExternalCluster(t *testing.T, endpoints []string, initialNodeCount int) *lagboundv1.StatusResponse {
 	connection, err := client.New(client.Config{Endpoints: endpoints})
 	require.NoError(t, err)
@@ -75,7 +77,7 @@ func initializeExternalCluster(t *testing.T, endpoints []string, initialNodeCoun
 	defer cancel()
 	_, err = connection.Init(ctx, &lagboundv1.InitRequest{
 		Schema: &lagboundv1.Schema{Dimensions: uint32(checker.Dimensions), Metric: "cosine", Fields: fields},
-		Shards: uint32(1 + *externalSeed%2), Replicas: 3, LagBoundMs: 2000, ExpectNodes: uint32(initialNodeCount),
+		Shards: uint32(getExternalShardCount()), Replicas: 3, LagBoundMs: 2000, ExpectNodes: uint32(initialNodeCount),
 	})
 	require.NoError(t, err, "init")
 	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{})
@@ -88,6 +90,7 @@ func connectExternalCluster(t *testing.T, endpoints []string, initialNodeCount i
 	status := initializeExternalCluster(t, endpoints, initialNodeCount)
 	config := clusterConfig{
 		seed: *externalSeed, replicaCount: 3, lagBound: time.Duration(status.LagBoundMs) * time.Millisecond,
+		shardCount:     getExternalShardCount(),
 		hotSetLifetime: 10 * time.Second, purgeInterval: *externalDuration / driver.PurgeGroupCount,
 	}
 	for _, node := range status.Nodes {

@@ -17,12 +17,8 @@ import (
 	"github.com/lagbound/lagbound/test/driver"
 )
 
-const (
-	// coldCount records are never changed. They lengthen backfills and snapshots.
-	coldCount = 4000
-	// partialTimeout is long enough for a node to give up on an unavailable shard.
-	partialTimeout = 8 * time.Second
-)
+// coldCount records are never changed. They lengthen backfills and snapshots.
+const coldCount = 4000
 
 // rebuiltIndexes maps a field to its type. The probes and purges need the other two fields.
 var rebuiltIndexes = map[string]string{"category": "keyword", "price": "int64", "sizes": "keyword_list"}
@@ -31,6 +27,7 @@ var rebuiltIndexes = map[string]string{"category": "keyword", "price": "int64", 
 // change feed consumers, backups, and indexes that are dropped and built again.
 type featureWorkload struct {
 	*testCluster
+	initialRouteCount int
 	// Each of these belongs to one client until the workload stops.
 	currentFeed, delayedFeed *checker.Feed
 	lateFeeds                []*checker.Feed
@@ -68,7 +65,7 @@ func (c *testCluster) killTwoNodes() {
 	first := c.chooseVictim()
 	victims := []*testNode{first, chooseOne(c, c.getNodes(first)...)}
 	forEach(victims, (*testNode).kill)
-	time.Sleep(partialTimeout / 2)
+	time.Sleep(driver.PartialTimeout / 2)
 	forEach(victims, (*testNode).start)
 }
 
@@ -110,8 +107,8 @@ func (f *featureWorkload) startFeeds() {
 }
 
 func (f *featureWorkload) startFeatures() {
-	history := f.Recorder.GetHistory()
-	history.InitialHashes, history.RebuiltIndexes = f.listFirstHashes(), slices.Sorted(maps.Keys(rebuiltIndexes))
+	f.initialRouteCount = len(f.listFirstHashes())
+	f.Recorder.GetHistory().RebuiltIndexes = slices.Sorted(maps.Keys(rebuiltIndexes))
 	if *bulkCount > 0 {
 		f.writeBulkRecords()
 	}
@@ -123,7 +120,7 @@ func (f *featureWorkload) startFeatures() {
 	w.StartClient(nil, 500*time.Millisecond, f.Workload.SendLargeRecords)
 	for range 3 {
 		w.StartClient(nil, 40*time.Millisecond, f.Workload.SendRepeatedIDs)
-		w.StartClient(nil, 100*time.Millisecond, f.sendPartialQuery)
+		w.StartClient(nil, 100*time.Millisecond, w.SendPartialQuery)
 	}
 	if *bulkCount > 0 {
 		w.StartClient(nil, 10*time.Millisecond, w.EditResults)
@@ -197,11 +194,6 @@ func (f *featureWorkload) changeIndex(ctx context.Context, random driver.Generat
 	} else if _, err := node.client.Service.DropIndex(ctx, &lagboundv1.DropIndexRequest{Field: field}); err == nil {
 		f.rebuildCount++
 	}
-}
-
-func (f *featureWorkload) sendPartialQuery(_ context.Context, random driver.Generator, node *testNode) {
-	request := random.GeneratePartialQuery()
-	driver.RunWithTimeout(partialTimeout, func(ctx context.Context) { node.client.Query(ctx, request) })
 }
 
 // summarizeFeatures fails if a feature was not exercised.

@@ -59,6 +59,9 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 		{checker.P3, "cursor-forgets-its-groups", findFault(t, "kill-minority"), []patch{
 			{"internal/coordinator/request/search_cursor.go", "cursor.groupCounts[record.Group(decoder.ReadUint64())]++", "decoder.ReadUint64()"},
 		}},
+		{checker.P3, "like-id-returns-its-record", findFault(t, "kill-minority"), []patch{
+			{"internal/coordinator/search.go", "key != r.likeKey", "key != r.likeKey || key[0]%4 == 0"},
+		}},
 		// A node that hears from no peer soon refuses searches, which would hide this bug.
 		{checker.P3, "stale-replica-validates-candidates", findFault(t, "partition-partial"), []patch{
 			{"internal/shard/dataservice/read.go", "shard.PassBarriers(ctx, owners, request)",
@@ -86,6 +89,12 @@ func listPlantedFeatureBugs(t *testing.T) []plantedBug {
 	return []plantedBug{
 		{checker.P2, "partial-result-lists-no-shard", killTwoFault, []patch{
 			{"internal/coordinator/missing_shards.go", "return slices.Compact(missingShards), nil", "return nil, nil"},
+		}},
+		{checker.P2, "partial-result-lists-other-shards", killTwoFault, []patch{
+			{"internal/coordinator/missing_shards.go", "append(missingShards, shard.ID)", "append(missingShards, shard.ID%4+1)"},
+		}},
+		{checker.P2, "facet-is-needlessly-incomplete", findFault(t, "kill-minority"), []patch{
+			{"internal/coordinator/facet_tally.go", "isProven() bool {", "isProven() bool {\nif t.Limit > 0 { return false }"},
 		}},
 		{checker.P2, "facet-lacks-the-count-of-a-node", findFault(t, "kill-minority"), []patch{
 			{"internal/coordinator/facets.go", "min(3*tally.Limit+32, extraCount/len(tallies))", "0"},

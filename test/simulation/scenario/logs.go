@@ -39,6 +39,7 @@ func (l logChecker) Write(record []byte) (int, error) {
 	if _, attributes, isStart := strings.Cut(line, " node_id="); isStart {
 		l.nodeID, _, _ = strings.Cut(attributes, " ")
 	}
+	l.cluster.Recorder.RecordSplits(line)
 	if l.cluster.observeLogLine != nil {
 		l.cluster.observeLogLine(l.machine, line)
 	}

@@ -95,6 +95,7 @@ func (c *cluster) runScenario(seed uint64) {
 		// A recovery may lose a purge, or deletes of one that stays done.
 		OmitsPurges: c.losesMajority,
 	}
+	c.Recorder.GetHistory().InitialShardCount = uint64(c.shardCount)
 	c.logEvent("seed %d: %+v", seed, c.settings)
 	c.network = &network.Network{Latency: c.networkLatency}
 	c.clientHost, c.operatorHost = c.network.AddHost(), c.network.AddHost()
@@ -152,6 +153,7 @@ func (c *cluster) startClients() *checker.Feed {
 	w.StartClient(nil, 20*time.Millisecond, func(ctx context.Context, _ driver.Generator, m *machine) {
 		m.client.ReadChanges(ctx, feed, chooseOne[uint32](3, 1000))
 	})
+	w.StartClient(nil, 20*time.Millisecond, w.SendPartialQuery)
 	return feed
 }
 
