@@ -127,15 +127,27 @@ func (c *facetCounter) completeTallies(ctx context.Context, tallies []*facetTall
 		return 0, err
 	}
 	unproven := slices.DeleteFunc(slices.Clone(tallies), func(tally *facetTally) bool { return !tally.needsMoreValues() })
+	if err := c.refineTallies(ctx, tallies, unproven); err != nil {
+		return 0, err
+	}
+	// Writes since the first round can lower the counts that had made more values unnecessary.
+	lowered := slices.DeleteFunc(slices.Clone(tallies), func(tally *facetTally) bool {
+		return tally.isProven() || slices.Contains(unproven, tally)
+	})
+	return matchCount, c.refineTallies(ctx, lowered, lowered)
+}
+
+// refineTallies asks for many more values of unproven, and then for the exact counts of tallies.
+func (c *facetCounter) refineTallies(ctx context.Context, tallies, unproven []*facetTally) error {
 	for _, tally := range unproven {
 		c.discardValues(tally)
 	}
-	extraCount = c.countExtraValues(unproven)
-	_, err = c.runRound(ctx, unproven, func(tally *facetTally) *peerpb.Facet {
+	extraCount := c.countExtraValues(unproven)
+	_, err := c.runRound(ctx, unproven, func(tally *facetTally) *peerpb.Facet {
 		return tally.newRequest(extraCount / len(unproven))
 	})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	inexact := slices.DeleteFunc(slices.Clone(tallies), func(tally *facetTally) bool {
 		return len(tally.listInexactValues()) == 0
@@ -146,7 +158,7 @@ func (c *facetCounter) completeTallies(ctx context.Context, tallies []*facetTall
 			Field: uint32(tally.Field.ID), Values: values[:min(len(values), tally.Limit+max(0, extraCount)/len(inexact))],
 		}
 	})
-	return matchCount, err
+	return err
 }
 
 // runRound sends one facet for each of tallies to all nodes, and adds their counts. It returns the number of matches.

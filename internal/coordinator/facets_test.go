@@ -82,6 +82,31 @@ func TestFacetsAreExactAcrossNodes(t *testing.T) {
 	}
 }
 
+// Each node has 200 sellers of its own, and a far larger one that is deleted before the round of exact counts.
+func TestFacetIsCompleteIfItsTopValuesAreDeletedBetweenRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, isDeleted := newFixture(t, 7), false
+		f.upgradeNodes()
+		countFacet := func(server *fakeServer, facet *peerpb.Facet) *peerpb.FacetCounts {
+			reply := &peerpb.FacetCounts{Counts: make([]uint32, len(facet.Values))}
+			if isDeleted = isDeleted || len(facet.Values) > 0; !isDeleted {
+				reply.Values, reply.Counts = []string{fmt.Sprintf("large-%p", server)}, []uint32{100}
+			}
+			for i := len(reply.Values); i < min(200, int(facet.Limit)); i++ {
+				reply.Values, reply.Counts = append(reply.Values, fmt.Sprintf("%03d-%p", i, server)), append(reply.Counts, 2)
+			}
+			return reply
+		}
+		f.change(func(data *fakeData) { data.countFacet = countFacet })
+		request := newSellerFacet(1)
+		delete(request.Facets, "price")
+		response, err := f.Facets(t.Context(), request)
+		require.NoError(t, err)
+		require.Empty(t, response.IncompleteFacets)
+		require.EqualValues(t, 2, response.Facets["seller"].Buckets[0].Count)
+	})
+}
+
 func TestFacetIsIncompleteIfAnOmittedValueMayWinATie(t *testing.T) {
 	// Both nodes may also have one record with the value "d".
 	for value, expected := range map[string]bool{"ab": true, "z": false} {

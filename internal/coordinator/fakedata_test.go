@@ -44,6 +44,9 @@ type fakeCall struct {
 // fakeData is the content of a cluster whose replicas are always identical, with
 // the faults that a test has injected.
 type fakeData struct {
+	// countFacet, if not nil, answers a request for one facet in place of realIndex.
+	countFacet func(*fakeServer, *peerpb.Facet) *peerpb.FacetCounts
+
 	// distanceNoise is the largest error of a graph search's distances.
 	distanceNoise float32
 	// errorMargin is that of each approximate scan.

@@ -67,6 +67,10 @@ func (s *fakeServer) resolveScope(message *peerpb.Scope) (index.Scope, []*peerpb
 func (s *fakeServer) Facets(ctx context.Context, message *peerpb.FacetsRequest) (*peerpb.FacetsResponse, error) {
 	var indexError error
 	response, err := serveCall(ctx, s, message, func(response *peerpb.FacetsResponse) {
+		if s.data.countFacet != nil {
+			response.Facets = append(response.Facets, s.data.countFacet(s, message.Facets[0]))
+			return
+		}
 		var facets []index.Facet
 		for _, facet := range message.Facets {
 			facets = append(facets, index.Facet{
