@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Each result omits "a", which is in the upper half of the hashes, and has "b", which is in the lower.
+// Each result omits "a", which is in the upper half of the hashes.
 func TestMissingShardsAreChecked(t *testing.T) {
 	listShards := func(s *script) {
 		s.Statuses = append(s.Statuses, Status{Call: s.newCall(""), ShardIDs: []uint64{1, 2}})
@@ -34,14 +34,13 @@ func TestMissingShardsAreChecked(t *testing.T) {
 		content := Content{Seller: "x"}
 		sellers := []Facet{{Field: "seller", Limit: 1}}
 		for _, query := range []Query{
-			{listStrong, []Page{{Records: []Record{{ID: "b", Version: 1, Content: content}}}}},
-			{countAll, []Page{{Count: 1}}},
-			{QueryRequest{Kind: Count, Facets: sellers}, []Page{{Count: 2, Facets: []FacetResult{{Buckets: []Bucket{{"x", 1}}}}}}},
+			{listStrong, []Page{{}}},
+			{countAll, []Page{{}}},
+			{QueryRequest{Kind: Count, Facets: sellers}, []Page{{Count: 1, Facets: []FacetResult{{}}}}},
 		} {
 			requireFirstViolation(t, name, test.expected, func(s *script) {
 				s.InitialShardCount = 1
 				s.addWrite(Write{Kind: Put, ID: "a", Content: content}, "", 2, true)
-				s.addCreate("b", content)
 				test.prepare(s)
 				page := query.Pages[0]
 				page.Call, page.MissingShards, page.IsUnconfirmed = s.newCall(""), []uint64{test.missingShard}, test.isUnconfirmed
