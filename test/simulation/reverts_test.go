@@ -35,6 +35,8 @@ func listReverts() []revert {
 			returnEarly("storage/store/lineage.go", "checkLineage(checkpointStamp lineage.Stamp) error", "nil"),
 			returnEarly("storage/store/lineage.go", "CheckStamp(dependent string, stamp lineage.Stamp) error", "nil"))},
 		{"leaderless-child", returnEarly("replication/replica/transfer.go", "createMissingVoters()", "")},
+		{"split-lost-to-snapshot", returnEarly(install, "findUnappliedSplit(staged StagedSnapshot) (index uint64)", "0")},
+		{"split-lost-to-removal", returnEarly("node/replicas.go", "Frozen(group membership.GroupID) bool", "false")},
 		{"failed-sync", replaceText("replication/wal/replay.go", "path, frame, reader.frameOffset",
 			"path, frame[:0], reader.frameOffset")},
 		{"abandoned-split", replaceText("shard/replica.go", "OnAbandon: replica.narrowRange,", "")},

@@ -10,9 +10,9 @@ import (
 
 // clusterChecker implements invariant.ClusterChecker.
 type clusterChecker struct {
-	// isSuspended is set while a node may run with committed entries that its groups have lost.
-	isSuspended bool
-	values      map[string]string
+	// isExempt reports whether the calling node may have committed entries that its groups have lost.
+	isExempt func() bool
+	values   map[string]string
 	// commits holds, by group, the lowest term that committed each index, in order.
 	commits map[uint64][]commit
 	splits  []split
@@ -24,13 +24,14 @@ type split struct{ group, index, term, childGroup uint64 }
 
 type commit struct{ index, term uint64 }
 
-func newClusterChecker() *clusterChecker {
-	return &clusterChecker{values: map[string]string{}, commits: map[uint64][]commit{}, hasCommitted: map[uint64]bool{}}
+func newClusterChecker(isExempt func() bool) *clusterChecker {
+	return &clusterChecker{
+		isExempt: isExempt, values: map[string]string{}, commits: map[uint64][]commit{}, hasCommitted: map[uint64]bool{},
+	}
 }
 
-// reset ends a suspension, and forgets the values and the terms of all earlier calls.
+// reset forgets the values and the terms of all earlier calls.
 func (c *clusterChecker) reset() {
-	c.isSuspended = false
 	clear(c.values)
 	for group, commits := range c.commits {
 		c.commits[group] = []commit{{index: commits[len(commits)-1].index}}
@@ -38,7 +39,7 @@ func (c *clusterChecker) reset() {
 }
 
 func (c *clusterChecker) CheckAgreement(key, value string) {
-	if c.isSuspended {
+	if c.isExempt() {
 		return
 	}
 	if earlier, isKnown := c.values[key]; isKnown && earlier != value {
@@ -48,6 +49,9 @@ func (c *clusterChecker) CheckAgreement(key, value string) {
 }
 
 func (c *clusterChecker) CheckCommit(group, commitIndex, term uint64, isLeader bool) {
+	if c.isExempt() {
+		return
+	}
 	if commitIndex > membership.InitialIndex {
 		c.hasCommitted[group] = true
 	}
@@ -60,7 +64,7 @@ func (c *clusterChecker) CheckCommit(group, commitIndex, term uint64, isLeader b
 		c.commits[group] = []commit{{index: commitIndex}} // A group starts with committed entries.
 	case position == len(commits):
 		c.commits[group] = append(commits, commit{commitIndex, term})
-	case c.isSuspended || term >= commits[position].term:
+	case term >= commits[position].term:
 	case isLeader:
 		// Delayed acknowledgments show a deposed leader that its own term had committed these entries.
 		for i := range commits[:position] {
@@ -79,7 +83,7 @@ func (c *clusterChecker) RecordSplit(group, index, term, childGroup uint64) {
 
 func (c *clusterChecker) CheckLogDiscard(group uint64, hasUnappliedEntry func(index, term uint64) bool) {
 	for _, s := range c.splits {
-		if !c.isSuspended && s.group == group && !c.hasCommitted[s.childGroup] && hasUnappliedEntry(s.index, s.term) {
+		if !c.isExempt() && s.group == group && !c.hasCommitted[s.childGroup] && hasUnappliedEntry(s.index, s.term) {
 			invariant.Failf("a replica of group %d discards the split at index %d before group %d has a majority",
 				group, s.index, s.childGroup)
 		}

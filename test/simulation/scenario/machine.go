@@ -45,6 +45,8 @@ type machine struct {
 	hasClockJumped  bool
 	diskFaults      []*diskFault
 	delayState
+	// hasForkedHistory is set while the node may run on a disk that a recovery has given up.
+	hasForkedHistory bool
 	// mayBeDamaged allows the node to report that its data is damaged or out of date.
 	mayBeDamaged         bool
 	isLeaving, isRemoved bool

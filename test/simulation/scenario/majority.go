@@ -31,7 +31,12 @@ func (c *cluster) loseMajority() {
 	}
 	restart()
 	c.WaitUntilRepaired()
-	c.agreement.reset()
+	lost[0].hasForkedHistory = false
+}
+
+// mayHaveForkedHistory is clusterChecker.isExempt.
+func (c *cluster) mayHaveForkedHistory() bool {
+	return c.isOutsideFaultModel || c.findCurrentMachine().hasForkedHistory
 }
 
 // stopMajorityAtOnce hides the last writes from the clients. It stops no node if a replica is unavailable.
@@ -102,7 +107,7 @@ func (c *cluster) recoverWithout(lost []*machine, acceptsDataLoss bool) (isPossi
 		for _, m := range lost[returningCount:] {
 			m.disk = disk.New()
 		}
-		lost[0].mayBeDamaged, c.agreement.isSuspended = true, returningCount > 0
+		lost[0].mayBeDamaged, lost[0].hasForkedHistory = true, returningCount > 0
 	}
 	return isPossible
 }

@@ -26,7 +26,7 @@ func (c *cluster) rollBackMajority() {
 	}
 	restartLagging()
 
-	c.isOutsideFaultModel, c.agreement.isSuspended = true, true
+	c.isOutsideFaultModel = true
 	c.maxFaultDuration, c.triggerShare, c.triggeredFaultProbability = returnDuration, 0.01, 0.7
 	c.minimizeThresholds()
 	for range rollbackCount {

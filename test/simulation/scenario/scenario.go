@@ -49,6 +49,8 @@ type cluster struct {
 	result chan error
 	// observeLogLine, if not nil, is called for each line that a node logs.
 	observeLogLine func(m *machine, line string)
+	// observeEvent, if not nil, is called for each event, and may block.
+	observeEvent func(m *machine, name string)
 }
 
 // Run simulates one seed, writes its log to output, and returns why it failed.
@@ -56,7 +58,7 @@ type cluster struct {
 func Run(seed uint64, output io.Writer) (err error) {
 	c := &cluster{output: output, thresholdLimits: map[[2]int64]int64{}}
 	concurrent.YieldHook = c.preemptGoroutine
-	c.agreement = newClusterChecker()
+	c.agreement = newClusterChecker(c.mayHaveForkedHistory)
 	invariant.Cluster = c.agreement
 	failpoint.VaryHook = c.drawThreshold
 	failpoint.SetHook(func(name string) {

@@ -59,6 +59,9 @@ func (c *cluster) startFaults(duration time.Duration) {
 
 // runOperations runs one operation after another, and returns once they and the faults have ended.
 func (c *cluster) runOperations() {
+	if c.focus == "split" && c.nodeCount == 3 && isChosen(0.4) {
+		c.delaySplitOfFollowers()
+	}
 	if c.focus != "" && isChosen(0.7) {
 		c.joinNode()
 		c.waitForTrigger(c.faultPhaseDuration * 2 / 3)
@@ -120,6 +123,9 @@ func (c *cluster) startFault(m *machine) {
 // of a split, a snapshot or a membership change, therefore get about as many faults as frequent ones.
 func (m *machine) reportEvent(name string) {
 	c := m.cluster
+	if c.observeEvent != nil {
+		c.observeEvent(m, name)
+	}
 	c.faults.recentEventNames[rand.IntN(len(c.faults.recentEventNames))] = name
 	if delay := m.stepDelays[name]; delay > 0 {
 		time.Sleep(drawExponential(delay))

@@ -1,0 +1,53 @@
+package scenario
+
+import (
+	"time"
+
+	"github.com/lagbound/lagbound/test/simulation/scheduler"
+)
+
+// splitTimeout ends the wait for a split, which not every join causes.
+const splitTimeout = 10 * time.Second
+
+// delaySplitOfFollowers keeps a split's child without a majority while its parent continues. One follower stalls in
+// the split. The other crashes with the entry unapplied, and returns once the parent may have truncated or removed it.
+func (c *cluster) delaySplitOfFollowers() {
+	c.faults.isSuspended = true
+	c.waitForActiveFaults()
+	c.WaitUntilRepaired()
+	members, started, resumed := c.shuffleMembers(), make(chan struct{}), make(chan struct{})
+	var first *machine
+	var restartFollower func()
+	c.observeEvent = func(m *machine, name string) {
+		switch {
+		case name != "split/before-flush":
+		case first == nil:
+			first = m
+			crashed := members[0]
+			if crashed == first {
+				crashed = members[1]
+			}
+			c.logEvent("FAULT kill %s, and stall the split on all nodes but %s", crashed, first)
+			scheduler.RunOutsideProcess(func() { restartFollower = killNode(crashed) })
+			close(started)
+		case m != first:
+			<-resumed
+		}
+	}
+	c.joinNode()
+	select {
+	case <-started:
+		// The first restart shortens the log. With the second, the leader forgets that the follower has the entry.
+		c.minimizeThresholds()
+		killNode(first)()
+		time.Sleep(drawLogUniform(8*time.Second, 25*time.Second))
+		killNode(first)()
+		time.Sleep(drawLogUniform(time.Second, 4*time.Second))
+		restartFollower()
+		time.Sleep(drawLogUniform(time.Second, 8*time.Second))
+	case <-time.After(splitTimeout):
+	}
+	c.observeEvent, c.faults.isSuspended = nil, false
+	close(resumed)
+	c.startFaults(c.faultPhaseDuration)
+}
