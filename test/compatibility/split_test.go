@@ -104,14 +104,18 @@ func readSplit(t *testing.T, directory string) (split storedSplit) {
 	return split
 }
 
-// readShardState opens a copy of the store, because store.Open modifies its files.
 func readShardState(t *testing.T, directory string, shardID uint64) *store.ShardState {
+	state, _ := openStoreCopy(t, directory).GetDigest(shardID)
+	require.NotNil(t, state)
+	return state
+}
+
+// openStoreCopy opens a copy, because store.Open modifies its files.
+func openStoreCopy(t *testing.T, directory string) *store.Store {
 	storeCopy := t.TempDir()
 	require.NoError(t, os.CopyFS(storeCopy, os.DirFS(filepath.Join(directory, storePath))))
 	opened, err := store.Open(store.Config{FS: vfs.Default, Directory: storeCopy, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
-	state, _ := opened.GetDigest(shardID)
-	require.NoError(t, opened.Close())
-	require.NotNil(t, state)
-	return state
+	t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	return opened
 }

@@ -18,6 +18,8 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 var shouldSave = flag.Bool("save", false, "save this version's fixture as testdata/VERSION.zip")
@@ -29,6 +31,8 @@ const (
 	shardCount = 4
 	// roundSize is the number of listings that each round of writes creates.
 	roundSize = 200
+	// Each round upserts one listing, whose numbers start at firstUpsertNumber.
+	firstUpsertNumber = 8000
 	// cellRecordCount further listings make the index create cells.
 	cellRecordCount = 2800
 )
@@ -84,6 +88,7 @@ func writeFixture(t *testing.T, path string) {
 	w.runCommand("backup", filepath.Join(directory, backupName))
 	// The store ignores the part of its log that it has not synced.
 	w.Kill()
+	requireStoredRoundCount(t, directory, 2)
 	copyIndexCheckpoint(t, earlierCopy, w.DataDirectory)
 	markSplitIncomplete(t, directory)
 	w.expected.Split = readSplit(t, directory)
@@ -95,6 +100,18 @@ func writeFixture(t *testing.T, path string) {
 		w.expected.Records[id] = encodeMessage(t, record)
 	}
 	packFixture(t, directory, w.expected, path)
+}
+
+// requireStoredRoundCount requires that the store has roundCount rounds, so that the next is only in the Raft log.
+func requireStoredRoundCount(t *testing.T, directory string, roundCount int) {
+	require.NoError(t, openStoreCopy(t, directory).WithView(func(view *store.View) error {
+		for _, round := range []int{roundCount - 1, roundCount} {
+			encoded, err := view.GetRecord(record.NewKey(fmt.Sprint("m", firstUpsertNumber+round)))
+			require.NoError(t, err)
+			require.Equal(t, round < roundCount, encoded != nil, "whether the store has round %d", round)
+		}
+		return nil
+	}))
 }
 
 // copyIndexCheckpoint replaces the index checkpoint of the destination data directory.
@@ -179,7 +196,7 @@ func (w *fixtureWriter) createListings(firstNumber, count int) {
 // writeRound creates listings, then patches and deletes some of every round so far.
 func (w *fixtureWriter) writeRound(round int) {
 	w.createListings(round*roundSize, roundSize)
-	upsert := w.generatePut(8000 + round)
+	upsert := w.generatePut(firstUpsertNumber + round)
 	upsert.Op, upsert.Upsert = lagboundv1.OperationKind_OPERATION_KIND_PATCH, true
 	operations := []*lagboundv1.Operation{upsert}
 	for number := range (round + 1) * roundSize {
