@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
@@ -17,7 +19,7 @@ import (
 	"github.com/lagbound/lagbound/test/driver"
 )
 
-// restoredBackupCount is how many backups are restored, of a run without bulk records.
+// restoredBackupCount is how many backups of a run are restored. The faster ones are deleted.
 const restoredBackupCount = 2
 
 // backupRun is a successful run of the backup command.
@@ -45,19 +47,18 @@ func (f *featureWorkload) runBackup(context.Context, driver.Generator, *testNode
 	}
 	run.end = f.Recorder.ReadClock()
 	f.backups = append(f.backups, run)
+	slices.SortStableFunc(f.backups, func(a, b backupRun) int { return cmp.Compare(b.end-b.start, a.end-a.start) })
+	if len(f.backups) > restoredBackupCount {
+		assert.NoError(f.t, os.RemoveAll(f.backups[restoredBackupCount].directory))
+	}
 }
 
 // restoreSlowestBackups restores the backups that faults delayed most. Shards never
 // merge, so each final shard's range was copied from one snapshot.
 func (f *featureWorkload) restoreSlowestBackups() {
 	require.NotEmpty(f.t, f.backups)
-	slices.SortFunc(f.backups, func(a, b backupRun) int { return cmp.Compare(b.end-b.start, a.end-a.start) })
 	hashes := f.listFirstHashes()
-	restored := f.backups[:min(len(f.backups), restoredBackupCount)]
-	if *bulkCount > 0 {
-		restored = restored[:1]
-	}
-	for _, run := range restored {
+	for _, run := range f.backups[:min(len(f.backups), restoredBackupCount)] {
 		f.logEvent("restore the backup of [%s, %s]", run.start, run.end)
 		records := f.readRestoredRecords(run.directory)
 		for i, firstHash := range hashes {
@@ -75,6 +76,7 @@ func (f *featureWorkload) restoreSlowestBackups() {
 func (c *testCluster) readRestoredRecords(directory string) (records []checker.Record) {
 	target, err := localcluster.Start(localcluster.Config{Binary: c.binary, Directory: directory + "-restored", NodeCount: 1, MemoryLimit: c.memoryLimit})
 	require.NoError(c.t, err)
+	defer os.RemoveAll(directory + "-restored")
 	defer target.Kill()
 	endpoint := target.GetEndpoints()[0]
 	output, err := c.runCommand("restore", directory, "--endpoints", endpoint, "--replicas", "1", "--shards", "2", "--connect-timeout", recoveryTimeout.String())

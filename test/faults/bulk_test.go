@@ -52,8 +52,6 @@ func (f *featureWorkload) writeBulkRecords() {
 	}
 	require.NoError(f.t, writers.Wait(), "load of the bulk records")
 	f.logEvent("loaded %d bulk records", len(writes))
-	// Recoveries are slow, so a hot id would collect too many unknown outcomes to check.
-	f.HotSetLifetime = 5 * time.Second
 	f.SnapshotDivisor = len(writes) / snapshotRecordCount
 	// The checker evaluates equal records together only if every query must cover them.
 	time.Sleep(f.lagBound)

@@ -22,7 +22,11 @@ func TestExternalClusterOnLocalProcesses(t *testing.T) {
 	requireLong(t)
 	t.Parallel()
 	acquireClusterSlot(t)
-	processes := clustertest.NewCluster(t, localcluster.Config{NodeCount: 6, MemoryLimit: 144 << 20, Environment: []string{"GOMAXPROCS=4"}})
+	// A node may hold all bulk records, and the records that make their shards split.
+	memoryLimit := 144<<20 + int64(*bulkCount)*bulkRecordBytes*3/2
+	processes := clustertest.NewCluster(t, localcluster.Config{
+		NodeCount: 6, MemoryLimit: memoryLimit, Environment: []string{"GOMAXPROCS=4"},
+	})
 	for _, node := range processes.GetNodes()[:5] {
 		require.NoError(t, node.Start())
 	}

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,6 +32,8 @@ func (c *testCluster) recoverAndConverge(coordinator *testNode, lost []*testNode
 	c.Converge()
 }
 
+var logChangePattern = regexp.MustCompile(`interrupted, so repeat the request: .*the log of group \d+ no longer ends`)
+
 func TestRecoveryResumesAfterACrash(t *testing.T) {
 	t.Parallel()
 	for i, failpoint := range []string{"recover/after-ban", "recover/after-force", "recover/before-metadata"} {
@@ -41,11 +44,17 @@ func TestRecoveryResumesAfterACrash(t *testing.T) {
 			c.waitUntilIndexed()
 			forEach(lost, (*testNode).kill)
 			hasFired := survivor.arm(faultinject.Trigger{Failpoint: failpoint})
-			// A survivor that still leads can extend its log, which interrupts an attempt before the failpoint.
-			c.waitUntilFired(func() bool {
-				require.Error(t, survivor.recoverWithout(t.Context(), lost))
-				return hasFired()
+			// A survivor that still leads can extend its log. No other failure may precede the failpoint.
+			var err error
+			c.WaitUntil("the survivor's logs are constant", func(context.Context) error {
+				err = survivor.recoverWithout(t.Context(), lost)
+				if err != nil && logChangePattern.MatchString(err.Error()) {
+					return err
+				}
+				return nil
 			})
+			require.Error(t, err)
+			require.True(t, hasFired(), "%v", err)
 			survivor.restartAfterCrash(hasFired)
 			c.recoverAndConverge(survivor, lost)
 		})

@@ -38,6 +38,30 @@ func TestLeadershipLeavesASlowNodeAndReturns(t *testing.T) {
 	c.Converge()
 }
 
+// delaySyncs returns once slow has found that it is slow.
+func (c *testCluster) delaySyncs(slow *testNode) {
+	slow.inject(faultinject.Faults{SyncDelay: 500 * time.Millisecond})
+	c.WaitUntil("the node is slow", func(context.Context) error {
+		content, err := os.ReadFile(slow.LogPath)
+		if err == nil && !bytes.Contains(content, []byte("much slower than its peers")) {
+			return errors.New("its log has no such warning")
+		}
+		return err
+	})
+}
+
+func TestShardMovesToASlowNodeUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterConfig{nodeCount: 4})
+	c.StartWorkload()
+	slow, leaving, other := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.delaySyncs(slow)
+	c.decommission(leaving.Name, func() *testNode { return other })
+	leaving.isDecommissioned.Store(true)
+	slow.heal()
+	c.Converge()
+}
+
 // The leaders of release 0.3.0 promote no learner that reports a backlog, which a slow node imitates.
 func TestShardMovesToASlowNodeDuringAnUpgrade(t *testing.T) {
 	currentBinary := prepareUpgrade(t)
@@ -48,15 +72,8 @@ func TestShardMovesToASlowNodeDuringAnUpgrade(t *testing.T) {
 	slow, leaving, other := c.nodes[0], c.nodes[1], c.nodes[2]
 	slow.upgrade(currentBinary)
 	c.WaitUntilRepaired()
-	slow.inject(faultinject.Faults{SyncDelay: 500 * time.Millisecond})
-	c.WaitUntil("the node is slow", func(context.Context) error {
-		content, err := os.ReadFile(slow.LogPath)
-		if err == nil && !bytes.Contains(content, []byte("much slower than its peers")) {
-			return errors.New("its log has no such warning")
-		}
-		return err
-	})
-	// A learner on that disk catches up only between writes. Occasional ones keep the node slow.
+	c.delaySyncs(slow)
+	// Leaders of releases up to 0.4.0 promote such a learner only between writes. Occasional ones keep the node slow.
 	c.StopWorkload()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

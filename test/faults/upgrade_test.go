@@ -161,7 +161,9 @@ func TestUpgradedClusterRefusesOutdatedNodes(t *testing.T) {
 	added, err := c.processes.AddNode()
 	require.NoError(t, err)
 	requireRefusal(added)
-	c.StopWorkload() // The outdated release would get requests that it does not know.
+	// The outdated node's answers are checked too, so the clients first finish the requests that it does not know.
+	c.OmitsUpserts.Store(true)
+	time.Sleep(4 * driver.RequestTimeout)
 	require.NoError(t, node.stop())
 	for _, directory := range []string{outdatedCopy, t.TempDir()} {
 		require.NoError(t, os.RemoveAll(node.DataDirectory))
@@ -170,6 +172,7 @@ func TestUpgradedClusterRefusesOutdatedNodes(t *testing.T) {
 	}
 	node.Binary = currentBinary
 	node.start()
+	c.waitUntilUpgraded()
 	c.Converge()
 }
 
