@@ -12,9 +12,9 @@ import (
 func TestCountReservesMemoryForEachShard(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const shardCount = 4
+		const shardCount, expectedFanOutBytes = 4, 48 << 10
 		f := newFixture(t, shardCount)
-		heldBytes := f.budget.Limit() - fanOutBytes - shardCount*shardBytes
+		heldBytes := f.budget.Limit() - expectedFanOutBytes - shardCount*shardBytes
 		require.NoError(t, f.budget.TryReserve(heldBytes+1))
 		defer f.budget.Release(heldBytes)
 		_, err := f.Count(t.Context(), &lagboundv1.CountRequest{})

@@ -36,6 +36,14 @@ func TestColumnFlagsMatchNestedFields(t *testing.T) {
 	require.Empty(t, records[0].Payload)
 	_, err = readRecords(CSV, "id,fields.price\na,1", options)
 	require.ErrorContains(t, err, `--payload-columns names "price"`)
+
+	options.PayloadColumns = []string{"fields.price"}
+	for format, data := range map[Format]string{JSONLines: nested, CSV: "id,fields.price\na,1"} {
+		records, err = readRecords(format, data, options)
+		require.NoError(t, err)
+		require.NotContains(t, records[0].Fields, "price")
+		require.Contains(t, records[0].Payload, `"fields.price"`)
+	}
 }
 
 func TestLinesOfAPayloadAreNeverRows(t *testing.T) {
