@@ -69,7 +69,8 @@ func (r *Router) CallLeader(ctx context.Context, call LeaderCall, send func(cont
 	defer timer.Stop()
 	// A call to a paused node has an unknown outcome. If it cannot be repeated, a
 	// probe takes that risk in its place.
-	if !call.Repeatable && node != r.self && health.lastLeaderReply.getAge() > leaderIdleInterval && !r.probeLeader(callContext, node, relay != 0, client) {
+	if !call.Repeatable && node != r.self && health.lastLeaderReply.getAge() > leaderIdleInterval &&
+		!r.joinLeaderProbe(callContext, node, relay, client) {
 		return apierror.New(apierror.Unavailable, "node %s, the last known leader, does not respond", r.GetTable().GetNodeName(node))
 	}
 	isSent.Store(true)
@@ -111,6 +112,18 @@ func (r *Router) findRelay(shard *Shard) transport.NodeID {
 		return 0
 	}
 	return relays[rand.IntN(len(relays))]
+}
+
+// joinLeaderProbe is probeLeader, but concurrent calls on one path share a probe. A report lists every replica
+// of node, so a probe for each shard would take memory quadratic in the shard count.
+func (r *Router) joinLeaderProbe(ctx context.Context, node, relay transport.NodeID, client peerpb.DataClient) bool {
+	probe := func() (any, error) { return r.probeLeader(r.probes.Context(), node, relay != 0, client), nil }
+	select {
+	case result := <-r.leaderProbes.DoChan(fmt.Sprint(uint64(node), uint64(relay)), probe):
+		return result.Val.(bool)
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // probeLeader reports whether node answers through client.

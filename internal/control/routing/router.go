@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -50,6 +51,8 @@ type Router struct {
 	// healthVersion rises whenever a node becomes or stops being a suspect.
 	healthVersion atomic.Uint64
 	probes        *concurrent.Group
+	// leaderProbes holds the probes of joinLeaderProbe that are in progress.
+	leaderProbes singleflight.Group
 	// callers run the calls that a fanOut delegates, and the idle ones end when probes stops.
 	callers *concurrent.Pool
 	// lastIsolation is when a request last found this node isolated.

@@ -25,7 +25,7 @@ const (
 
 // peerReport is the latest report of a node that shares a shard with this one.
 type peerReport struct {
-	report            *peerpb.NodeReport
+	report            peerpb.IndexedReport
 	receivedAt        time.Time
 	polledAt          time.Time
 	isPolling, isUsed bool
@@ -61,7 +61,7 @@ func skipPoll(transport.NodeID, *peerReport, bool) {}
 func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *peerReport, isActive bool)) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	own := &peerReport{report: e.service.newReport(), receivedAt: time.Now()}
+	own := &peerReport{report: peerpb.NewIndexedReport(e.service.newReport()), receivedAt: time.Now()}
 	data := e.service.data.Load()
 	entryVersionLimit := data.GetEntryVersionLimit()
 	for _, replica := range data.Replicas.List() {
@@ -78,7 +78,7 @@ func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *p
 			}
 			reported := source.report.FindReplica(state.ID)
 			report := source.newAdmissionReport(reported, member)
-			report.RecordLimit = source.getRecordLimit(state.ID, report.Age, own.report)
+			report.RecordLimit = source.getRecordLimit(state.ID, report.Age, &own.report)
 			entryVersion = min(entryVersion, e.getEntryVersion(member.Node, source))
 			if reported != nil {
 				reports = append(reports, report)
@@ -96,7 +96,7 @@ func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *p
 		}
 		peer.isUsed = false
 	}
-	e.updateRecovery(own.report)
+	e.updateRecovery(own.report.NodeReport)
 }
 
 // updateRecovery makes a restarted node leave leadership to a peer that serves,
@@ -134,11 +134,11 @@ func (e *reportExchange) pollIfDue(ctx context.Context, node transport.NodeID, p
 		defer cancel()
 		report, err := peerpb.NewDataClient(e.service.config.Transport.GetConnection(node)).GetReport(ctx, &peerpb.GetReportRequest{})
 		e.mutex.Lock()
-		isFirst := err == nil && peer.report == nil
+		isFirst := err == nil && peer.report.NodeReport == nil
 		// After a failure the previous report stays, and its age makes it count less.
 		peer.isPolling, peer.wasPolled = false, true
 		if err == nil {
-			peer.report, peer.receivedAt = report, time.Now()
+			peer.report, peer.receivedAt = peerpb.NewIndexedReport(report), time.Now()
 		}
 		e.mutex.Unlock()
 		if isFirst {
@@ -149,7 +149,7 @@ func (e *reportExchange) pollIfDue(ctx context.Context, node transport.NodeID, p
 }
 
 // getRecordLimit estimates the limit of a silent node, whose index must still hold the shard when it returns.
-func (p *peerReport) getRecordLimit(shardID uint64, age time.Duration, own *peerpb.NodeReport) uint64 {
+func (p *peerReport) getRecordLimit(shardID uint64, age time.Duration, own *peerpb.IndexedReport) uint64 {
 	if age < admission.ReportLifetime {
 		return p.report.FindReplica(shardID).GetRecordLimit()
 	}

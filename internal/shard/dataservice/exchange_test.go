@@ -12,16 +12,16 @@ import (
 )
 
 func TestRecordLimitOfASilentNodeFollowsFreedMemory(t *testing.T) {
-	newReport := func(mebibytes, keywordBytes, recordLimit uint64) *peerpb.NodeReport {
+	newReport := func(mebibytes, keywordBytes, recordLimit uint64) peerpb.IndexedReport {
 		report := &peerpb.NodeReport{MemoryLimitBytes: mebibytes << 20, UsedKeywordBytes: keywordBytes, RowBytes: 100}
 		for id, keyRange := range record.FullRange.Divide(2) {
 			info := &peerpb.ShardInfo{Id: uint64(id), Range: peerpb.NewRange(keyRange)}
 			report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{Shard: info, RecordLimit: recordLimit})
 		}
-		return report
+		return peerpb.NewIndexedReport(report)
 	}
 	for name, test := range map[string]struct {
-		own           *peerpb.NodeReport
+		own           peerpb.IndexedReport
 		age           time.Duration
 		expectedLimit uint64
 	}{
@@ -32,7 +32,7 @@ func TestRecordLimitOfASilentNodeFollowsFreedMemory(t *testing.T) {
 		"no loaded index":             {newReport(128, 0, 0), admission.ReportLifetime, 10_000},
 	} {
 		peer := &peerReport{report: newReport(128, 8_000_000, 10_000)}
-		require.Equal(t, test.expectedLimit, peer.getRecordLimit(1, test.age, test.own), name)
+		require.Equal(t, test.expectedLimit, peer.getRecordLimit(1, test.age, &test.own), name)
 	}
 }
 

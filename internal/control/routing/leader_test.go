@@ -1,0 +1,69 @@
+package routing
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// delayedPeers counts the calls to other nodes, and answers each after delay.
+type delayedPeers struct {
+	firstNode
+	grpc.ClientConnInterface
+	delay     time.Duration
+	callCount atomic.Int64
+}
+
+func (p *delayedPeers) GetConnection(transport.NodeID) grpc.ClientConnInterface { return p }
+
+func (p *delayedPeers) Invoke(ctx context.Context, _ string, _, _ any, _ ...grpc.CallOption) error {
+	p.callCount.Add(1)
+	concurrent.Sleep(ctx, p.delay)
+	return ctx.Err()
+}
+
+func TestConcurrentCallsToAnIdleLeaderShareAProbe(t *testing.T) {
+	const callCount = 100
+	for _, delay := range []time.Duration{time.Millisecond, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			// A simulated clock begins before clockOrigin.
+			time.Sleep(time.Until(clockOrigin) + time.Hour)
+			router, peers := newTestRouter(t, newRingState(3)), &delayedPeers{delay: delay}
+			router.transport, router.local.server = peers, peerpb.UnimplementedDataServer{}
+			call, results := LeaderCall{Shards: []*Shard{&router.GetTable().Shards[1]}}, make(chan *apierror.Error)
+			callLeader := func(ctx context.Context) {
+				results <- router.CallLeader(ctx, call, func(context.Context, peerpb.DataClient) error { return nil })
+			}
+			firstContext, cancelFirst := context.WithCancel(t.Context())
+			go callLeader(firstContext)
+			synctest.Wait()
+			for range callCount {
+				go callLeader(t.Context())
+			}
+			synctest.Wait()
+			probeCount := peers.callCount.Load()
+
+			// The probe outlasts the call that started it.
+			cancelFirst()
+			require.Equal(t, apierror.Unavailable, (<-results).Code)
+			for range callCount {
+				if failure := <-results; delay < probeTimeout {
+					require.Nil(t, failure)
+				} else {
+					require.Equal(t, apierror.Unavailable, failure.Code)
+				}
+			}
+			require.EqualValues(t, 1, probeCount)
+		})
+	}
+}
