@@ -65,13 +65,13 @@ func (s *session) readRecords(ctx context.Context, read baseRead, visit recordVi
 	roundBytes := s.getRoundBytes()
 	if recordBytes*len(pending) > roundBytes && s.memory.budget.GetShare(memory.Reads).Used() > int64(roundBytes) {
 		// Beside other reads, one of several rounds starts only if they keep room to finish.
-		if err := s.memory.checkRoomForResponse(roundCopies * int64(roundBytes)); err != nil {
+		if err := s.checkRoomToFinish(roundCopies * int64(roundBytes)); err != nil {
 			return err
 		}
 	}
 	for len(pending) > 0 {
 		if readCount := len(read.keys) - len(pending); readCount > 0 {
-			if err := s.memory.checkRoomForResponse(s.memory.usedBytes * int64(len(read.keys)) / int64(readCount)); err != nil {
+			if err := s.checkRoomToFinish(s.memory.usedBytes * int64(len(read.keys)) / int64(readCount)); err != nil {
 				return err
 			}
 		}

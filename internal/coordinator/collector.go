@@ -75,7 +75,8 @@ type collector struct {
 }
 
 // collect fills hits with the best records in the assigned ranges.
-func (c *collector) collect(ctx context.Context, assignments []routing.Assignment) error {
+func (c *collector) collect(ctx context.Context, assignments []routing.Assignment) (err error) {
+	defer func() { c.requirePermitIfRefused(err) }()
 	c.seen, c.hits, c.matchCount = make(map[record.Key]struct{}, c.firstBatchSize), make([]hit, 0, c.resultLimit), 0
 	c.distanceErrors = newDistanceErrors()
 	c.firstSourceCount, c.takenCount = len(assignments), 0

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -218,5 +219,27 @@ func TestConcurrentLongScansAllFinish(t *testing.T) {
 			require.NoError(t, <-results)
 		}
 		require.True(t, coordinator.fanOut.bounded.longScanShares.TryAcquire(longScanShareCount))
+	})
+}
+
+func TestScanThatIsRefusedWhileItGrowsWaitsForAPermit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		var operations []*lagboundv1.Operation
+		for _, id := range listIDs(0, 5000) {
+			operations = append(operations, newPut(id, 1, 1, 0, 0, 0))
+		}
+		f.mustWrite(operations...)
+		// The free memory suffices for hundreds of candidates, but not for the threshold of a long scan.
+		const budgetBytes, otherBytes = 16 << 20, 15 << 20
+		coordinator := f.startCoordinatorWithBudget(1, budgetBytes)
+		reads := coordinator.budget.GetShare(memory.Reads)
+		require.NoError(t, reads.TryReserve(otherBytes))
+		const remainingBytes = 8 << 20
+		time.AfterFunc(longScanMemoryTimeout/2, func() { reads.Release(otherBytes - remainingBytes) })
+		_, err := coordinator.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: make([]float32, 4), Exact: true})
+		reads.Release(remainingBytes)
+		require.NoError(t, err)
 	})
 }

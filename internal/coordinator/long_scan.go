@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -59,16 +60,41 @@ func (c *collector) reserveLongScan(ctx context.Context, scans []assignedScan) e
 	if count*bytesPerCandidate <= limit/longScanDivisor && !c.longScan.isHeld {
 		return nil
 	}
-	maxCount := c.firstSourceCount * c.computeMaxScanLength(c.firstSourceCount)
-	maxBytes := min(maxCount*bytesPerCandidate, limit/3) + roundCopies*c.getRoundBytes()
+	maxBytes, shareCount := c.measureLongScan()
 	if permit := &c.longScan; !permit.isHeld {
-		permit.shareCount = int64(1 + maxBytes/(limit/2/longScanShareCount))
+		permit.shareCount = shareCount
 		if permit.isHeld = permit.available.TryAcquire(permit.shareCount); !permit.isHeld {
 			return apierror.NewOverloaded(longScanRetryDelay, "a scan of %d candidates or more needs %d bytes of "+
 				"request memory, and other long scans hold their half of %d", count, maxBytes, limit)
 		}
 	}
 	return c.memory.accumulateHeadroom(ctx, min(maxBytes-heldBytes, int(c.memory.getChargeableBytes())))
+}
+
+// measureLongScan returns the most memory that the request can need as a long scan, and the shares of its permit.
+func (c *collector) measureLongScan() (maxBytes int, shareCount int64) {
+	maxCount, limit := c.firstSourceCount*c.computeMaxScanLength(c.firstSourceCount), int(c.memory.budget.Limit())
+	maxBytes = min(maxCount*(candidateBytes+c.groups.getBytesPerKey()), limit/3) + roundCopies*c.getRoundBytes()
+	return maxBytes, int64(1 + maxBytes/(limit/2/longScanShareCount))
+}
+
+// requirePermitIfRefused makes the request a long scan if err refuses it this node's memory well after its first batch.
+// Otherwise many retried requests fill the budget, and none grows large enough to wait for a permit.
+func (c *collector) requirePermitIfRefused(err error) {
+	if c.longScan.shareCount > 0 || len(c.failures) > 0 || c.takenCount < c.firstBatchSize+minScanLength {
+		return
+	}
+	if cause, isAPIError := errors.AsType[*apierror.Error](err); isAPIError && cause.Code == apierror.Overloaded {
+		_, c.longScan.shareCount = c.measureLongScan()
+	}
+}
+
+// checkRoomToFinish is checkRoomForResponse, except for a long scan, which has reserved its memory.
+func (s *session) checkRoomToFinish(size int64) error {
+	if s.longScan.isHeld {
+		return nil
+	}
+	return s.memory.checkRoomForResponse(size)
 }
 
 // accumulateHeadroom is reserveHeadroom, but takes the memory in steps as other requests release it.
