@@ -12,3 +12,4 @@ Without one, it releases its memory, waits up to 3 s, and starts again. A first 
 **Test.** `TestLongScanIsRefusedEarlyOrFinishes` fails without the fix. `TestConcurrentLongScansAllFinish` covers the wait.
 
 **Cost.** A 128 MiB node coordinates one such request at a time, from about 6,000 candidates on. The others get `OVERLOADED` after that wait.
+Clients that retry without a growing delay still starved each other: see [H76](bug-H76-retried-searches-never-queue.md).
