@@ -378,6 +378,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [K44: a batch of existing keywords was refused as if they were new](bug-K44-existing-keywords-refused-as-new.md)
 - [K45: the backup of a full 0.3.0 cluster did not fit in the same memory](bug-K45-backup-of-a-full-older-cluster.md)
 - [K46: a replica without a leader deferred all sweeps of a restarted node](bug-K46-catch-up-never-ends.md)
+- [K48: half an emoji in one keyword failed a whole batch](bug-K48-surrogate-fails-batch.md)
 - [K49: a new node at a member's former address tried to join that member's cluster](bug-K49-invitation-at-a-reused-address.md)
 - [T0: CI failed on a busy machine](bug-T0-ci-fails-on-a-busy-machine.md)
 - [T1: tests that failed now and then on a busy machine](bug-T1-intermittent-tests.md)

@@ -257,10 +257,7 @@ func (d *decoder) readOperation(index int) (*lagboundv1.Operation, error) {
 // readOnlyID skips one member of an invalid operation, unless it is the first id.
 func (d *decoder) readOnlyID(change *change) error {
 	key, err := d.readText()
-	if err != nil {
-		return err
-	}
-	if string(key) == "id" && change.Id == "" && d.tokens.PeekKind() == '"' {
+	if err == nil && string(key) == "id" && change.Id == "" && d.tokens.PeekKind() == '"' {
 		change.Id, err = d.readString()
 		return err
 	}

@@ -77,15 +77,18 @@ func (d *decoder) release() {
 
 // abort records an error that ends the document, and returns the first such error.
 func (d *decoder) abort(err error) error {
-	if d.fatalError != nil {
-		return d.fatalError
+	if d.fatalError == nil {
+		d.fatalError = convertError(err)
 	}
+	return d.fatalError
+}
+
+func convertError(err error) error {
 	if syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		err = fmt.Errorf("invalid JSON in %s at byte offset %d: %w",
 			formatPath(syntaxError.JSONPointer), syntaxError.ByteOffset, syntaxError.Err)
 	}
-	d.fatalError = apierror.From(err, apierror.InvalidArgument)
-	return d.fatalError
+	return apierror.From(err, apierror.InvalidArgument)
 }
 
 func (d *decoder) charge(size int) error {
@@ -137,13 +140,13 @@ func truncateText[Text ~string | ~[]byte](text Text) string {
 	return strings.ToValidUTF8(string(text[:maxQuotedBytes]), "") + "..."
 }
 
-// abortInValue is abort for a syntax error in the value of length bytes that was read last.
-func (d *decoder) abortInValue(length int, err error) error {
+// newSyntaxError locates err in the value of length bytes that was read last.
+func (d *decoder) newSyntaxError(length int, err error) error {
 	offset := d.tokens.InputOffset() - int64(length)
 	if syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		err = syntaxError.Err
 	}
-	return d.abort(&jsontext.SyntacticError{JSONPointer: d.tokens.StackPointer(), ByteOffset: offset, Err: err})
+	return convertError(&jsontext.SyntacticError{JSONPointer: d.tokens.StackPointer(), ByteOffset: offset, Err: err})
 }
 
 // readValueText returns the text of the next value, which is UTF-8. It is valid until the next read.
@@ -153,7 +156,7 @@ func (d *decoder) readValueText() ([]byte, error) {
 		return nil, d.abort(err)
 	}
 	if !utf8.Valid(text) {
-		return nil, d.abortInValue(len(text), errInvalidUTF8)
+		return nil, d.abort(d.newSyntaxError(len(text), errInvalidUTF8))
 	}
 	return text, nil
 }
@@ -238,7 +241,8 @@ func (d *decoder) readText() ([]byte, error) {
 		return quoted[1 : len(quoted)-1], nil
 	}
 	if d.text, err = jsontext.AppendUnquote(d.text[:0], quoted); err != nil {
-		return nil, d.abortInValue(len(quoted), err)
+		// The escape of an unpaired surrogate is well-formed JSON, so reading can resume.
+		return nil, d.newSyntaxError(len(quoted), err)
 	}
 	return d.text, nil
 }

@@ -327,3 +327,19 @@ func encodeUnstreamed(response proto.Message) string {
 	unstreamed.encodeResponse(response)
 	return string(unstreamed.buffer)
 }
+
+func TestUnpairedSurrogateFailsOnlyItsOperation(t *testing.T) {
+	for _, member := range []string{
+		`"fields":{"brand":"New \ud83d"}`, `"fields":{"sizes":["\udc00","41"]}`, `"fields":{"\ud83d":1}`,
+		`"\ud83d":[1]`, `"unknown":1,"\ud83d":[1]`,
+	} {
+		body := `{"operations":[{"op":"put",` + member + `,"id":"a"},{"op":"put","id":"\ud83d"},{"op":"put","id":"b"}]}`
+		request, operationErrors, err := DecodeWriteRequest(NewInput([]byte(body)))
+		require.NoError(t, err, member)
+		expected := []*lagboundv1.Operation{{Id: "a"}, {}, {Op: putKind, Id: "b"}}
+		requireEqualMessages(t, &lagboundv1.WriteRequest{Operations: expected}, request)
+		require.Len(t, operationErrors, 2, member)
+		require.ErrorContains(t, operationErrors[0], "operations[0]", member)
+		require.ErrorContains(t, operationErrors[1], "operations[1].id", member)
+	}
+}
