@@ -9,8 +9,8 @@ With `NextRunAt` corrected, the check before the purge still counted live record
 
 **Cause.** `NextRunAt` and `CheckedAt` only ever advanced.
 
-**Fix.** The metadata leader rewinds both once the clocks of a majority of all nodes are more than one interval before the last due time. The time that starts
-a purge would not do: with one node down, one slow clock lowers it, and a due time would repeat.
+**Fix.** The metadata leader rewinds `NextRunAt` once the clocks of a majority of all nodes are more than one interval before the last due time. The time that starts
+a purge would not do: with one node down, one slow clock lowers it, and a due time would repeat. Rewinding `CheckedAt` too caused [L68](bug-L68-slow-clocks-bypass-expiry-check.md).
 
 **Test.** `TestExpiryContinuesAfterFastClocksAreCorrected`.
 

@@ -19,7 +19,8 @@ type Expiry struct {
 
 	// AllowExpiredMajority turns off the check of Field's values before each purge.
 	AllowExpiredMajority bool `json:"allow_expired_majority,omitempty"`
-	// CheckedAt is the Unix time of the last check that found values and passed, or 0.
+	// CheckedAt is the highest Unix time of a check that found values and passed, or 0.
+	// If slow clocks could lower it, values that had passed by then would count as newly expired.
 	CheckedAt int64 `json:"checked_at,omitempty"`
 	// Restored means that no such check has followed the last restore.
 	Restored bool `json:"restored,omitempty"`

@@ -152,12 +152,11 @@ func isScheduleAhead(expiry *cluster.Expiry, unixSeconds int64) bool {
 	return expiry.Field != "" && unixSeconds < expiry.NextRunAt-2*expiry.IntervalSeconds
 }
 
-// rewindExpiry replaces the times that clocks which were ahead have left in the schedule, unless it differs from expected.
+// rewindExpiry replaces the NextRunAt that clocks which were ahead have left, unless the schedule differs from expected.
 func (m *Manager) rewindExpiry(ctx context.Context, expected cluster.Expiry, now time.Time) error {
 	_, err := m.cluster.Update(ctx, func(state *cluster.State) error {
 		if state.Expiry == expected {
 			state.Expiry.ScheduleAfter(now)
-			state.Expiry.CheckedAt = min(expected.CheckedAt, now.Unix())
 		}
 		return nil
 	})

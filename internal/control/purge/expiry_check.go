@@ -30,7 +30,7 @@ type expiryCheck struct {
 func (c expiryCheck) saveResult(expiry *cluster.Expiry, now time.Time) {
 	expiry.SuspensionReason = c.refusal
 	if c.isConfirmed {
-		expiry.CheckedAt, expiry.Restored = now.Unix(), false
+		expiry.CheckedAt, expiry.Restored = max(expiry.CheckedAt, now.Unix()), false
 	}
 }
 
@@ -70,7 +70,12 @@ func (m *Manager) checkDuePurge(ctx context.Context, state *cluster.State, now t
 		return expiryCheck{}, nil
 	}
 	field, _ := state.Schema.FindField(expiry.Field)
-	return m.checkValues(ctx, field, expiry.CheckedAt, now)
+	checkedAt := expiry.CheckedAt
+	if checkedAt > now.Unix() && expiry.SuspensionReason == "" {
+		// The clocks have stepped back, so the previous due time stands for the last check.
+		checkedAt = max(expiry.NextRunAt-expiry.IntervalSeconds, 0)
+	}
+	return m.checkValues(ctx, field, checkedAt, now)
 }
 
 // checkNewField returns a refusal as an error. It leaves two cases to checkDuePurge: the

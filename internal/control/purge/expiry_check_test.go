@@ -54,3 +54,29 @@ func TestScheduledFieldIsCheckedBeforeEachPurge(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowClocksDoNotBypassTheCheck(t *testing.T) {
+	const start, interval = 1_800_000_000, 100
+	const slowTime = start - secondsPerDay
+	for name, clockReadings := range map[string][]int64{
+		"suspended":                       {start + interval, slowTime},
+		"suspended, with slow due times":  {start + interval, slowTime, slowTime + interval, start - 1},
+		"before the check that must fail": {slowTime, slowTime + interval},
+	} {
+		t.Run(name, func(t *testing.T) {
+			manager, c := newClockCluster(start)
+			c.values = []int64{2 * start}
+			_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
+			require.NoError(t, err)
+			expected := []int64{2 * start, start - 2, start - 1}
+			c.values = slices.Clone(expected)
+			for _, unixSeconds := range append(clockReadings, start+5*interval) {
+				c.reports[1].UnixSeconds = unixSeconds
+				require.NoError(t, manager.startDueExpiry(t.Context()))
+				c.finishPurge(t)
+			}
+			require.Equal(t, expected, c.values)
+			require.NotEmpty(t, c.state.Expiry.SuspensionReason)
+		})
+	}
+}
