@@ -216,6 +216,12 @@ func TestDivergedReplicasWithoutMajorityAreKept(t *testing.T) {
 	require.NoError(t, c.nodes[0].Start())
 	require.NoError(t, c.nodes[1].Start())
 	c.waitForDisputes(c.nodes...)
+	// The dispute must last at later log indexes. Writes are refused, so elections add the entries.
+	for _, node := range c.nodes {
+		node.Kill()
+		require.NoError(t, node.Start())
+	}
+	c.waitForDisputes(c.nodes...)
 	for _, request := range [][3]string{{"GET", "/v1/records/a0"}, {"PUT", "/v1/records/b", "{}"}, {"POST", "/v1/query", "{}"}} {
 		status, body := c.sendRequest(request[0], c.nodes[0].GetURL(request[1]), "", request[2])
 		require.Equal(t, http.StatusServiceUnavailable, status, body)
