@@ -212,12 +212,17 @@ func (s *Snapshot) scanAndCorrectDigest(view *View, order RecordOrder, parts Par
 	}
 	s.hasWrongDigest = stored.IsComplete
 	failpoint.Reach("digest/after-scan")
-	return s.store.updateDigest(s.State.ID, func(digest *Digest) {
+	err = s.store.updateDigest(s.State.ID, func(digest *Digest) {
 		if s.store.writer.digestReplacedAt[s.State.ID] <= s.versionNumber {
 			digest.Sum, digest.IsComplete = digest.Sum+sum-stored.Sum, true
 			s.store.markDigestReplaced(s.State.ID)
 		}
 	})
+	if err != nil || !s.hasWrongDigest {
+		return err
+	}
+	// A restart recomputes only an incomplete digest, so a crash would hide the difference again.
+	return s.store.Flush()
 }
 
 // HasWrongDigest reports whether Encode found that the records contradict their complete digest.

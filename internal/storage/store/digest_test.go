@@ -116,6 +116,23 @@ func TestSnapshotCorrectsAWrongDigest(t *testing.T) {
 	}
 }
 
+func TestCorrectedDigestSurvivesACrash(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	opened := openTestStore(t, fs)
+	defer opened.Close()
+	newShardHistory(1, 1, record.FullRange).commitSteps(t, opened, 0, filledStepCount)
+	wrong, batch := recomputeDigest(t, opened, 1, nil), opened.NewBatch()
+	batch.SetRecord(record.NewKey("outside the digest"), &record.Record{})
+	require.NoError(t, batch.Commit())
+	require.NoError(t, opened.Flush())
+	corrected := recomputeDigest(t, opened, 1, nil)
+	require.NotEqual(t, wrong, corrected)
+
+	recovered := openTestStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+	defer recovered.Close()
+	require.Equal(t, corrected, getStoredDigest(recovered, 1))
+}
+
 // Replicas of different releases compare sums, so a new value needs a new digestVersion.
 func TestDigestSumIsStable(t *testing.T) {
 	stored := item{key: record.NewKey("a"), record: []byte("record"), parts: [partCount]part{{value: []byte("embedding")}}}
