@@ -9,7 +9,7 @@ Shards kept losing their leaders, and no record was stored in 100 and 60 s. Rele
 so the coordinator decoded hundreds of reports. Also, each policy update searched the reports for every shard, and since [R31](bug-R31-down-node-keeps-record-limit.md) several times.
 
 **Fix.** Concurrent calls to a node share one probe, and the policy update indexes reports by shard. The two changes were measured only together.
-The restore took 10 s, and 42 s on a busy machine, with a peak of 122 MiB. Nodes of 128 MiB peaked at 115 MiB there, but stored nothing in 60 s.
+The restore took 10 s, and 42 s on a busy machine, with a peak of 122 MiB. Nodes of 128 MiB peaked at 115 MiB there, but stored nothing in 60 s in two runs, whose cause was not examined.
 
 **Test.** `TestConcurrentCallsToAnIdleLeaderShareAProbe` fails without the fix. The index changes only CPU time, and has no such test.
 

@@ -9,8 +9,8 @@ none had an answer in 60 s. A fifth of another client's cheap searches got `OVER
 
 **Fix.** A request that is refused memory at least 256 candidates after its first batch waits for a permit. One that holds a permit is exempt from
 the early refusals of [H69](bug-H69-large-reads-refuse-each-other.md), because it has reserved its memory.
-In one run on a busy machine all 80 finished within 76 s, and 4 of 600 cheap searches were refused. Of 200 clients, 48 finished in 95 s.
+In three runs on a busy machine, 80, 54 and 73 of the clients finished within 93 s. Of 200 clients, 48 finished in 95 s.
 
 **Test.** `TestScanThatIsRefusedWhileItGrowsWaitsForAPermit` fails without the wait. The exemption has no test.
 
-**Cost.** Such a request may get its `OVERLOADED` up to 4 s later. Long scans still run one at a time at 128 MiB, so a client's timeout can end before its turn.
+**Cost.** Such a request may get its `OVERLOADED` up to 4 s later. Long scans still run one at a time at 128 MiB, and retries slow them to 1 to 2 s each, so a client's timeout can end before its turn.
