@@ -82,6 +82,7 @@ type Index struct {
 	meters  admission.WorkMeters
 	// graphSampleCount is the number of inserts and searches that were metered as graph work.
 	graphSampleCount int
+	keywordSampler   keywordSampler
 }
 
 // New returns an empty index.

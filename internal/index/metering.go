@@ -97,7 +97,9 @@ func (x *Index) writeRows(changes []netChange) error {
 	// The new keywords must be enough of the long ones, and of all entries.
 	addedBytes := x.table.SumAddedLongBytes() - previousAddedBytes
 	if addedBytes*minSampleDivisor >= max(longBytes, entryCount*admission.MaxShortKeywordBytes) {
-		x.meters[admission.LongKeywordWork].Record(admission.ComputeLongKeywordWork(addedBytes), busy)
+		x.recordKeywordWork(addedBytes, busy)
+	} else {
+		x.sampleKeywordWork(longBytes)
 	}
 	x.meters[admission.UnchangedEntryWork].Record(admission.ComputeEntryWork(max(entryCount, changedCount)), busy)
 	return nil

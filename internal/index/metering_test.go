@@ -1,6 +1,7 @@
 package index
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -69,4 +70,27 @@ func TestOnlyNewLongKeywordsMeasureTheirRate(t *testing.T) {
 	require.True(t, loadCheckpoint(t, newConfig(t, 4, 16<<20), writeCheckpoint(t, x, func() {})).HasCostlyKeywords())
 	require.NoError(t, x.Apply([]Change{{Key: record.NewKey("a"), Deleted: true}, {Key: record.NewKey("b"), Deleted: true}}))
 	require.False(t, x.HasCostlyKeywords())
+}
+
+func TestRepeatedLongKeywordsReplaceTheInitialRateBySamples(t *testing.T) {
+	x := newIndex(t, newConfig(t, 4, 16<<20))
+	fields := record.Fields{}.Append(sellerField, record.NewKeyword(strings.Repeat("k", record.MaxKeywordBytes)))
+	changes := make([]Change, sampleKeywordCount)
+	for i := range changes {
+		changes[i] = Change{Key: record.NewKey(strconv.Itoa(i)), Fields: fields}
+	}
+	initialRate := x.GetWorkRates()[admission.LongKeywordWork]
+	require.NoError(t, x.Apply(changes))
+	require.NotZero(t, x.GetWorkRates()[admission.LongKeywordWork]-initialRate)
+
+	meteredBytes := x.keywordSampler.meteredBytes
+	require.NoError(t, x.Apply([]Change{{Key: changes[0].Key, Deleted: true}}))
+	require.Greater(t, x.keywordSampler.meteredBytes, meteredBytes)
+
+	usedBytes := x.config.Budget.Used()
+	for range 2 * minMeteredKeywordBytes / keywordSampleBytes {
+		x.sampleKeywordWork(keywordSampleBytes)
+	}
+	require.Equal(t, minMeteredKeywordBytes, x.keywordSampler.meteredBytes)
+	require.Equal(t, usedBytes, x.config.Budget.Used())
 }
