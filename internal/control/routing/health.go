@@ -45,6 +45,8 @@ type nodeHealth struct {
 	// lastLeaderReply is the time of the last reply to CallLeader.
 	lastLeaderReply timestamp
 	reportPending   atomic.Bool
+	// stepPending is set during the one step that stepShardIfResponsive allows.
+	stepPending atomic.Bool
 	// latency is a moving average of read calls in nanoseconds. Concurrent updates
 	// may overwrite each other, which only drops a sample.
 	latency atomic.Int64

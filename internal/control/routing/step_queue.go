@@ -105,7 +105,7 @@ func (r *Router) runPendingStep(
 		queue.replaceStep(nil, successors...)
 		return
 	}
-	switch done, err := r.stepShard(ctx, &shards[0], step); {
+	switch done, err := r.stepShardIfResponsive(ctx, &shards[0], step); {
 	case err == nil && done:
 		queue.replaceStep(nil)
 	case err == nil:
@@ -119,4 +119,19 @@ func (r *Router) runPendingStep(
 		}
 		time.AfterFunc(delay, func() { queue.replaceStep(nil, pendingStep{pending.keyRange, pending.failureCount + 1}) })
 	}
+}
+
+// stepShardIfResponsive allows one step at a time for a leader that does not respond, and fails the others at once.
+// Each would hold its turn until a timeout, while the shards of other nodes wait.
+func (r *Router) stepShardIfResponsive(ctx context.Context, shard *Shard, step ShardStep) (bool, *apierror.Error) {
+	// A leader that fails its probes may still reply through a relay.
+	if health := r.getHealth(shard.Leader); health.failedProbe.Load() && health.lastLeaderReply.getAge() > probeTimeout {
+		if !health.stepPending.CompareAndSwap(false, true) {
+			err := apierror.New(apierror.Unavailable, "node %s, the last known leader, does not respond", r.GetTable().GetNodeName(shard.Leader))
+			err.RetryAfter = suspectInterval
+			return false, err
+		}
+		defer health.stepPending.Store(false)
+	}
+	return r.stepShard(ctx, shard, step)
 }

@@ -56,3 +56,33 @@ func TestLimitedStepsNeedFewGoroutinesAndPassAFailingShard(t *testing.T) {
 	require.Error(t, router.StepShardsWithin(ctx, limit, record.FullRange, cancelStep, shouldRetry))
 	require.True(t, limit.Semaphore.TryAcquire(stepCount))
 }
+
+func TestStepsOfAnUnresponsiveLeaderTakeOneTurn(t *testing.T) {
+	state := newRingState(2)
+	for i := range state.Shards {
+		state.Shards[i].Target, state.Shards[i].PreferredLeader = nodeList{1}, 1
+	}
+	router := NewRouter(func() *cluster.State { return state }, firstNode{}, peerpb.UnimplementedDataServer{})
+	defer router.Close()
+	require.False(t, router.fetchReport(t.Context(), 1))
+	// The first step blocks until the other shard's step has failed without a call.
+	var callCount atomic.Int64
+	proceed := make(chan struct{})
+	unblock := sync.OnceFunc(func() { close(proceed) })
+	step := func(context.Context, peerpb.DataClient, record.Range) (bool, *peerpb.Refusal, error) {
+		if callCount.Add(1) > 1 {
+			unblock()
+		}
+		<-proceed
+		return true, nil, nil
+	}
+	var failureCount atomic.Int64
+	shouldRetry := func(*apierror.Error) bool {
+		failureCount.Add(1)
+		unblock()
+		return true
+	}
+	require.NoError(t, router.StepShardsWithin(t.Context(), StepLimit{semaphore.NewWeighted(2), 1}, record.FullRange, step, shouldRetry))
+	require.Positive(t, failureCount.Load())
+	require.EqualValues(t, 2, callCount.Load())
+}

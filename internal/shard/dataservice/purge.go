@@ -16,6 +16,9 @@ import (
 
 const (
 	purgeStepDuration = 700 * time.Millisecond
+	// The call of a step times out after 5 s, whatever the lag bound. So a step lists no matches from an index that
+	// lags by more than maxPurgeIndexLag, and waits for its deletes for at most that long after its deadline.
+	maxPurgeIndexLag = 3 * time.Second
 	// A foreground write waits behind at most one purge batch.
 	purgeBatchSize = 256
 	purgePageSize  = 8 * purgeBatchSize
@@ -44,7 +47,9 @@ func (s *Service) StepPurge(ctx context.Context, request *peerpb.StepPurgeReques
 	state := replica.GetState()
 	if state.Sequence > initialSequence {
 		// The job limits its steps, and so the batches beyond their shards' windows. The deletes stand even if this fails.
-		_, _ = replica.WaitForIndex(ctx, false, state.Sequence)
+		waitContext, cancel := context.WithDeadline(ctx, step.deadline.Add(maxPurgeIndexLag))
+		_, _ = replica.WaitForIndex(waitContext, false, state.Sequence)
+		cancel()
 	}
 	if refusal == nil && state.Range != keyRange {
 		refusal = s.refuseRange(keyRange)
@@ -71,15 +76,12 @@ func (p *purgeStep) run(ctx context.Context) *peerpb.Refusal {
 		if progress.Done {
 			return nil
 		}
-		var keys []record.Key
-		var refusal *peerpb.Refusal
-		if !p.request.GetCancel() {
-			keys, refusal = p.listMatches(ctx, progress.Cursor)
+		// Without a leader, the listing would hold the step's turn until its timeout.
+		if !p.replica.GetRaftStatus().IsLeader {
+			return p.service.refuse(p.request.GetRange().ToRange(),
+				apierror.New(apierror.Unavailable, "this node does not lead shard %d", p.replica.GetState().ID))
 		}
-		isLastPage := len(keys) < purgePageSize
-		if refusal != nil && p.replica.GetIndexStatus().IndexFull {
-			keys, isLastPage, refusal = p.scanStore(ctx, progress.Cursor)
-		}
+		keys, isLastPage, refusal := p.listPage(ctx, progress.Cursor)
 		if refusal == nil {
 			refusal = p.deleteKeys(ctx, keys, isLastPage)
 		}
@@ -88,6 +90,19 @@ func (p *purgeStep) run(ctx context.Context) *peerpb.Refusal {
 		}
 	}
 	return nil
+}
+
+func (p *purgeStep) listPage(ctx context.Context, after record.Key) (keys []record.Key, isLastPage bool, refusal *peerpb.Refusal) {
+	if p.request.GetCancel() {
+		return nil, true, nil
+	}
+	if status := p.replica.GetIndexStatus(); status.Serving && status.Lag > maxPurgeIndexLag {
+		return p.scanStore(ctx, after)
+	}
+	if keys, refusal = p.listMatches(ctx, after); refusal != nil && p.replica.GetIndexStatus().IndexFull {
+		return p.scanStore(ctx, after)
+	}
+	return keys, len(keys) < purgePageSize, refusal
 }
 
 // listMatches asks the local index, or another replica's while that is recovering.
@@ -125,7 +140,7 @@ func (p *purgeStep) decodeMatches(response *peerpb.QueryResponse, err error) (ke
 	return keys, nil
 }
 
-// scanStore replaces listMatches while the records exceed the index, which only deletes can end. It reads one page
+// scanStore replaces listMatches while the index lags, or is full, which only deletes can end. It reads one page
 // of records. The page's last key is listed even if it does not match, to advance the cursor; apply does not delete it.
 func (p *purgeStep) scanStore(ctx context.Context, after record.Key) (keys []record.Key, isLastPage bool, _ *peerpb.Refusal) {
 	keyRange := p.request.GetRange().ToRange()

@@ -1,6 +1,7 @@
 package dataservice
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -9,7 +10,9 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 func TestPurgeStepEndsOnceItsDeletesAreIndexed(t *testing.T) {
@@ -37,4 +40,34 @@ func TestPurgeStepEndsOnceItsDeletesAreIndexed(t *testing.T) {
 	}
 	require.Positive(t, response.GetDeletedCount())
 	require.Equal(t, f.replica.GetState().Sequence, f.replica.GetIndexStatus().Watermark)
+}
+
+func TestPurgeStepIsRefusedBeforeListingWithoutLeadership(t *testing.T) {
+	f := openFixture(t, time.Second, membership.NewInitialState([]transport.NodeID{localNode, localNode + 1}))
+	response, err := f.service.StepPurge(t.Context(),
+		&peerpb.StepPurgeRequest{Range: peerpb.NewRange(record.FullRange), PurgeId: 1, Filter: record.Filter{}.Encode()})
+	require.NoError(t, err)
+	require.Contains(t, response.GetRefusal().GetError().GetMessage(), "this node does not lead shard")
+}
+
+func TestPurgeFinishesWhileTheIndexLagsWithinALongBound(t *testing.T) {
+	f := allowWrites(startFixtureWithLagBound(t, time.Hour))
+	ctx, cancel := context.WithTimeout(t.Context(), 4*waitTimeout)
+	defer failpoint.SetHook(func(name string) {
+		if name == "builder/before-apply" {
+			<-ctx.Done()
+		}
+	})()
+	defer cancel()
+	_, failure := f.replica.Propose(newPutCommand(t), false).Wait(ctx)
+	require.Nil(t, failure)
+	require.Eventually(t, func() bool { return f.replica.GetIndexStatus().Lag > maxPurgeIndexLag }, waitTimeout, time.Millisecond)
+	request := &peerpb.StepPurgeRequest{Range: peerpb.NewRange(record.FullRange), PurgeId: 1, Filter: record.Filter{}.Encode()}
+	for isDone := false; !isDone; {
+		response, err := f.service.StepPurge(ctx, request)
+		require.NoError(t, err)
+		require.NoError(t, ctx.Err())
+		isDone = response.GetDone()
+	}
+	require.Zero(t, f.replica.GetState().RecordCount)
 }

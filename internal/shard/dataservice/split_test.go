@@ -54,7 +54,7 @@ type splitFixture struct {
 	startToken []byte
 }
 
-func startSplitFixture(t *testing.T) *splitFixture {
+func openFixture(t *testing.T, lagBound time.Duration, raftState membership.AppliedState) *splitFixture {
 	filesystem, logger := vfs.NewMem(), slog.New(slog.DiscardHandler)
 	requests := memory.NewBudget("requests", 64<<20)
 	peers := transport.New(transport.Config{NodeID: localNode, Listener: bufconn.Listen(1), Logger: logger})
@@ -76,11 +76,11 @@ func startSplitFixture(t *testing.T) *splitFixture {
 	disk := &reportingDisk{FS: vfs.NewMem()}
 	data.Replicas, err = shard.Open(shard.Config{
 		CheckWritable: func() error { return nil }, Disk: diskspace.Open(disk, "", logger),
-		NodeID: localNode, Store: base, Builder: data.Builder, Host: host, LagBound: 5 * time.Second,
+		NodeID: localNode, Store: base, Builder: data.Builder, Host: host, LagBound: lagBound,
 		Proposals: memory.NewBudget("proposals", 1<<20), OnRefusal: func(string) {}, Logger: logger,
 	})
 	require.NoError(t, err)
-	require.NoError(t, data.Replicas.Bootstrap(parentID, record.FullRange, newRaftState(localNode)))
+	require.NoError(t, data.Replicas.Bootstrap(parentID, record.FullRange, raftState))
 	f := &splitFixture{t: t, disk: disk, host: host, replica: data.Replicas.Get(parentID)}
 	f.service = New(Config{Transport: peers, Store: base, Requests: requests, UnindexedBytes: 1 << 20})
 	f.service.data.Store(data)
@@ -94,6 +94,13 @@ func startSplitFixture(t *testing.T) *splitFixture {
 		data.Builder.Close()
 		assert.NoError(t, base.Close())
 	})
+	return f
+}
+
+func startSplitFixture(t *testing.T) *splitFixture { return startFixtureWithLagBound(t, 5*time.Second) }
+
+func startFixtureWithLagBound(t *testing.T, lagBound time.Duration) *splitFixture {
+	f := openFixture(t, lagBound, newRaftState(localNode))
 	require.Eventually(t, func() bool { return f.replica.GetRaftStatus().IsLeader }, waitTimeout, time.Millisecond)
 	f.putRecords(nil)
 	// Until the index holds the records, a bounded scan may omit them.

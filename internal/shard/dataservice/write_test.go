@@ -17,9 +17,10 @@ import (
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
 )
 
-func startWritableFixture(t *testing.T) *splitFixture {
+func startWritableFixture(t *testing.T) *splitFixture { return allowWrites(startSplitFixture(t)) }
+
+func allowWrites(f *splitFixture) *splitFixture {
 	const unlimited = 1 << 30
-	f := startSplitFixture(t)
 	f.replica.SetReports(shard.Reports{VoterCount: 1, EntryVersion: statemachine.EntryVersion, Replicas: []admission.Report{
 		{Serving: true, Window: unlimited, KeywordWindow: unlimited, DiskWindow: unlimited, RecordLimit: unlimited},
 	}})
