@@ -74,6 +74,10 @@ func (c *changesCommand) Run(ctx context.Context, streams *streams) error {
 
 // printChanges advances request.Cursor past every page that it has printed.
 func (c *changesCommand) printChanges(ctx context.Context, streams *streams, connection *client.Client, request *lagboundv1.ReadChangesRequest) error {
+	var savedCursor string
+	if c.Cursor == nil {
+		savedCursor = request.Cursor
+	}
 	for {
 		page, err := connection.ReadChanges(ctx, request)
 		if err != nil {
@@ -85,7 +89,7 @@ func (c *changesCommand) printChanges(ctx context.Context, streams *streams, con
 		if _, err := streams.stdout.Write(c.formatChanges(page.GetChanges())); err != nil {
 			return err
 		}
-		if c.CursorFile != "" && page.GetCursor() != request.Cursor {
+		if c.CursorFile != "" && page.GetCursor() != savedCursor {
 			if err := syncIfRegularFile(streams.stdout); err != nil {
 				return fmt.Errorf("sync standard output: %w", err)
 			}
@@ -96,6 +100,7 @@ func (c *changesCommand) printChanges(ctx context.Context, streams *streams, con
 			if err != nil {
 				return fmt.Errorf("--cursor-file: %w", err)
 			}
+			savedCursor = page.GetCursor()
 		}
 		if request.Cursor = page.GetCursor(); !c.Follow && len(page.GetChanges()) == 0 {
 			return nil

@@ -67,3 +67,16 @@ func TestChangesStartsAfterAPartialLine(t *testing.T) {
 		require.Equal(t, expected, string(printed))
 	}
 }
+
+func TestCursorFileReceivesACursorThatDidNotAdvance(t *testing.T) {
+	startFakeNode(t, &lagboundv1.ReadChangesResponse{Cursor: "start"}, nil)
+	cursorPath := filepath.Join(t.TempDir(), "cursor")
+	arguments := []string{"changes", "--no-follow", "--cursor", "start", "--cursor-file", cursorPath}
+	for _, fileState := range []string{"absent", "outdated"} {
+		require.Zero(t, Run(arguments, strings.NewReader(""), io.Discard, io.Discard))
+		saved, err := os.ReadFile(cursorPath)
+		require.NoError(t, err, fileState)
+		require.Equal(t, "start\n", string(saved), fileState)
+		require.NoError(t, os.WriteFile(cursorPath, []byte("expired\n"), 0o600))
+	}
+}
