@@ -12,7 +12,9 @@ import (
 )
 
 const (
-	readRetryCount = 2
+	// Damage requires readRetryCount pairs of a successful probe and a failed read. On a volume whose
+	// reads fail independently at any one rate, each pair has a probability of at most 1/4.
+	readRetryCount = 16
 	readRetryDelay = 100 * time.Millisecond
 	probeName      = "write-probe"
 	probeBytes     = 16 << 10
