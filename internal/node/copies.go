@@ -23,6 +23,25 @@ var errStartCanceled = errors.New("a shutdown was requested during the start")
 
 var unconfirmedFormat = safefile.Format{Name: "unconfirmed", Version: 2, OldestVersion: 1}
 
+// originMarker serializes the writes of the Raft directory's marker, because each removes all other anchors.
+type originMarker struct {
+	directory copycheck.Directory
+	// lock is a channel, because a goroutine that waits for a mutex stops the clock of testing/synctest.
+	lock chan struct{}
+}
+
+// renew must also follow each segment rotation. A copy can list the directory before the rotation and
+// read the files after it, so that its restore changes no file and only deletes the new segment.
+func (m originMarker) renew() error { return m.runLocked(m.directory.Mark) }
+
+func (m originMarker) seal() error { return m.runLocked(m.directory.Seal) }
+
+func (m originMarker) runLocked(writeMarker func() error) error {
+	m.lock <- struct{}{}
+	defer func() { <-m.lock }()
+	return writeMarker()
+}
+
 // checkForCopy sets n.directory.isCopy, and fails if the original node is running.
 // It precedes every message to a peer, and every write to the Raft log.
 func (n *node) checkForCopy(ctx context.Context, peerAddress string, sockets listeners) error {
@@ -34,12 +53,13 @@ func (n *node) checkForCopy(ctx context.Context, peerAddress string, sockets lis
 	if err := n.refuseDuplicate(ctx, peerAddress, sockets); err != nil {
 		return err
 	}
-	if err := raftDirectory.Mark(); err != nil {
+	n.originMarker = originMarker{directory: raftDirectory, lock: make(chan struct{}, 1)}
+	if err := n.originMarker.renew(); err != nil {
 		return err
 	}
-	n.registerCloser("Raft directory", raftDirectory.Seal)
+	n.registerCloser("Raft directory", n.originMarker.seal)
 	tasks := concurrent.NewGroup()
-	tasks.Start(func(ctx context.Context) { n.runMarkLoop(ctx, raftDirectory) })
+	tasks.Start(n.runMarkLoop)
 	n.closers = append(n.closers, tasks.Stop)
 	if d.isCopy {
 		n.config.Logger.Warn("the data directory is a copy, so each replica waits for all other voters of its group")
@@ -47,10 +67,10 @@ func (n *node) checkForCopy(ctx context.Context, peerAddress string, sockets lis
 	return nil
 }
 
-func (n *node) runMarkLoop(ctx context.Context, raftDirectory copycheck.Directory) {
+func (n *node) runMarkLoop(ctx context.Context) {
 	for concurrent.Sleep(ctx, markInterval) {
 		// The previous marker stays valid.
-		if err := raftDirectory.Mark(); err != nil {
+		if err := n.originMarker.renew(); err != nil {
 			n.config.Logger.Warn("could not renew the origin marker of the Raft directory", "error", err)
 		}
 	}

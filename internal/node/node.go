@@ -51,6 +51,7 @@ type node struct {
 	logAndCheckpointBytes *concurrent.Sampler[uint64]
 	// appliedState is the latest argument of applyClusterState, which can run before cluster is set.
 	appliedState atomic.Pointer[cluster.State]
+	originMarker originMarker
 
 	preload    *builder.Preload
 	store      *store.Store

@@ -44,6 +44,8 @@ type Config struct {
 	// RetainedLogBytes is how much log stays on disk although no member needs it.
 	// The default and maximum is 320 MiB.
 	RetainedLogBytes int64
+	// OnLogRotation is wal.Config.OnRotation.
+	OnLogRotation func() error
 	// Older entries stay for a member until it has been silent for MaxAbsence, or until
 	// IsLogTooLarge, which may be nil, returns true for the size of the log.
 	MaxAbsence    time.Duration

@@ -50,6 +50,9 @@ type Config struct {
 	OnFailure func(error)
 	// OnCommit, if not nil, is called after the last Done of each group commit.
 	OnCommit func()
+	// OnRotation, if not nil, is called once a new segment has its name, and before a write
+	// is stored in it. An error fails the log.
+	OnRotation func() error
 }
 
 // Write is one group's part of a group commit.

@@ -63,7 +63,10 @@ func (l *Log) rotateSegment() error {
 			err = errors.Join(err, old.file.Close(), l.removeFile(old))
 		}
 	}
-	return err
+	if err != nil || l.config.OnRotation == nil {
+		return err
+	}
+	return l.config.OnRotation()
 }
 
 func (l *Log) removeFile(old *segment) error {
