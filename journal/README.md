@@ -197,6 +197,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L64: a retry that was cut inside the last row left the truncated value](bug-L64-shorter-retry-truncates-row.md)
 - [L65: import missed a joined header that ends with a delimiter, and stored a joined `sep=`](bug-L65-joined-header-still-missed.md)
 - [L66: `recover` on a copy that joined only itself made a healthy original lose its writes](bug-L66-recovered-copy-retires-original.md)
+- [L67: a restore that only deleted the newest Raft segment was not recognized](bug-L67-restore-deletes-newest-segment.md)
+- [L68: after slow clocks were corrected, a suspended schedule deleted records](bug-L68-slow-clocks-bypass-expiry-check.md)
+- [L69: `changes --cursor C --cursor-file F` did not write F on an idle cluster](bug-L69-cursor-file-is-not-written.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
@@ -226,6 +229,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W27: import misread PostgreSQL arrays whose elements start with an apostrophe](bug-W27-postgresql-apostrophes.md)
 - [W28: import stored the null marker of a database as a keyword](bug-W28-null-marker-becomes-keyword.md)
 - [W29: `--payload-columns price` moved `fields.price` out of the rows that had no `price`](bug-W29-payload-column-moves-field.md)
+- [W32: after a crash, replicas that were known to differ answered again](bug-W32-crash-forgets-corrected-digest.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
 - [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)
@@ -251,6 +255,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B22: during an outage a Go `Batcher` exceeded `MaxPendingBytes`](bug-B22-batcher-memory-during-outage.md)
 - [B23: the goroutines of index queries were in no budget](bug-B23-index-query-goroutines.md)
 - [B24: gRPC calls take memory before their admission (open)](bug-B24-grpc-calls-before-admission.md)
+- [B27: a restore into 1,024 shards exceeded the memory limit, and stored nothing](bug-B27-probe-for-each-shard.md)
 - [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
 - [S2: an invalid tokens file made a revoked token valid again](bug-S2-deleted-token-valid-again.md)
 - [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)
@@ -321,6 +326,10 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H66: after `recover`, an emptied node exited if its `--join` named a replacement and another lost node](bug-H66-emptied-node-exits-after-recover.md)
 - [H68: a Go `Batcher`'s retries made nodes refuse writes to available shards](bug-H68-batcher-fills-request-memory.md)
 - [H69: concurrent large reads made each other fail](bug-H69-large-reads-refuse-each-other.md)
+- [H72: intermittent read errors made nodes set intact data aside](bug-H72-intermittent-read-errors.md)
+- [H73: shards without a majority delayed the purge of all others](bug-H73-unavailable-shards-delay-purge.md)
+- [H74: with a long lag bound, a purge deleted nothing under load](bug-H74-purge-under-long-lag-bound.md)
+- [H76: retried tied searches filled the request memory before any became a long scan](bug-H76-retried-searches-never-queue.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
@@ -361,6 +370,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R39: with a long lag bound, changes expired while their shard was unavailable](bug-R39-feed-expires-with-long-lag-bound.md)
 - [R40: a divided write had an unknown outcome in a healthy cluster](bug-R40-divided-write-times-out.md)
 - [R41: a bad row whose last cell was `ID` stopped the import](bug-R41-bad-row-taken-for-header.md)
+- [R43: repeated or deleted long keywords kept the window of the initial rate](bug-R43-long-keywords-keep-initial-rate.md)
+- [R44: a node refuses to start with a much lower memory limit (open)](bug-R44-restart-with-low-limit-is-refused.md)
 - [K5: a split while a node runs 0.3.0 (open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)
