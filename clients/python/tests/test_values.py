@@ -78,3 +78,18 @@ def test_set_in_a_payload_is_sorted() -> None:
     assert decode_json(encode_json({"payload": payload})) == {
         "payload": [words, [8.5, 9, 10, "a", ["b", "c"], None]]
     }
+
+
+@pytest.mark.parametrize(("count", "unit"), [(1, "15m"), (-1, "M"), (2**62, "D"), (1001, "ns")])
+def test_date_that_orjson_cannot_encode_is_refused(count: int, unit: str) -> None:
+    dates = np.array([count] * 4, f"datetime64[{unit}]")
+    for payload in (dates, dates[0], dates[::2], {"a": [dates]}, dates.view([("a", dates.dtype)])):
+        with pytest.raises(lagbound.InvalidArgumentError, match=r"payload.*datetime64"):
+            encode_json({"payload": payload})
+
+
+def test_circular_payload_is_refused() -> None:
+    payload: list[object] = []
+    payload.append(payload)
+    with pytest.raises(lagbound.InvalidArgumentError, match="cannot be encoded"):
+        encode_json({"payload": payload})

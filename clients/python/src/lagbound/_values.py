@@ -163,8 +163,26 @@ def _encode_request(members: Mapping[str, object]) -> bytes:
     return _encode_value({**members, "payload": payload})
 
 
-def _reject_implicit_null(path: str, value: object) -> None:
-    """Reject the values other than None that orjson encodes as null, or as the earliest date."""
+def _reject_unencodable_dates(path: str, dates: NDArray[np.datetime64]) -> None:
+    """Reject the `dates` at which orjson aborts the process, overflows or drops digits."""
+    unit, multiplier = np.datetime_data(dates.dtype)
+    counts = dates[~np.isnat(dates)].astype(np.int64)
+    if multiplier != 1 or (unit == "M" and (counts < 0).any()):
+        raise InvalidArgumentError(
+            f"{path} cannot be encoded as {dates.dtype}: convert it with astype('datetime64[us]')"
+        )
+    if unit == "ns" and (counts % 1000).any():
+        raise InvalidArgumentError(
+            f"{path} has a fraction of a microsecond: "
+            "convert it with astype(str) or astype('datetime64[us]')"
+        )
+    # orjson checks the year, unless the number of seconds overflows int64.
+    if unit in {"W", "D", "h", "m"} and (np.abs(counts) > 2**40).any():
+        raise InvalidArgumentError(f"{path} has a datetime64 outside the years 0 to 9999")
+
+
+def _reject_unencodable(path: str, value: object) -> None:
+    """Reject what orjson would encode as null although it is not None, or as another date."""
     # The text 1e999 is valid JSON, unlike inf and nan.
     is_json_number = isinstance(value, _ExactFloat) and value.text[-1].isdigit()
     if is_json_number or isinstance(value, str | int):
@@ -176,38 +194,39 @@ def _reject_implicit_null(path: str, value: object) -> None:
         )
     if isinstance(value, np.datetime64 | np.timedelta64) and np.isnat(value):
         raise InvalidArgumentError(f"{path} is NaT: use None for a missing value")
+    if isinstance(value, np.ndarray | np.datetime64) and value.dtype.kind == "M":
+        _reject_unencodable_dates(path, np.asarray(value))
     if isinstance(value, np.ndarray | np.void) and value.dtype.names:
         for name in value.dtype.names:
-            _reject_implicit_null(f"{path}.{name}", value[name])
+            _reject_unencodable(f"{path}.{name}", value[name])
     elif isinstance(value, np.ndarray):
         if np.ma.is_masked(value):
             raise InvalidArgumentError(f"{path} has masked elements: use None for a missing value")
         if value.dtype.kind == "O" or (value.dtype.kind in "fmM" and not np.isfinite(value).all()):
             for indexes, element in np.ndenumerate(value):
-                _reject_implicit_null(f"{path}{list(indexes)}", element)
+                _reject_unencodable(f"{path}{list(indexes)}", element)
     elif isinstance(value, Mapping):
         for key, member in value.items():
-            _reject_implicit_null(f"{path}.{key}", member)
+            _reject_unencodable(f"{path}.{key}", member)
     elif isinstance(value, list | tuple | set | frozenset):
         for index, item in enumerate(value):
-            _reject_implicit_null(f"{path}[{index}]", item)
+            _reject_unencodable(f"{path}[{index}]", item)
     elif dataclasses.is_dataclass(value):
         for field in dataclasses.fields(value):
-            _reject_implicit_null(f"{path}.{field.name}", getattr(value, field.name, None))
+            _reject_unencodable(f"{path}.{field.name}", getattr(value, field.name, None))
 
 
 def encode_json(members: Mapping[str, object]) -> bytes:
     """Serialize an object, whose `members` may contain NumPy arrays and scalars."""
     token = _IS_ENCODING_REQUEST.set(True)
     try:
-        data = _encode_request(members)
+        for name, value in members.items():
+            _reject_unencodable(name, value)
+        return _encode_request(members)
     except (orjson.JSONEncodeError, RecursionError) as error:
         raise InvalidArgumentError(f"the request cannot be encoded as JSON: {error}") from error
     finally:
         _IS_ENCODING_REQUEST.reset(token)
-    for name, value in members.items():
-        _reject_implicit_null(name, value)
-    return data
 
 
 def decode_json(data: bytes) -> object:
