@@ -105,6 +105,10 @@ func (i *importer) loadState(ctx context.Context) error {
 
 // checkFirstBatch starts a new run if the checkpoint is that of a complete import with another first row.
 func (i *importer) checkFirstBatch(ctx context.Context, first *batch) (err error) {
+	isTruncated := len(first.rejections) == 1 && first.rejections[0].Cause == errTruncatedRow.Error()
+	if isTruncated && i.state.Finished.RowCount > 0 {
+		return fmt.Errorf("%w: %w", ErrNotResumable, errTruncatedRow)
+	}
 	if i.state.IsComplete && (i.state.mayBeFirstRowPrefix(first) || i.state.hasFirstRow(first)) {
 		return i.checkSameCluster(ctx)
 	}

@@ -10,26 +10,56 @@ import (
 // separatorLinePattern matches the line that precedes the header in a file for Excel.
 var separatorLinePattern = regexp.MustCompile(`^\x{FEFF}?sep=[,;\t|]\r?\n$`)
 
-// isHeader recognizes the header of a file that was appended to the first. It has the cell id,
-// and either that is in the id column, or most cells name columns.
+// isHeader reports whether cells may be the header of a file that was appended to the first. Any text can name
+// a column, so a line with the cell id is a row only if there is evidence for that.
 func (r *csvReader) isHeader(cells []string) (bool, error) {
-	idIndex := slices.IndexFunc(cells, isIDName)
-	if idIndex < 0 || len(cells) < 2 {
+	if len(cells) == 1 && !r.options.HasSameColumns {
+		cells = strings.FieldsFunc(cells[0], isDelimiter)
+	}
+	isJoinedRow := len(cells) > max(2*r.requiredCount, len(r.columns)) &&
+		r.endsWithCurrentHeader(cells) && !r.hasCurrentColumns(cells)
+	if isJoinedRow || !slices.ContainsFunc(cells, isIDName) {
 		return false, nil
 	}
-	var names []string
-	for _, text := range cells {
-		if isName, err := r.options.isColumnName(trimMark(text)); err != nil {
-			return false, err
-		} else if isName && findName(names, text) < 0 {
-			names = append(names, text)
+	if isCurrent := r.hasCurrentColumns(cells); isCurrent || r.options.HasSameColumns {
+		return isCurrent, nil
+	}
+	idIndex := slices.Index(r.columns, column{idRole, "id"})
+	for index, text := range cells {
+		if trimMark(text) == r.header[idIndex] || index == idIndex && isIDName(text) {
+			return true, nil
 		}
 	}
-	expectedIndex := slices.Index(r.columns, column{idRole, "id"})
-	if trimMark(cells[idIndex]) == r.header[expectedIndex] && (idIndex == expectedIndex || 2*len(names) > len(cells)) {
-		return true, nil
+	// Another spelling in another column may be a value, such as the country ID.
+	if r.isValidCellCount(len(cells)) {
+		return !r.hasNumericValue(cells), nil
 	}
-	return len(names) > 1 && expectedIndex < len(cells) && slices.Contains(names, cells[expectedIndex]), nil
+	// The line is rejected for its cell count, and if it is a header, so are the rows below it.
+	for _, text := range cells {
+		if isName, err := r.options.isColumnName(trimMark(text)); err != nil || isName && !isIDName(text) {
+			return isName, err
+		}
+	}
+	return false, nil
+}
+
+func isDelimiter(character rune) bool { return strings.ContainsRune(csvDelimiters, character) }
+
+// hasNumericValue reports whether the cell of an int64 or embedding column is valid.
+func (r *csvReader) hasNumericValue(cells []string) bool {
+	for index, text := range cells {
+		if role := r.columns[index].role; role == int64Role || role == embeddingRole {
+			builder := newRowBuilder(&r.options)
+			if builder.setCell(r.columns[index], cell{text: text}); builder.err == nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (r *csvReader) hasCurrentColumns(cells []string) bool {
+	return slices.Equal(sortNames(cells), sortNames(r.header))
 }
 
 func isIDName(text string) bool {
@@ -39,11 +69,16 @@ func isIDName(text string) bool {
 
 // endsWithOtherHeader reports whether the last line is a row without a line break, followed by a header that
 // differs from the current one. The row's last cell and the header's first one are then joined.
-func (r *csvReader) endsWithOtherHeader() (bool, error) {
-	parts := strings.Split(strings.ReplaceAll(r.lines.line, `"`, ""), string(r.rows.Comma))
-	if !slices.ContainsFunc(parts, endsWithIDName) {
+// cells is empty if the line has a syntax error.
+func (r *csvReader) endsWithOtherHeader(cells []string) (bool, error) {
+	parts := cells
+	if len(parts) == 0 {
+		parts = strings.Split(strings.ReplaceAll(r.lines.line, `"`, ""), string(r.rows.Comma))
+	}
+	if !slices.ContainsFunc(parts, endsWithIDName) || r.hasCurrentColumns(parts) || r.endsWithCurrentHeader(parts) {
 		return false, nil
 	}
+	mayHaveHeader := !r.options.HasSameColumns && r.mayEndWithHeader(parts)
 	parts = trimEmptyEnd(parts)
 	start := len(parts)
 	for ; start > 1; start-- {
@@ -59,11 +94,25 @@ func (r *csvReader) endsWithOtherHeader() (bool, error) {
 	}
 	names := parts[start:]
 	hasID := findName(names, "id") >= 0 || endsWithIDName(parts[start-1])
-	header, isSameName := r.header[:r.requiredCount], func(a, b string) bool { return normalizeName(a) == normalizeName(b) }
-	isCurrent := slices.EqualFunc(names, header[1:], isSameName) || slices.EqualFunc(names, header, isSameName)
 	// A lone ID may be a country. If it ends a header, the rows below have too few cells.
 	isValue := len(names) == 1 && isIDName(names[0]) && r.requiredCount > 2
-	return len(names) > 0 && hasID && !isCurrent && !isValue, nil
+	return mayHaveHeader || len(names) > 0 && hasID && !isValue, nil
+}
+
+// mayEndWithHeader reports whether cells may be a row and a header with any names, both with a valid cell count.
+func (r *csvReader) mayEndWithHeader(cells []string) bool {
+	for start := r.requiredCount - 1; start < len(cells); start++ {
+		header := cells[start:]
+		if r.isValidCellCount(len(header)) && (endsWithIDName(header[0]) || slices.ContainsFunc(header, isIDName)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *csvReader) endsWithCurrentHeader(cells []string) bool {
+	joinNames := func(names []string) string { return normalizeName(strings.Join(trimEmptyEnd(names), ",")) }
+	return strings.HasSuffix(joinNames(cells), joinNames(r.header))
 }
 
 func trimEmptyEnd(cells []string) []string {
@@ -88,9 +137,10 @@ func trimMark(text string) string { return strings.TrimPrefix(text, "\uFEFF") }
 func (r *csvReader) replaceHeader(cells []string) error {
 	cells = slices.Clone(cells)
 	cells[0] = trimMark(cells[0])
-	if !slices.Equal(sortNames(cells), sortNames(r.header)) {
+	if !r.hasCurrentColumns(cells) {
 		return fmt.Errorf("line %d looks like the header of another file, with the columns %.64q, expected %.64q: "+
-			"import the files separately, or write the value id as 'id", r.lastLine, cells, r.header)
+			"import the files separately, or, if it is a row, pass --same-columns or write id as 'id",
+			r.lastLine, cells, r.header)
 	}
 	r.header = cells
 	return r.resolveHeader(r.options)
@@ -98,8 +148,8 @@ func (r *csvReader) replaceHeader(cells []string) error {
 
 func sortNames(header []string) (names []string) {
 	for _, name := range header {
-		if name != "" {
-			names = append(names, normalizeName(name))
+		if name = normalizeName(trimMark(name)); name != "" {
+			names = append(names, name)
 		}
 	}
 	slices.Sort(names)

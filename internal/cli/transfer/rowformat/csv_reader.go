@@ -123,11 +123,15 @@ func (r *csvReader) ReadRow() (Row, error) {
 			return Row{}, fmt.Errorf("the row after line %d exceeds the limit of %d bytes: check it for an unclosed quote", r.lastLine, maxRowBytes)
 		}
 		if (err != nil || len(cells) > len(r.columns)) && !errors.Is(err, io.EOF) {
-			if hasHeader, err := r.endsWithOtherHeader(); err != nil {
+			if err != nil {
+				cells = nil
+			}
+			if hasHeader, err := r.endsWithOtherHeader(cells); err != nil {
 				return Row{}, err
 			} else if hasHeader {
 				return Row{}, fmt.Errorf("line %d seems to end with the header of another file: "+
-					"end each file with a line break, or import the files separately", r.headerLine+r.lines.lineCount)
+					"end each file with a line break, import the files separately, or, if it is a row, pass --same-columns",
+					r.headerLine+r.lines.lineCount)
 			}
 		}
 		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -168,7 +172,7 @@ func (r *csvReader) hasMergedRows(cells []string) bool {
 	}
 	rowCount := 0
 	for line := range strings.Lines(strings.Join(cells, delimiter)) {
-		if cellCount := strings.Count(line, delimiter) + 1; cellCount >= r.requiredCount && cellCount <= len(r.columns) {
+		if r.isValidCellCount(strings.Count(line, delimiter) + 1) {
 			rowCount++
 		} else if strings.TrimSpace(line) != "" {
 			return false
@@ -190,13 +194,38 @@ func (r *csvReader) convertSyntaxError(syntax *csv.ParseError) (Row, error) {
 	return Row{Position: r.lastLine, Err: fmt.Errorf(`%w at byte %d: enclose the cell in quotes and write each " in it as ""`, syntax.Err, syntax.Column)}, nil
 }
 
+// isValidCellCount allows no cell beyond the header. Even an empty one may have been shifted there.
+func (r *csvReader) isValidCellCount(cellCount int) bool {
+	return cellCount >= r.requiredCount && cellCount <= len(r.columns)
+}
+
+// mayBePrefix reports whether more text at the end of the input could give the row other values.
+func (r *csvReader) mayBePrefix(cells []string) bool {
+	if strings.HasSuffix(r.lines.line, "\n") || strings.HasSuffix(r.lines.line, "\r") {
+		return false
+	}
+	if len(cells) != len(r.columns) {
+		return true
+	}
+	role := r.columns[len(cells)-1].role
+	// No valid payload or embedding has a valid prefix in brackets.
+	_, isBracketed := cutBrackets(cells[len(cells)-1])
+	isComplete := role == ignoredRole || isBracketed && (role == payloadRole || role == embeddingRole)
+	return !isComplete
+}
+
 func (r *csvReader) decodeCells(cells []string) Row {
 	builder := newRowBuilder(&r.options)
-	if len(cells) < r.requiredCount || len(cells) > len(r.columns) && !trimCells(cells[len(r.columns):]) {
-		builder.setError(fmt.Errorf("the row has %d cells, expected %d as in the header: a cell that contains %q must be quoted", len(cells), r.requiredCount, r.rows.Comma))
-	}
 	if r.endsWithSeparatorLine() {
 		builder.setError(errors.New("the row seems to end with the sep= line of another file: end each file with a line break, or quote the cell"))
+	}
+	if !r.isValidCellCount(len(cells)) {
+		expectedCount, hint := min(max(len(cells), r.requiredCount), len(r.columns)), ""
+		if len(cells) > len(r.columns) && trimCells(cells[len(r.columns):]) {
+			hint = ", and if every row ends with that delimiter, so must the header"
+		}
+		builder.setError(fmt.Errorf("the row has %d cells, expected %d as in the header: "+
+			"a cell that contains %q must be quoted%s", len(cells), expectedCount, r.rows.Comma, hint))
 	}
 	for index, text := range cells[:min(len(cells), len(r.columns))] {
 		switch {
@@ -220,6 +249,6 @@ func (r *csvReader) decodeCells(cells []string) Row {
 		}
 	}
 	row := builder.buildRow(r.lastLine)
-	row.EndsWithID = len(cells) <= len(r.columns) && r.columns[len(cells)-1].role == idRole
+	row.MayBePrefix = r.mayBePrefix(cells)
 	return row
 }

@@ -92,6 +92,7 @@ func TestConcatenatedTablesKeepTheirColumns(t *testing.T) {
 		require.ErrorContains(t, err, "line 3 looks like the header", second)
 		require.Len(t, records, 1, second)
 	}
+	options.HasSameColumns = true
 	records, err := readRecords(CSV, first+"b,ID,seller\nc,s2,id", options)
 	require.NoError(t, err)
 	require.Len(t, records, 3)

@@ -58,8 +58,8 @@ type Row struct {
 	Operation *lagboundv1.Operation
 	// Err says why this row cannot be decoded. Later rows are still readable.
 	Err error
-	// EndsWithID says that a prefix of the row may be a valid row with another id.
-	EndsWithID bool
+	// MayBePrefix says that the input ends in this row, which may be a prefix of a row with other values.
+	MayBePrefix bool
 }
 
 // Reader reads rows in file order.
@@ -87,6 +87,8 @@ type ReadOptions struct {
 	PayloadColumns []string
 	// ListSeparator is the separator argument of ParseKeywordList.
 	ListSeparator string
+	// HasSameColumns says that every header in a CSV input has the columns of the first.
+	HasSameColumns bool
 }
 
 // decodeText converts input to UTF-8 as its byte order mark says, if it has one.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
@@ -127,7 +128,7 @@ func (r *jsonLinesReader) decodeLine(line []byte, builder *rowBuilder) error {
 	r.members, r.filled, r.ignoredKeys = r.members[:0], r.filled[:0], r.ignoredKeys[:0]
 	// Payloads may have duplicate keys. setCell reports invalid UTF-8 with its column.
 	r.tokens.Reset(bytes.NewBuffer(line), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
-	isNested, err := r.readObject("")
+	isNested, err := r.readObject(line, "")
 	if err != nil {
 		return fmt.Errorf("invalid JSON: %s", strings.TrimPrefix(err.Error(), "jsontext: "))
 	}
@@ -157,7 +158,7 @@ func (r *jsonLinesReader) decodeLine(line []byte, builder *rowBuilder) error {
 }
 
 // readObject appends an object's members, and reports whether it has a fields object.
-func (r *jsonLinesReader) readObject(keyPrefix string) (isNested bool, err error) {
+func (r *jsonLinesReader) readObject(line []byte, keyPrefix string) (isNested bool, err error) {
 	if token, err := r.tokens.ReadToken(); err != nil {
 		return false, err
 	} else if token.Kind() != '{' {
@@ -168,9 +169,9 @@ func (r *jsonLinesReader) readObject(keyPrefix string) (isNested bool, err error
 		if err != nil {
 			return false, err
 		}
-		key := keyPrefix + token.String()
+		key, keyEnd := keyPrefix+token.String(), r.tokens.InputOffset()
 		if key == "fields" && r.tokens.PeekKind() == '{' {
-			if _, err := r.readObject(fieldPrefix); err != nil {
+			if _, err := r.readObject(line, fieldPrefix); err != nil {
 				return false, err
 			}
 			isNested = true
@@ -179,6 +180,11 @@ func (r *jsonLinesReader) readObject(keyPrefix string) (isNested bool, err error
 		value, err := r.tokens.ReadValue()
 		if err != nil {
 			return false, err
+		}
+		if key == "payload" {
+			if payload, isEscaped := unescapePayload(line, keyEnd, r.tokens.InputOffset()); isEscaped {
+				value = jsontext.Value(payload)
+			}
 		}
 		// A null fields object names no field.
 		if value.Kind() != 'n' || key != "fields" {
@@ -240,17 +246,11 @@ func NewJSONLinesWriter(output io.Writer) Writer { return &jsonLinesWriter{outpu
 func (w *jsonLinesWriter) WriteRecords(records []*lagboundv1.Record) error {
 	w.buffer = w.buffer[:0]
 	for _, source := range records {
-		start := len(w.buffer)
-		w.buffer = jsonapi.AppendRecord(w.buffer, source)
-		// In JSON text, a literal line break is always white space between tokens.
-		if strings.ContainsAny(source.GetPayload(), "\r\n") {
-			for index := start; index < len(w.buffer); index++ {
-				if w.buffer[index] == '\r' || w.buffer[index] == '\n' {
-					w.buffer[index] = ' '
-				}
-			}
+		if payload := source.GetPayload(); strings.ContainsAny(payload, "\r\n") || payload != strings.TrimSpace(payload) {
+			source = proto.CloneOf(source)
+			source.Payload = escapePayload(source.Payload)
 		}
-		w.buffer = append(w.buffer, '\n')
+		w.buffer = append(jsonapi.AppendRecord(w.buffer, source), '\n')
 	}
 	_, err := w.output.Write(w.buffer)
 	return err

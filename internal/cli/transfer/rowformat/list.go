@@ -17,13 +17,21 @@ const defaultListSeparator = "|"
 // postgresElementExpression matches an element as PostgreSQL prints it. An apostrophe is an ordinary character there.
 const postgresElementExpression = `(?:[^\s,"\\{}]+|"(?:[^"\\]|\\.)*")`
 
+const floatExpression = `(?:\d+\.?\d*(?:[eE][-+]\d+)?|inf|nan)`
+
 var (
 	postgresElementPattern = regexp.MustCompile(postgresElementExpression)
 	postgresArrayPattern   = regexp.MustCompile(`^\{` + postgresElementExpression + `(?:,` + postgresElementExpression + `)*\}$`)
 	// nullElements are the unquoted forms of a missing element in JSON, SQL, Python and pandas.
-	nullElements = []string{"null", "NULL", "None", "nan", "NaN", "<NA>"}
+	nullElements = []string{"null", "NULL", "None", "nan", "NaN", "NaT", "<NA>"}
 	// numberArrayPattern matches what NumPy prints between the brackets of several numbers.
 	numberArrayPattern = regexp.MustCompile(`^-?\d[\d.]*(?:\s+-?\d[\d.]*)+$`)
+	// scalarPattern matches the words other than nullElements that Python and NumPy print without quotes:
+	// real and complex numbers, booleans, a masked element, and the mark of omitted elements.
+	scalarPattern = regexp.MustCompile(
+		`^(?:[-+]?` + floatExpression + `(?:(?:[-+]` + floatExpression + `)?j)?|True|False|--|\.\.\.)$`)
+	// exactScalarsPattern matches the sequences of such words that are also ordinary keywords.
+	exactScalarsPattern = regexp.MustCompile(`^(?:True|False|(?:[-+]?\d+(?:\.\d+)?(?: |$))+)$`)
 	// tuplePattern matches the start of a Python tuple, as opposed to a keyword such as "(EU) 41".
 	tuplePattern = regexp.MustCompile(`^\((?:\)$|(?:["']|np\.).*,|(?:-?[\d.]+|None|nan),(?: |\)$))`)
 	// numPyScalarPattern matches a string or an integer as NumPy 2 prints it, and captures the literal.
@@ -72,7 +80,7 @@ func parseNumberArray(content, separator string) ([]string, error) {
 	numbers := strings.Fields(content)
 	isNumPy := separator == " " || content != strings.Join(numbers, " ")
 	switch {
-	case !isNumPy && separator != "":
+	case !isNumPy && separator != "" && isUnquotedKeyword(content):
 		return []string{content}, nil
 	case strings.Contains(content, "."):
 		return nil, fmt.Errorf(" has the floating-point numbers %.64q, expected strings or integers", content)
@@ -166,12 +174,27 @@ func parseUnquotedElement(text string) (string, error) {
 	switch {
 	case text == "" || slices.Contains(nullElements, text):
 		return "", fmt.Errorf(" is %s, expected a keyword: remove it, or quote it", cmp.Or(text, "empty"))
-	case strings.ContainsAny(text, "[]{}") || strings.IndexAny(text, "“”„‘’") == 0:
+	case strings.ContainsAny(text, "[]{}") || strings.IndexAny(text, "“”„‘’") == 0,
+		strings.Count(text, "(") > strings.Count(text, ")"):
 		return "", fmt.Errorf(" is %.64q, expected a flat list with straight quotes", text)
-	case isWidenedInteger(text) || pythonObjectPattern.MatchString(text):
+	case !isUnquotedKeyword(text):
 		return "", fmt.Errorf(" is %.64s, expected a string or an integer: convert it, or quote it", text)
 	}
 	return text, nil
+}
+
+// isUnquotedKeyword accepts plain decimal numbers, and text with a word that Python and NumPy would have quoted.
+// Other text may be a converted number, or several elements that white space separates.
+func isUnquotedKeyword(text string) bool {
+	for index, word := range strings.Fields(text) {
+		if !scalarPattern.MatchString(word) && !slices.Contains(nullElements, word) {
+			startsString := index > 0 && strings.ContainsAny(word[:1], `"'`)
+			return !startsString && !pythonObjectPattern.MatchString(word)
+		} else if isWidenedInteger(word) && exactScalarsPattern.MatchString(text) {
+			return false
+		}
+	}
+	return exactScalarsPattern.MatchString(text)
 }
 
 // unquoteElement decodes a string literal of JSON or Python. Their escapes include those of SQL arrays.

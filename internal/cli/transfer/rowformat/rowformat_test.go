@@ -103,11 +103,21 @@ func TestWriteThenReadIsLossless(t *testing.T) {
 }
 
 func TestPayloadWithLineBreaks(t *testing.T) {
-	options, payload := newOptions(t, nil), "{\r\n\"a\":\"\\n\"}"
-	for format, expected := range map[Format]string{CSV: payload, Parquet: payload, JSONLines: `{  "a":"\n"}`} {
-		actual, err := readRecords(format, writeRecords(t, format, options.Schema, []*lagboundv1.Record{{Id: "a", Payload: payload}}), options)
-		require.NoError(t, err)
-		require.Equal(t, expected, actual[0].Payload)
+	options := newOptions(t, nil)
+	for _, space := range []string{"\n", "\r\n", "\r", "\n\t \t\t ", "\t\r\t\n  ", "\t ", escapedPayloadMarker} {
+		inner := `{"payload":` + space + `"\n"` + space + "}"
+		for _, payload := range []string{inner, space + inner, inner + space} {
+			for _, format := range []Format{CSV, Parquet, JSONLines} {
+				data := writeRecords(t, format, options.Schema, []*lagboundv1.Record{{Id: "a", Payload: payload}})
+				actual, err := readRecords(format, data, options)
+				require.NoError(t, err)
+				require.Equal(t, payload, actual[0].Payload, format)
+				if format == JSONLines {
+					require.Equal(t, len(data)-1, strings.IndexAny(data, "\r\n"))
+					require.JSONEq(t, `{"id":"a","version":0,"fields":{},"payload":{"payload":"\n"}}`, data)
+				}
+			}
+		}
 	}
 }
 
@@ -135,7 +145,7 @@ func TestSavedVariantsLoadLikeCleanFiles(t *testing.T) {
 			cleanCSV, cleanCSV + "id,seller,expires_at,embedding\n",
 			"sep=;\n;;;\n ID ;Seller;Expires At;embedding;;\n\n;;;;;\né;007;5.0;0.1,0.2;;",
 			"id\tprice\tseller\texpiresAt\tembedding\né\t\t007\t+5\t[0.1 0.2]\n",
-			"id, seller, expires_at, embedding\né , 007, 5, \"{0.1,2e-1}\",,\n",
+			"id, seller, expires_at, embedding,,\né , 007, 5, \"{0.1,2e-1}\",,\n",
 		},
 		JSONLines: {cleanJSON, "\n \n" + `{"ID":"\u00e9","seller":"007","expires_at":5.0,"price":null,"embedding":"[0.1, 0.2]"}`},
 	} {
