@@ -15,4 +15,3 @@ Model testers collected these from the documents, the journal and the code of 0.
 | K40 | The goal is every change in all of a shard's indexes within 5 s. A slow replica's index lags without limit and may never catch up, while it refuses queries. | stated |
 | K41 | A 3x burst makes reads fail: 0.7% in 1 of 15 runs, and 2.8% of searches and 4.1% of sorted queries on 58 machines. | stated |
 | K42 | A scan above its whole budget runs alone, and may exceed the memory limit. [Other parts](bug-K42-memory-without-a-budget.md) have an outcome. | suspected |
-| K48 | A JSON Lines export changes line breaks in a payload. One operation with invalid UTF-8 fails a whole batch. Other documents disagree too. | stated |

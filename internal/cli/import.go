@@ -27,7 +27,7 @@ type importCommand struct {
 	IgnoreColumns  []string                 `placeholder:"NAME" help:"Columns to drop."`
 	PayloadColumns []string                 `placeholder:"NAME" help:"Columns to store as the members of a JSON object in the payload."`
 	ListSeparator  string                   `placeholder:"TEXT" help:"Separates the keywords of a list without brackets. The default is |, and rejects a cell that has commas or semicolons instead."`
-	SameColumns    bool                     `help:"Every CSV header has the same columns, so id in another line is a value."`
+	SameColumns    bool                     `help:"All CSV headers have the same columns, so any other id is a value."`
 	DryRun         bool                     `help:"Check every row, and write nothing."`
 	MaxErrors      uint32                   `default:"1000" placeholder:"N" help:"Stop after more than this many rejected rows (default ${default}). 0 applies no limit."`
 	Checkpoint     string                   `placeholder:"FILE" help:"Where to save progress. The default is in the user's cache directory, and none for a pipe or -."`

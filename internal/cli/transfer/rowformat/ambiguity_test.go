@@ -73,7 +73,8 @@ func TestUnquotedElementIsTextOrAPlainNumber(t *testing.T) {
 		}
 	}
 	for _, keyword := range []string{
-		"41.5", "-7", "41-42", "5E10", "1. Liga", "None of these", `12" vinyl`, "rock 'n' roll", "1.2.3", "41 (EU)", "True",
+		"41.5", "-7", "41-42", "5E10", "1. Liga", "None of these", `12" vinyl`, "rock 'n' roll",
+		"1.2.3", "41 (EU)", "True",
 	} {
 		actual, err := readListCell(t, CSV, "["+keyword+"]", "")
 		require.NoError(t, err)

@@ -130,7 +130,8 @@ func (r *csvReader) ReadRow() (Row, error) {
 				return Row{}, err
 			} else if hasHeader {
 				return Row{}, fmt.Errorf("line %d seems to end with the header of another file: "+
-					"end each file with a line break, import the files separately, or, if it is a row, pass --same-columns",
+					"end each file with a line break, import the files separately, "+
+					"or, if it is a row, pass --same-columns",
 					r.headerLine+r.lines.lineCount)
 			}
 		}

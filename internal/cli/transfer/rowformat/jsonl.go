@@ -246,7 +246,8 @@ func NewJSONLinesWriter(output io.Writer) Writer { return &jsonLinesWriter{outpu
 func (w *jsonLinesWriter) WriteRecords(records []*lagboundv1.Record) error {
 	w.buffer = w.buffer[:0]
 	for _, source := range records {
-		if payload := source.GetPayload(); strings.ContainsAny(payload, "\r\n") || payload != strings.TrimSpace(payload) {
+		payload := source.GetPayload()
+		if strings.ContainsAny(payload, "\r\n") || payload != strings.TrimSpace(payload) {
 			source = proto.CloneOf(source)
 			source.Payload = escapePayload(source.Payload)
 		}

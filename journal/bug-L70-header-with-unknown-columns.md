@@ -1,0 +1,17 @@
+# L70: import took a later header with unknown columns for a row
+
+**Found by** a model tester of clients and connectors.
+
+**How it showed.** A file with `stock,id` was appended to one with `id,seller`. Its row `7,1002` overwrote record 7, with exit status 0.
+
+**Cause.** A line was a row unless known names showed it to be a header. [L54](bug-L54-later-header-missed.md) and its successors had only added evidence of that kind.
+
+**Fix.** The default is reversed: a line with the cell `id` is a header, whatever its other cells are. The same holds for a header that is joined to a row.
+`m1,id` and `stock,id` cannot be told apart, so `--same-columns` declares such cells to be values.
+
+Two exceptions keep the country `ID` usable. Both need a spelling other than the header's, outside the id column. A line with a valid int64 or embedding is a row,
+so `stock,2024,ID` below `id,price,seller` is still taken for one. A line with a wrong cell count and no known name is rejected, like every row below such a header.
+
+**Test.** `TestNoRowBelowAHeaderWithOtherColumnsIsImported` enumerates headers of two and three columns, and fails without the fix.
+
+**Cost.** A file with the language code `id`, or with `ID` below the header `ID` or in a row without numbers, needs the flag.
