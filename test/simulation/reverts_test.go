@@ -39,7 +39,7 @@ func listReverts() []revert {
 		{"split-lost-to-removal", returnEarly("node/replicas.go", "Frozen(group membership.GroupID) bool", "false")},
 		{"failed-sync", replaceText("replication/wal/replay.go", "path, frame, reader.frameOffset",
 			"path, frame[:0], reader.frameOffset")},
-		{"abandoned-split", replaceText("shard/replica.go", "OnAbandon: replica.narrowRange,", "")},
+		// A replica abandons only a split that excludes it, which no leader logs without the second patch.
 		{"abandoned-split-with-stale-members", slices.Concat(
 			replaceText("shard/replica.go", "OnAbandon: replica.narrowRange,", ""),
 			returnEarly("shard/replica.go", "listChildMembers(command statemachine.Command) []membership.Member", "nil"))},

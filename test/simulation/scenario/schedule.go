@@ -59,8 +59,8 @@ func (c *cluster) startFaults(duration time.Duration) {
 
 // runOperations runs one operation after another, and returns once they and the faults have ended.
 func (c *cluster) runOperations() {
-	if c.focus == "split" && c.nodeCount == 3 && isChosen(0.4) {
-		c.delaySplitOfFollowers()
+	if c.focus == "split" && c.nodeCount == 3 && isChosen(0.6) {
+		chooseOne(c.delaySplitOfFollowers, c.changeMembersBeforeSplit)()
 	}
 	if c.focus != "" && isChosen(0.7) {
 		c.joinNode()

@@ -1,8 +1,11 @@
 package scenario
 
 import (
+	"strings"
+	"sync"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/test/simulation/scheduler"
 )
 
@@ -50,4 +53,31 @@ func (c *cluster) delaySplitOfFollowers() {
 	c.observeEvent, c.faults.isSuspended = nil, false
 	close(resumed)
 	c.startFaults(c.faultPhaseDuration)
+}
+
+// changeMembersBeforeSplit stalls each split that has read its shard's members, until a decommission has added one.
+func (c *cluster) changeMembersBeforeSplit() {
+	leaving, started, resumed := chooseOne(c.listMembers()...), make(chan struct{}, 1), make(chan struct{})
+	c.observeEvent = func(_ *machine, name string) {
+		if name == "split/before-propose" {
+			concurrent.Signal(started)
+			<-resumed
+		}
+	}
+	c.joinNode()
+	select {
+	case <-started:
+	case <-time.After(splitTimeout):
+	}
+	resume := sync.OnceFunc(func() { close(resumed) })
+	time.AfterFunc(2*splitTimeout, resume)
+	c.observeLogLine = func(m *machine, line string) {
+		if m == c.machines[len(c.machines)-1] && strings.Contains(line, `"installed a snapshot" shard=`) {
+			resume()
+		}
+	}
+	c.WaitUntilRepaired()
+	c.removeMachine(leaving)
+	<-resumed
+	c.observeEvent, c.observeLogLine = nil, nil
 }
