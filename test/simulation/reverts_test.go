@@ -60,7 +60,11 @@ func listReverts() []revert {
 		{"uncommitted-snapshot", returnEarly(install, "storeCommit(index uint64) error", "nil")},
 		{"commit-hint", returnEarly("replication/replica/commit_hint.go", "readCommitHint(m *raftpb.Message)", "")},
 		{"sender-term", returnEarly(install, "senderTerm uint64) error", "nil")},
-		{"install-after-fence", replaceText(install, "if g.GetStatus().IsFenced {", "if false {")},
+		{"install-after-fence", slices.Concat(
+			replaceText(install, "if g.GetStatus().IsFenced {", "if false {"),
+			// The comparison of histories fences the replica before the transfer, which hides this fault.
+			replaceText("replication/host/snapshot_receive.go",
+				"g.step(replica.CompareHistory{Node: sender, History: header.History})", ""))},
 	}
 }
 
