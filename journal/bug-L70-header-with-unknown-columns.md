@@ -10,7 +10,7 @@
 `m1,id` and `stock,id` cannot be told apart, so `--same-columns` declares such cells to be values.
 
 Two exceptions keep the country `ID` usable. Both need a spelling other than the header's, outside the id column. A line with a valid int64 or embedding is a row,
-so `stock,2024,ID` below `id,price,seller` is still taken for one. A line with a wrong cell count and no known name is rejected, like every row below such a header.
+so `stock,2024,ID` below `id,price,seller` is still taken for one. That stays a known issue: its text is also a valid row, and a stop there would affect every file with that country. A line with a wrong cell count and no known name is rejected, like every row below such a header.
 
 **Test.** `TestNoRowBelowAHeaderWithOtherColumnsIsImported` enumerates headers of two and three columns, and fails without the fix.
 
