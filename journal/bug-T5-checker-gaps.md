@@ -1,0 +1,19 @@
+# T5: the checker and two tests accepted too much
+
+**Found by** a model reviewer of the tests' history.
+
+| gap | what is checked now | tests |
+|---|---|---|
+| Any facet could be in `incomplete_facets`. | Only one with at least 1,000 values. A complete one omits no tied value that sorts earlier. This led to [R45](bug-R45-incomplete-facet-after-deletes.md). | `TestFacetsAreChecked` |
+| Only the length of `missing_shards` counted, and partial facets had no lower bound. | An omitted record is in a listed shard, and not in a child that had split off before the call. The simulation sends partial queries too. | `TestMissingShardsAreChecked` |
+| No history had `like_id`. | Each page is right for an embedding that the record had during the call, and omits it. A refusal matches its state. | `TestLikeIDIsChecked` |
+| The fixture's store could hold the last writes. | They are only in the Raft log. | `TestWriteFixture` |
+
+`TestPlantedBugs` detects a new bug for each of the first three.
+
+The API does not give a shard's range, so children's ranges come from the nodes' logs. `TestExternalCluster` has no logs, and there a listed child still excuses
+one initial shard. An unconfirmed list may lack children, which is W16.
+
+**Not restored.** The lower-memory-limit test still waits 2.5 s before its create. Without the wait, 1 of 12 runs got `CAPACITY_EXCEEDED`. In 28 further runs with retries,
+2 were refused once, and succeeded within 16 ms. `status` asks the nodes, while the leader takes its limit from polled reports. Closing that window needs a poll
+before each write to a full shard, which was not built.
