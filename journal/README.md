@@ -200,6 +200,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L67: a restore that only deleted the newest Raft segment was not recognized](bug-L67-restore-deletes-newest-segment.md)
 - [L68: after slow clocks were corrected, a suspended schedule deleted records](bug-L68-slow-clocks-bypass-expiry-check.md)
 - [L69: `changes --cursor C --cursor-file F` did not write F on an idle cluster](bug-L69-cursor-file-is-not-written.md)
+- [L70: import took a later header with unknown columns for a row](bug-L70-header-with-unknown-columns.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
@@ -229,7 +230,10 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W27: import misread PostgreSQL arrays whose elements start with an apostrophe](bug-W27-postgresql-apostrophes.md)
 - [W28: import stored the null marker of a database as a keyword](bug-W28-null-marker-becomes-keyword.md)
 - [W29: `--payload-columns price` moved `fields.price` out of the rows that had no `price`](bug-W29-payload-column-moves-field.md)
+- [W30: an unquoted delimiter shifted the columns of a CSV row](bug-W30-extra-cell-shifts-columns.md)
+- [W31: import stored NumPy's floats as keywords](bug-W31-numpy-floats-become-keywords.md)
 - [W32: after a crash, replicas that were known to differ answered again](bug-W32-crash-forgets-corrected-digest.md)
+- [W33: a part of a pipe's last value stayed in its record](bug-W33-truncated-value-stays.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
 - [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)
@@ -330,6 +334,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H73: shards without a majority delayed the purge of all others](bug-H73-unavailable-shards-delay-purge.md)
 - [H74: with a long lag bound, a purge deleted nothing under load](bug-H74-purge-under-long-lag-bound.md)
 - [H76: retried tied searches filled the request memory before any became a long scan](bug-H76-retried-searches-never-queue.md)
+- [H77: a NumPy date in a payload aborted the Python process](bug-H77-datetime-aborts-python.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
@@ -372,6 +377,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R41: a bad row whose last cell was `ID` stopped the import](bug-R41-bad-row-taken-for-header.md)
 - [R43: repeated or deleted long keywords kept the window of the initial rate](bug-R43-long-keywords-keep-initial-rate.md)
 - [R44: a node refuses to start with a much lower memory limit (open)](bug-R44-restart-with-low-limit-is-refused.md)
+- [R45: deletes during a request left a facet of few values incomplete](bug-R45-incomplete-facet-after-deletes.md)
 - [K5: a split while a node runs 0.3.0 (open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)
@@ -389,11 +395,16 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [K44: a batch of existing keywords was refused as if they were new](bug-K44-existing-keywords-refused-as-new.md)
 - [K45: the backup of a full 0.3.0 cluster did not fit in the same memory](bug-K45-backup-of-a-full-older-cluster.md)
 - [K46: a replica without a leader deferred all sweeps of a restarted node](bug-K46-catch-up-never-ends.md)
+- [K48: a JSON Lines export lost a payload's line breaks](bug-K48-export-loses-line-breaks.md)
 - [K48: half an emoji in one keyword failed a whole batch](bug-K48-surrogate-fails-batch.md)
 - [K49: a new node at a member's former address tried to join that member's cluster](bug-K49-invitation-at-a-reused-address.md)
 - [T0: CI failed on a busy machine](bug-T0-ci-fails-on-a-busy-machine.md)
 - [T1: tests that failed now and then on a busy machine](bug-T1-intermittent-tests.md)
 - [T2: `TestDivergedLeaderIsNoSnapshotSource` failed now and then](bug-T2-diverged-leader-test.md)
+- [T2: tests stopped their workloads, or suspended their checks](bug-T2-weakened-tests.md)
+- [T3: the simulation did not detect the reverts of the split data-loss fix](bug-T3-undetected-reverts.md)
+- [T4: the runs with bulk records were lightened, and three had no verdict](bug-T4-lightened-bulk-runs.md)
+- [T5: the checker and two tests accepted too much](bug-T5-checker-gaps.md)
 - [Lead: an empty or null feed cursor silently started at the present](bug-lead-empty-feed-cursor.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](bug-lead-slow-commit.md)
