@@ -378,6 +378,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R43: repeated or deleted long keywords kept the window of the initial rate](bug-R43-long-keywords-keep-initial-rate.md)
 - [R44: a node refuses to start with a much lower memory limit (open)](bug-R44-restart-with-low-limit-is-refused.md)
 - [R45: deletes during a request left a facet of few values incomplete](bug-R45-incomplete-facet-after-deletes.md)
+- [R46: `recover` reported a survivor that had just started as down](bug-R46-recover-misses-a-started-survivor.md)
 - [K5: a split while a node runs 0.3.0 (open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)

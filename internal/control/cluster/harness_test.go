@@ -47,6 +47,8 @@ type testCluster struct {
 	listeners sync.Map
 	// brokenLinks holds the pairs of source and destination addresses whose new connections time out.
 	brokenLinks sync.Map
+	// dialDelay precedes each successful connection.
+	dialDelay time.Duration
 }
 
 type testNode struct {
@@ -116,6 +118,7 @@ func (c *testCluster) dial(ctx context.Context, address string) (net.Conn, error
 	if !isUp {
 		return nil, fmt.Errorf("nothing listens at %s", address)
 	}
+	time.Sleep(c.dialDelay)
 	return listener.(*bufconn.Listener).DialContext(ctx)
 }
 

@@ -108,6 +108,7 @@ func (r *recovery) getClient(node transport.NodeID) peerpb.RecoveryClient {
 // could later form a majority with the lost nodes.
 func (r *recovery) inspectSurvivors(ctx context.Context) (*recoveryPlan, error) {
 	inspect := func(ctx context.Context, node transport.NodeID) (*peerpb.InspectSurvivorResponse, error) {
+		r.manager.config.Transport.WaitForDial(ctx, node)
 		return r.getClient(node).InspectSurvivor(ctx, &peerpb.InspectSurvivorRequest{LostNodes: convertIDs[uint64](r.lost)})
 	}
 	responses, err := callInParallel(ctx, inspectionTimeout, r.survivors, inspect)

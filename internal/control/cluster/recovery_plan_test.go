@@ -3,6 +3,7 @@ package cluster
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -96,6 +97,25 @@ func TestRecoveryWaitsForASurvivorWhoseRaftHasStopped(t *testing.T) {
 		require.NoError(t, c.nodes[1].host.Close())
 		_, err := c.nodes[0].Recover(c.newContext(), request)
 		require.ErrorContains(t, err, c.nodes[1].self.Name+" did not")
+	})
+}
+
+func TestRecoveryReachesASurvivorThatHasJustStarted(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3)
+		c.dialDelay = 100 * time.Millisecond
+		c.initialize()
+		request := &lagboundv1.RecoverRequest{LostNodes: []string{c.nodes[2].self.Name}}
+		c.nodes[2].crash()
+		c.nodes[1].crash()
+		synctest.Wait()
+		_, err := c.nodes[0].Recover(c.newContext(), request)
+		require.ErrorContains(t, err, "nothing listens at "+c.nodes[1].self.PeerAddress)
+
+		c.nodes[1].start()
+		_, err = c.nodes[0].Recover(c.newContext(), request)
+		require.ErrorContains(t, err, "every shard and the metadata have a live majority")
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/wire"
 )
 
@@ -202,6 +203,27 @@ func (c *callClient) waitUntilOpen(ctx context.Context) error {
 		return c.err
 	}
 	return nil
+}
+
+// WaitForDial returns once node is connected, an attempt that began after this call has failed, or ctx has ended.
+// The next call to node therefore does not fail with the error of an earlier attempt.
+func (t *Transport) WaitForDial(ctx context.Context, node NodeID) {
+	for _, delay := range []time.Duration{0, redialDelay} {
+		if !concurrent.Sleep(ctx, delay) {
+			return
+		}
+		calls, err := t.getCallClient(node)
+		if err != nil {
+			return
+		}
+		select {
+		case <-calls.dialed:
+			if calls.stream != nil {
+				return
+			}
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (c *callClient) isDialed() bool {
