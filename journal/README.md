@@ -382,6 +382,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [K5: a split while a node runs 0.3.0 (open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)
+- [K13: lost nodes that return alone acknowledge writes that are discarded (open)](bug-K13-lost-majority-returns-alone.md)
 - [K14: a move after a split copied a divergence, and replaced an intact replica](bug-K14-divergence-copied-after-split.md)
 - [K15: the order of syncs in a snapshot install had no assertion](bug-K15-snapshot-install-order.md)
 - [K18: replicas that differ without a majority kept answering](bug-K18-disputed-replicas-answer.md)
