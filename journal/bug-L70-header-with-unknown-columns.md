@@ -9,9 +9,10 @@
 **Fix.** The default is reversed: a line with the cell `id` is a header, whatever its other cells are. The same holds for a header that is joined to a row.
 `m1,id` and `stock,id` cannot be told apart, so `--same-columns` declares such cells to be values.
 
-Two exceptions keep the country `ID` usable. Both need a spelling other than the header's, outside the id column. A line with a valid int64 or embedding is a row,
+A line with several numbers in the embedding column is always a row.
+Two more exceptions keep the country `ID` usable. Both need a spelling other than the header's, outside the id column. A line with a valid int64 is a row,
 so `stock,2024,ID` below `id,price,seller` is still taken for one. That stays a known issue: its text is also a valid row, and a stop there would affect every file with that country. A line with a wrong cell count and no known name is rejected, like every row below such a header.
 
 **Test.** `TestNoRowBelowAHeaderWithOtherColumnsIsImported` enumerates headers of two and three columns, and fails without the fix.
 
-**Cost.** A file with the language code `id`, or with `ID` below the header `ID` or in a row without numbers, needs the flag.
+**Cost.** Unless those rows have embeddings, a file with the language code `id`, or with `ID` below the header `ID` or in a row without numbers, needs the flag.

@@ -6,8 +6,12 @@
 
 **Cause.** Empty cells beyond the header were ignored.
 
-**Fix.** A row with more cells than the header is rejected. A comparison with other rows would not do, because the first row, or all, can have the fault.
+**Fix.** A row with more cells than the header is rejected, unless all rows are padded with empty cells. If the first row has such cells, the rows in the next 256 KiB decide.
+They are not padding if a row lacks them or has a value there, or if every row has a number such as `1,250`.
+The first version of the fix rejected padded files too, which a model tester of the fix corrected.
 
-**Test.** `TestRowWithMoreCellsThanTheHeaderIsRejected` fails without the fix.
+**Test.** `TestRowWithMoreCellsThanTheHeaderIsRejected` and `TestShiftedCellsAreNotTakenForPadding` fail without the fix.
+`TestRowsThatAreAllPaddedLoadLikeCleanRows` fails with its first version.
 
-**Cost.** If only the rows end with a delimiter, the header needs one too. The error says so.
+**Cost.** If only some rows are padded, the header needs the padding too. The error says so. A table in which every one of those rows has another unquoted delimiter
+and an empty last column has the same text as a padded one, and is read as one.

@@ -6,9 +6,11 @@
 
 **Cause.** The fix of L52 assumed that a resumed run replaces a truncated value. It may reject the row, or never happen.
 
-**Fix.** The last CSV row of a pipe is rejected without a line break, unless its last cell is ignored, or is a payload or embedding in brackets.
-The check uses the decoded text, so it also holds for UTF-16.
+**Attempt.** The last CSV row of a pipe was rejected without a line break. That was undone: many complete files end that way, and
+`cat file | lagbound import -` must give the same result as the file. The bytes of the two cases are equal, and import cannot see the producer's exit status.
+A resumed run could restore the earlier value only if the checkpoint held a copy of the record, which would not help an import that is never resumed.
 
-**Test.** `TestStreamThatEndsInsideAValueStoresNoPartOfIt` fails without the fix.
+**Status.** Open. A resumed run that rejects the row now says that its record may have the values of a prefix.
 
-**Cost.** A complete stream without a final line break has its last row rejected, with the remedy. Regular files are unaffected.
+**Test.** `test/knownbugs/scripts/w33_truncated_value_stays.py` shows the bug. `TestRejectionReportsAnImportedPrefixOfItsRow` checks the report, and
+`TestCompleteStreamNeedsNoFinalLineBreak` fails with the attempt.

@@ -105,10 +105,6 @@ func (i *importer) loadState(ctx context.Context) error {
 
 // checkFirstBatch starts a new run if the checkpoint is that of a complete import with another first row.
 func (i *importer) checkFirstBatch(ctx context.Context, first *batch) (err error) {
-	isTruncated := len(first.rejections) == 1 && first.rejections[0].Cause == errTruncatedRow.Error()
-	if isTruncated && i.state.Finished.RowCount > 0 {
-		return fmt.Errorf("%w: %w", ErrNotResumable, errTruncatedRow)
-	}
 	if i.state.IsComplete && (i.state.mayBeFirstRowPrefix(first) || i.state.hasFirstRow(first)) {
 		return i.checkSameCluster(ctx)
 	}
@@ -190,6 +186,9 @@ func (s *importState) restoreOutcomes(next *batch) error {
 		if next.mayBeTruncated && next.streamLength <= sent.StreamLength {
 			return fmt.Errorf("%w: row %d differs, and the input has %d bytes where an earlier run read %d",
 				ErrNotResumable, next.end.RowCount, next.streamLength, sent.StreamLength)
+		}
+		if len(next.rejections) > 0 && next.rejections[0].Position == sent.End.Position {
+			next.rejections[0].Cause += "; an earlier run read a prefix of this row, whose values its record may still have"
 		}
 		return nil
 	case isListed && (!bytes.Equal(sent.End.Digest, next.end.Digest) || len(sent.Outcomes) != len(next.updates)):

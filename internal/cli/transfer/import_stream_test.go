@@ -113,10 +113,6 @@ func TestTruncatedFirstRowKeepsTheCheckpoint(t *testing.T) {
 
 	f.rows = "id,price\nother,1"
 	_, err = f.runImport()
-	require.ErrorIs(t, err, errTruncatedRow)
-
-	f.rows += "\n"
-	_, err = f.runImport()
 	require.NoError(t, err)
 	require.EqualValues(t, 1, f.prices["other"])
 }
@@ -160,7 +156,7 @@ func TestStreamThatEndsInsideAnIDChangesNoOtherRecord(t *testing.T) {
 	f.rows = "price,id\n1,m3\n2,m3"
 	_, err := f.runImport()
 	require.NoError(t, err)
-	require.Equal(t, []string{errTruncatedRow.Error()}, causes)
+	require.Equal(t, []string{errTruncatedID.Error()}, causes)
 
 	f.rows += "4\n"
 	summary, err := f.runImport()
@@ -193,7 +189,7 @@ func TestStreamResumesAfterALineBreakInsideARow(t *testing.T) {
 
 func TestShorterRetryKeepsTheLastRow(t *testing.T) {
 	f := newResumeFixture(t)
-	const rows = "id,price,payload\nm1,1,{}\nm2,1500,{}"
+	const rows = "id,price\nm1,1\nm2,1500"
 	for _, length := range []int{len(rows) - 1, len(rows), len(rows) - 2, len(rows) - 6, len(rows)} {
 		hasWholeRow := f.prices["m2"] == 1500
 		f.rows = rows[:length]
@@ -230,23 +226,29 @@ func TestOtherFlagsDoNotRestartAFinishedStream(t *testing.T) {
 	}
 }
 
-func TestStreamThatEndsInsideAValueStoresNoPartOfIt(t *testing.T) {
-	f := newResumeFixture(t)
-	for _, f.rows = range []string{"id,price\na,1\nb,19", "id,price\na,1\nb,19.99\n"} {
-		summary, err := f.runImport()
-		require.NoError(t, err)
-		require.Equal(t, map[string]int64{"a": 1}, f.prices)
-		require.EqualValues(t, 1, summary.RejectedCount)
-	}
-}
-
-func TestLastRowOfAStreamIsImportedIfItIsComplete(t *testing.T) {
+func TestCompleteStreamNeedsNoFinalLineBreak(t *testing.T) {
 	utf16Rows := "\xff\xfe" + strings.Join(strings.Split("price,id\n1,a\n", ""), "\x00") + "\x00"
-	for _, rows := range []string{"id,price,payload\na,1,{}", "id,price,\na,1,", "id,price\r\na,1\r", utf16Rows} {
+	for _, rows := range []string{
+		"id,price\na,1", "id,price,seller\na,1,s", "id,price,seller\na,1,", "id,price\na,1,",
+		"id,price,payload\na,1,{}", "id,price,\na,1,", "id,price\r\na,1\r", "price,id\r\n1,a\r", utf16Rows,
+	} {
 		f := newResumeFixture(t)
 		f.rows = rows
 		_, err := f.runImport()
 		require.NoError(t, err)
 		require.Equal(t, map[string]int64{"a": 1}, f.prices, "%q", rows)
 	}
+}
+
+func TestRejectionReportsAnImportedPrefixOfItsRow(t *testing.T) {
+	f := newResumeFixture(t)
+	var causes []string
+	f.OnRejection = func(rejection Rejection) { causes = append(causes, rejection.Cause) }
+	for _, f.rows = range []string{"id,price\na,1\nb,19", "id,price\na,1\nb,19.99\nc,x\nd,2\n"} {
+		_, err := f.runImport()
+		require.NoError(t, err)
+	}
+	require.Len(t, causes, 2)
+	require.Contains(t, causes[0], "an earlier run read a prefix of this row")
+	require.NotContains(t, causes[1], "prefix")
 }

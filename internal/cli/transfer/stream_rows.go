@@ -7,8 +7,8 @@ import (
 	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
 )
 
-var errTruncatedRow = errors.New("the stream ends without a line break, so its last cell may be cut short: " +
-	"end the row with a line break, as in (producer && echo) | lagbound import -")
+var errTruncatedID = errors.New("the stream ends without a line break, so the id in its last cell may be cut short: " +
+	"end the row with a line break")
 
 // inputRow is the result of one call to ReadRow.
 type inputRow struct {
@@ -25,8 +25,8 @@ func (r *batchReader) peekRow() inputRow {
 		row, err := r.input.rows.ReadRow()
 		if len(r.queuedRows) == 1 && errors.Is(err, io.EOF) {
 			last := &r.queuedRows[0]
-			if last.mayBeTruncated = true; last.Err == nil && last.MayBePrefix {
-				last.Err = errTruncatedRow
+			if last.mayBeTruncated = true; last.Err == nil && last.EndsWithID {
+				last.Err = errTruncatedID
 			}
 		}
 		r.queuedRows = append(r.queuedRows, inputRow{Row: row, readError: err})
@@ -39,5 +39,5 @@ func (r *batchReader) isTruncatedIfLast(row inputRow) bool {
 	if row.readError != nil || r.input.stream == nil {
 		return false
 	}
-	return row.Err != nil || row.MayBePrefix || r.input.hasEndedInsideLine() && !r.input.hasDelimitedRows
+	return row.Err != nil || r.input.hasEndedInsideLine() && !r.input.hasDelimitedRows
 }

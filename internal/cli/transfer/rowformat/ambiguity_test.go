@@ -1,12 +1,15 @@
 package rowformat
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -61,6 +64,45 @@ func TestRowWithMoreCellsThanTheHeaderIsRejected(t *testing.T) {
 	}
 }
 
+func TestRowsThatAreAllPaddedLoadLikeCleanRows(t *testing.T) {
+	options := newOptions(t, record.DefaultFieldTypes)
+	const header = "id,price,category\n"
+	for _, rows := range []string{
+		"a,900,shoes\n", "a,900,Madrid\nb,,\n", "a,1,250\nb,1999,250\n", "a,5,\"two\nlines\"\nb,6,ID\n",
+		strings.Repeat("a,900,shoes\n", 30_000),
+	} {
+		expected, err := readRecords(CSV, header+rows, options)
+		require.NoError(t, err)
+		for _, padding := range []string{",", ", ,,"} {
+			padded := strings.ReplaceAll(strings.ReplaceAll(rows, "\n", padding+"\n"), "two"+padding, "two")
+			for _, data := range []string{padded, ",,,,,,,\n" + padded, strings.TrimSpace(padded)} {
+				actual, err := readRecords(CSV, header+data, options)
+				require.NoError(t, err, "%.80q", data)
+				require.True(t, slices.EqualFunc(expected, actual, isEqualRecord), "%.80q", data)
+			}
+		}
+	}
+	records, err := readRecords(CSV, header+"a,1,x,\n"+header+"b,2,y\n"+header+"c,3,z,,\n", options)
+	require.NoError(t, err)
+	require.Len(t, records, 3)
+}
+
+func isEqualRecord(expected, actual *lagboundv1.Record) bool { return proto.Equal(expected, actual) }
+
+func TestShiftedCellsAreNotTakenForPadding(t *testing.T) {
+	for _, rows := range []string{
+		"b,1,250,\n", "b,1,250,\nc,12,000,\n", "b,19,99,\nc,5,50,shoes\n", "b,19,99,\na,900,",
+		"b,19,99,,\na,900,,\n", "a,900,,\nb,19,99,,\n", "a,900,,\nprice,id,category\n19,99,b,\n20,a,\n",
+	} {
+		records, err := readRecords(CSV, "id,price,category\n"+rows, newOptions(t, record.DefaultFieldTypes))
+		require.ErrorContains(t, err, "as in the header", rows)
+		require.Len(t, records, strings.Count(rows, "a,"), rows)
+		for _, imported := range records {
+			require.Equal(t, "a", imported.Id, rows)
+		}
+	}
+}
+
 func TestUnquotedElementIsTextOrAPlainNumber(t *testing.T) {
 	for _, text := range []string{
 		"[41.]", "[41. 42.]", "[4.00638133e+12]", "[1.e+12 2.e+12]", "[42. nan]", "[nan nan]", "[41 None]",
@@ -82,17 +124,37 @@ func TestUnquotedElementIsTextOrAPlainNumber(t *testing.T) {
 	}
 }
 
+func TestJoinedFloatsAreNoKeywords(t *testing.T) {
+	for _, separator := range []string{"|", ",", " "} {
+		for _, text := range []string{"41.0|42.0", "41.0 | nan|", "4.006381333931e+16|7.0"} {
+			_, err := readListCell(t, CSV, strings.ReplaceAll(text, "|", separator), separator)
+			assert.ErrorContains(t, err, "integers that pandas stored as floats", text)
+		}
+	}
+	for _, text := range []string{"41|42", "41.0|41.5", "USB|3.0", "nan|None"} {
+		actual, err := readListCell(t, CSV, text, "")
+		require.NoError(t, err)
+		require.Equal(t, strings.Split(text, "|"), actual)
+	}
+}
+
 func TestIDIsAValueOnlyWithEvidence(t *testing.T) {
 	options := newOptions(t, record.DefaultFieldTypes)
-	records, err := readRecords(CSV, "id,price,category\na,5,ID\n", options)
-	require.NoError(t, err)
-	require.Len(t, records, 1)
+	for _, data := range []string{
+		"id,price,category\na,5,ID\n", "ID,Category,Embedding\na,ID,[1 2]\n", "id,category,embedding\na,id,\"1,2\"\n",
+	} {
+		records, err := readRecords(CSV, data, options)
+		require.NoError(t, err, data)
+		require.Len(t, records, 1, data)
+	}
+	_, err := readRecords(CSV, "id,embedding,seller\nstock,2024,ID\n7,9,b\n", options)
+	require.ErrorContains(t, err, "line 2 looks like the header")
 
 	const data = "id,category\na,id\ncategory,id\nID,b\n"
 	_, err = readRecords(CSV, data, options)
 	require.ErrorContains(t, err, "--same-columns")
 	options.HasSameColumns = true
-	records, err = readRecords(CSV, data, options)
+	records, err := readRecords(CSV, data, options)
 	require.NoError(t, err)
 	require.Len(t, records, 2)
 	require.Equal(t, []string{"a", "b"}, []string{records[0].Id, records[1].Id})

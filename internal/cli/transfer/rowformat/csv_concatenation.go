@@ -24,6 +24,9 @@ func (r *csvReader) isHeader(cells []string) (bool, error) {
 	if isCurrent := r.hasCurrentColumns(cells); isCurrent || r.options.HasSameColumns {
 		return isCurrent, nil
 	}
+	if r.isValidCellCount(len(cells)) && r.hasVector(cells) {
+		return false, nil
+	}
 	idIndex := slices.Index(r.columns, column{idRole, "id"})
 	for index, text := range cells {
 		if trimMark(text) == r.header[idIndex] || index == idIndex && isIDName(text) {
@@ -32,7 +35,7 @@ func (r *csvReader) isHeader(cells []string) (bool, error) {
 	}
 	// Another spelling in another column may be a value, such as the country ID.
 	if r.isValidCellCount(len(cells)) {
-		return !r.hasNumericValue(cells), nil
+		return !r.hasInt64(cells), nil
 	}
 	// The line is rejected for its cell count, and if it is a header, so are the rows below it.
 	for _, text := range cells {
@@ -45,14 +48,21 @@ func (r *csvReader) isHeader(cells []string) (bool, error) {
 
 func isDelimiter(character rune) bool { return strings.ContainsRune(csvDelimiters, character) }
 
-// hasNumericValue reports whether the cell of an int64 or embedding column is valid.
-func (r *csvReader) hasNumericValue(cells []string) bool {
+// hasVector reports whether the cell of the embedding column has several numbers, as no column name does.
+func (r *csvReader) hasVector(cells []string) bool {
+	index := slices.Index(r.columns, column{embeddingRole, "embedding"})
+	if index < 0 {
+		return false
+	}
+	embedding, err := parseEmbedding(cells[index])
+	return err == nil && len(embedding) > 1
+}
+
+// hasInt64 reports whether the cell of an int64 column is valid.
+func (r *csvReader) hasInt64(cells []string) bool {
 	for index, text := range cells {
-		if role := r.columns[index].role; role == int64Role || role == embeddingRole {
-			builder := newRowBuilder(&r.options)
-			if builder.setCell(r.columns[index], cell{text: text}); builder.err == nil {
-				return true
-			}
+		if _, err := parseInt64(text); err == nil && r.columns[index].role == int64Role {
+			return true
 		}
 	}
 	return false
@@ -142,7 +152,7 @@ func (r *csvReader) replaceHeader(cells []string) error {
 			"import the files separately, or, if it is a row, pass --same-columns or write id as 'id",
 			r.lastLine, cells, r.header)
 	}
-	r.header = cells
+	r.header, r.isWidthKnown = cells, false
 	return r.resolveHeader(r.options)
 }
 

@@ -30,6 +30,8 @@ type csvReader struct {
 	requiredCount int
 	// unnamed marks the columns that must be empty.
 	unnamed []bool
+	// isWidthKnown says that a row has shown whether the rows are padded beyond the header.
+	isWidthKnown bool
 }
 
 // NewCSVReader reads a table whose first non-blank line is its header. The
@@ -122,6 +124,11 @@ func (r *csvReader) ReadRow() (Row, error) {
 		if r.limit.N <= 0 {
 			return Row{}, fmt.Errorf("the row after line %d exceeds the limit of %d bytes: check it for an unclosed quote", r.lastLine, maxRowBytes)
 		}
+		if err == nil && !r.isWidthKnown {
+			if err := r.extendHeader(cells); err != nil {
+				return Row{}, err
+			}
+		}
 		if (err != nil || len(cells) > len(r.columns)) && !errors.Is(err, io.EOF) {
 			if err != nil {
 				cells = nil
@@ -200,21 +207,6 @@ func (r *csvReader) isValidCellCount(cellCount int) bool {
 	return cellCount >= r.requiredCount && cellCount <= len(r.columns)
 }
 
-// mayBePrefix reports whether more text at the end of the input could give the row other values.
-func (r *csvReader) mayBePrefix(cells []string) bool {
-	if strings.HasSuffix(r.lines.line, "\n") || strings.HasSuffix(r.lines.line, "\r") {
-		return false
-	}
-	if len(cells) != len(r.columns) {
-		return true
-	}
-	role := r.columns[len(cells)-1].role
-	// No valid payload or embedding has a valid prefix in brackets.
-	_, isBracketed := cutBrackets(cells[len(cells)-1])
-	isComplete := role == ignoredRole || isBracketed && (role == payloadRole || role == embeddingRole)
-	return !isComplete
-}
-
 func (r *csvReader) decodeCells(cells []string) Row {
 	builder := newRowBuilder(&r.options)
 	if r.endsWithSeparatorLine() {
@@ -223,7 +215,7 @@ func (r *csvReader) decodeCells(cells []string) Row {
 	if !r.isValidCellCount(len(cells)) {
 		expectedCount, hint := min(max(len(cells), r.requiredCount), len(r.columns)), ""
 		if len(cells) > len(r.columns) && trimCells(cells[len(r.columns):]) {
-			hint = ", and if every row ends with that delimiter, so must the header"
+			hint = ", and if it is only padding, end the header with that delimiter too"
 		}
 		builder.setError(fmt.Errorf("the row has %d cells, expected %d as in the header: "+
 			"a cell that contains %q must be quoted%s", len(cells), expectedCount, r.rows.Comma, hint))
@@ -240,6 +232,9 @@ func (r *csvReader) decodeCells(cells []string) Row {
 		case r.columns[index].role.isText() && isWidenedInteger(text):
 			builder.setError(fmt.Errorf("%s is %q, which may be an integer that pandas stored as a float: "+
 				"give the column the type Int64 there, or write the cell as '%[2]s", r.columns[index].name, text))
+		case r.columns[index].role == listRole && isFloatList(text, r.options.ListSeparator):
+			builder.setError(fmt.Errorf("%s is %.64q, which may be integers that pandas stored as floats: "+
+				"give them the type Int64 there, or write the list as JSON strings", r.columns[index].name, text))
 		case r.columns[index].role.isText() && strings.Contains(text, replacementCharacter) && unescapeCell(text) == text:
 			builder.setError(fmt.Errorf("%s is %.64q, whose U+FFFD suggests damaged text: repair it, or write the cell as %.70s",
 				r.columns[index].name, text, escapeCell(text)))
@@ -250,6 +245,7 @@ func (r *csvReader) decodeCells(cells []string) Row {
 		}
 	}
 	row := builder.buildRow(r.lastLine)
-	row.MayBePrefix = r.mayBePrefix(cells)
+	hasLineBreak := strings.HasSuffix(r.lines.line, "\n") || strings.HasSuffix(r.lines.line, "\r")
+	row.EndsWithID = !hasLineBreak && len(cells) <= len(r.columns) && r.columns[len(cells)-1].role == idRole
 	return row
 }

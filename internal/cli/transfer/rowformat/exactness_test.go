@@ -92,8 +92,14 @@ func TestConcatenatedTablesKeepTheirColumns(t *testing.T) {
 		require.ErrorContains(t, err, "line 3 looks like the header", second)
 		require.Len(t, records, 1, second)
 	}
+	const ambiguous = first + "b,ID,seller\nc,s2,id"
+	records, err := readRecords(CSV, ambiguous, options)
+	require.ErrorContains(t, err, "line 3 looks like the header")
+	require.ErrorContains(t, err, "--same-columns")
+	require.Len(t, records, 1)
+
 	options.HasSameColumns = true
-	records, err := readRecords(CSV, first+"b,ID,seller\nc,s2,id", options)
+	records, err = readRecords(CSV, ambiguous, options)
 	require.NoError(t, err)
 	require.Len(t, records, 3)
 }

@@ -58,8 +58,8 @@ type Row struct {
 	Operation *lagboundv1.Operation
 	// Err says why this row cannot be decoded. Later rows are still readable.
 	Err error
-	// MayBePrefix says that the input ends in this row, which may be a prefix of a row with other values.
-	MayBePrefix bool
+	// EndsWithID says that the input ends in this row's id, which may be a prefix of another id.
+	EndsWithID bool
 }
 
 // Reader reads rows in file order.

@@ -70,6 +70,19 @@ func ParseKeywordList(text, separator string) ([]string, error) {
 	return slices.DeleteFunc(keywords, func(keyword string) bool { return keyword == "" }), nil
 }
 
+// isFloatList matches a list without brackets such as 41.0|nan, which results from joining a pandas column of
+// integers with missing values.
+func isFloatList(text, separator string) (hasFloat bool) {
+	for element := range strings.SplitSeq(text, cmp.Or(separator, defaultListSeparator)) {
+		if element = strings.TrimSpace(element); isWidenedInteger(element) || isRoundedNumber(element) {
+			hasFloat = true
+		} else if element != "" && !slices.Contains(nullElements, element) {
+			return false
+		}
+	}
+	return hasFloat
+}
+
 func isParenthesizedList(content string) bool {
 	return strings.Contains(content, ",") && !strings.ContainsAny(content, "()")
 }

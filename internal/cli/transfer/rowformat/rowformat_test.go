@@ -145,7 +145,7 @@ func TestSavedVariantsLoadLikeCleanFiles(t *testing.T) {
 			cleanCSV, cleanCSV + "id,seller,expires_at,embedding\n",
 			"sep=;\n;;;\n ID ;Seller;Expires At;embedding;;\n\n;;;;;\né;007;5.0;0.1,0.2;;",
 			"id\tprice\tseller\texpiresAt\tembedding\né\t\t007\t+5\t[0.1 0.2]\n",
-			"id, seller, expires_at, embedding,,\né , 007, 5, \"{0.1,2e-1}\",,\n",
+			"id, seller, expires_at, embedding\né , 007, 5, \"{0.1,2e-1}\",,\n",
 		},
 		JSONLines: {cleanJSON, "\n \n" + `{"ID":"\u00e9","seller":"007","expires_at":5.0,"price":null,"embedding":"[0.1, 0.2]"}`},
 	} {
