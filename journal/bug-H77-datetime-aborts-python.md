@@ -7,8 +7,8 @@ became 1970-01-01, and that nanoseconds were dropped.
 
 **Cause.** The client checked values only after encoding them, and checked dates only for NaT.
 
-**Fix.** The check precedes the encoding, and refuses these dates with `InvalidArgumentError`.
+**Fix.** The check precedes the encoding, and refuses these dates with `InvalidArgumentError`. A model tester of the fix found that it skipped the value of an `Enum` member, which it now covers.
 
-**Test.** `test_date_that_orjson_cannot_encode_is_refused` aborts without the fix.
+**Test.** `test_date_that_orjson_cannot_encode_is_refused` aborts without the fix. `test_value_of_an_enum_member_is_checked` covers `Enum`.
 
 **Cost.** A date with a fraction of a microsecond needs an explicit conversion.

@@ -1,6 +1,7 @@
 """Values are stored exactly, or refused."""
 
 import copy
+import enum
 import pickle
 from decimal import Decimal
 
@@ -93,3 +94,12 @@ def test_circular_payload_is_refused() -> None:
     payload.append(payload)
     with pytest.raises(lagbound.InvalidArgumentError, match="cannot be encoded"):
         encode_json({"payload": payload})
+
+
+@pytest.mark.parametrize("value", [float("nan"), np.array(1, "datetime64[15m]")[()]])
+def test_value_of_an_enum_member_is_checked(value: object) -> None:
+    class Limit(enum.Enum):
+        DEFAULT = value
+
+    with pytest.raises(lagbound.InvalidArgumentError, match="payload"):
+        encode_json({"payload": Limit.DEFAULT})

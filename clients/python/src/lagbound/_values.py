@@ -211,6 +211,8 @@ def _reject_unencodable(path: str, value: object) -> None:
     elif isinstance(value, list | tuple | set | frozenset):
         for index, item in enumerate(value):
             _reject_unencodable(f"{path}[{index}]", item)
+    elif isinstance(value, enum.Enum):
+        _reject_unencodable(path, value.value)
     elif dataclasses.is_dataclass(value):
         for field in dataclasses.fields(value):
             _reject_unencodable(f"{path}.{field.name}", getattr(value, field.name, None))
