@@ -47,7 +47,8 @@ func (c *Client) Search(ctx context.Context, request *lagboundv1.SearchRequest) 
 	return response, err
 }
 
-// CreatePurge starts a durable job that deletes the records matching a filter.
+// CreatePurge starts a durable job that deletes the records matching a filter. On expires_at or the
+// scheduled expiry field, a range without a lower bound keeps the values of 0 or less, which never expire.
 // It is not retried after OutcomeUnknown, which could start a second job.
 func (c *Client) CreatePurge(ctx context.Context, request *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
 	if len(request.GetFilter()) > 0 && len(request.GetLegacyFilter()) > 0 {

@@ -15,3 +15,23 @@ Model testers collected these from the documents, the journal and the code of 0.
 | K40 | The goal is every change in all of a shard's indexes within 5 s. A slow replica's index lags without limit and may never catch up, while it refuses queries. | stated |
 | K41 | A 3x burst makes reads fail: 0.7% in 1 of 15 runs, and 2.8% of searches and 4.1% of sorted queries on 58 machines. | stated |
 | K42 | A scan above its whole budget runs alone, and may exceed the memory limit. [Other parts](bug-K42-memory-without-a-budget.md) have an outcome. | suspected |
+
+## Documents that disagree
+
+These remain of K48. [The others](bug-K48-documents-disagree.md) are resolved.
+
+| id | one statement | what differs | evidence |
+|---|---|---|---|
+| CON-1, CON-4 | Every index has a change within 5 s, and a lagging replica catches up. | K40. | stated |
+| CON-2, CON-6 | Writes survive any minority failure, and a replica that lost data never votes under its old ID. | L25 in the [known issues](../README.md#known-issues). | its script |
+| CON-3 | Deletes work on a full disk. | They get `UNAVAILABLE` while another program keeps a majority below half of its reserve. | stated |
+| CON-5 | Indexing slows no writes, and a burst starves no queries. | Admission delays writes, and K41. | stated |
+| CON-7 | Answers are right with a damaged minority. | A replica that diverges answers until the next comparison of digests, which is made every second. | stated |
+| CON-8 | A copy exits if its original is running. | H17. | its script |
+| CON-11 | `Update` replaces the fields. | L14, for other gRPC clients than the project's. | its script |
+| CON-13 | An invalid operation of a batch fails alone. | Bytes that are not UTF-8 give HTTP 400 for the whole request, and a value of 3 MB gives HTTP 413. One of 1.1 MB fails alone. Nothing is written. | observed |
+| CON-14 | A scan above the whole budget runs alone. | Such a facet is `INVALID_ARGUMENT`. | stated |
+| CON-15 | An HTTP response has no size limit. | One above the gRPC limit gets a retryable error while the disk or the space for temporary files is full. | stated |
+| CON-18 | A node that returns within `--replace-after` fetches only the missed log. | It needs a snapshot if that log has exceeded its share of the disk or of memory. | stated |
+| CON-20 | Each class of search has a recall of 0.95. | K21. | stated |
+| CON-21 | `tombstone_count` reaches 0 within 30 s at a million records. | P5 has no time limit. One node took about 1 s after a purge of all its 1,000,000 records of 2 dimensions. | one run |

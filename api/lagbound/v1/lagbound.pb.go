@@ -1675,7 +1675,7 @@ func (x *ValueList) GetValues() []*Value {
 }
 
 // Condition restricts one field or, under the name "$id", the id. All its parts must
-// hold. An absent field matches only not_in and exists = false. On a keyword list,
+// hold. An absent field matches only not_in, exists = false and an empty all. On a keyword list,
 // eq and in need one element to match, and not_in needs that none does.
 //
 // Release 0.3.0 drops all, exists and keyword_list. To make it refuse a request instead, add the key
