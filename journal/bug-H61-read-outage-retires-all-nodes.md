@@ -11,6 +11,6 @@ data, and the cluster stayed down. 0.4.0 resumed.
 
 **Test.** The case "only writes succeed" of `TestOnlyALastingReadErrorOfAnAvailableVolumeIsDamage` fails without the fix.
 
-**Cost.** A disk without a free block proves nothing, so a bad sector on it is repaired only once space is freed.
+**Cost.** A disk without a free block proves nothing, so a bad sector on it was repaired only once space was freed, until [H83](bug-H83-bad-sector-on-a-full-disk.md).
 
 **Limit.** A volume that serves new blocks, and fails an old one for over 200 ms, still looks like one with a bad sector.

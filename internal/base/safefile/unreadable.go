@@ -17,20 +17,29 @@ const (
 	readRetryCount = 16
 	readRetryDelay = 100 * time.Millisecond
 	probeName      = "write-probe"
-	probeBytes     = 16 << 10
+	// storedProbeName is the file of the last successful probe.
+	storedProbeName = "read-probe"
+	probeBytes      = 16 << 10
 )
 
 // NewDamageReportingFS returns a file system whose reads match ErrCorrupt if they keep failing with
 // EIO, which is how a drive reports a damaged sector. A volume that is unavailable also fails with
-// EIO, but is intact. So a failure counts only if a file in probeDirectory could just be written and read.
+// EIO, but is intact. So a failure counts only if a file in probeDirectory could just be written and read,
+// or, on a full disk, if the file of an earlier probe could just be read.
 func NewDamageReportingFS(fs vfs.FS, probeDirectory string) vfs.FS {
-	return &damageReportingFS{FS: fs, probePath: fs.PathJoin(probeDirectory, probeName)}
+	f := &damageReportingFS{
+		FS: fs, probePath: fs.PathJoin(probeDirectory, probeName), storedProbePath: fs.PathJoin(probeDirectory, storedProbeName),
+	}
+	if info, err := fs.Stat(f.storedProbePath); err != nil || info.Size() != probeBytes {
+		_ = f.storeProbe() // Until one succeeds, no error on a full disk counts as damage.
+	}
+	return f
 }
 
 type damageReportingFS struct {
 	vfs.FS
-	probePath  string
-	probeMutex sync.Mutex
+	probePath, storedProbePath string
+	probeMutex                 sync.Mutex
 }
 
 func (f *damageReportingFS) Unwrap() vfs.FS { return f.FS }
@@ -40,9 +49,23 @@ func (f *damageReportingFS) Unwrap() vfs.FS { return f.FS }
 func (f *damageReportingFS) isVolumeAvailable() bool {
 	f.probeMutex.Lock()
 	defer f.probeMutex.Unlock()
-	file, err := f.FS.Create(f.probePath, vfs.WriteCategoryUnspecified)
+	if err := f.storeProbe(); err != nil && !IsOutOfSpace(err) {
+		return false
+	}
+	file, err := f.FS.Open(f.storedProbePath)
 	if err != nil {
 		return false
+	}
+	EvictCleanPages(file, 0)
+	_, err = file.ReadAt(make([]byte, probeBytes), 0)
+	return errors.Join(err, file.Close()) == nil
+}
+
+// storeProbe replaces the file at storedProbePath, which stays as it is after an error.
+func (f *damageReportingFS) storeProbe() error {
+	file, err := f.FS.Create(f.probePath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
 	}
 	// A file system may store a compressible block with its metadata, or not at all.
 	block := make([]byte, probeBytes)
@@ -50,11 +73,15 @@ func (f *damageReportingFS) isVolumeAvailable() bool {
 	if _, err = file.Write(block); err == nil {
 		err = file.Sync()
 	}
-	if err == nil {
-		EvictCleanPages(file, 0)
-		_, err = file.ReadAt(block, 0)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, f.Remove(f.probePath))
 	}
-	return errors.Join(err, file.Close(), f.Remove(f.probePath)) == nil
+	return f.Rename(f.probePath, f.storedProbePath)
+}
+
+// IsOutOfSpace reports whether err means a full disk or an exceeded quota.
+func IsOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func readWithRetries[T any](f *damageReportingFS, read func() (T, error)) (T, error) {

@@ -20,7 +20,8 @@ func TestOnlyALastingReadErrorOfAnAvailableVolumeIsDamage(t *testing.T) {
 	}{
 		"transient error":     {readRetryCount, nil, nil, nil, false},
 		"bad sector":          {100, nil, nil, syscall.EIO, true},
-		"on a full disk":      {100, syscall.ENOSPC, nil, syscall.EIO, false},
+		"on a full disk":      {100, syscall.ENOSPC, nil, syscall.EIO, true},
+		"full and unreadable": {100, syscall.ENOSPC, syscall.EIO, syscall.EIO, false},
 		"unavailable volume":  {100, syscall.EIO, nil, syscall.EIO, false},
 		"only writes succeed": {100, nil, syscall.EIO, syscall.EIO, false},
 	} {
@@ -28,6 +29,7 @@ func TestOnlyALastingReadErrorOfAnAvailableVolumeIsDamage(t *testing.T) {
 			t.Parallel()
 			base, format := vfs.NewMem(), Format{Name: "test", Version: 1}
 			require.NoError(t, WriteBytes(base, "/file", format, []byte("content")))
+			NewDamageReportingFS(base, "/") // The first start precedes the fault.
 			fs := NewDamageReportingFS(errorfs.Wrap(base, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				switch {
 				case operation.Kind == errorfs.OpFileRead && test.failureCount > 0:
@@ -45,7 +47,7 @@ func TestOnlyALastingReadErrorOfAnAvailableVolumeIsDamage(t *testing.T) {
 			require.Equal(t, test.expectedDamage, errors.Is(err, ErrCorrupt))
 			names, err := fs.List("/")
 			require.NoError(t, err)
-			require.Equal(t, []string{"file"}, names)
+			require.ElementsMatch(t, []string{"file", storedProbeName}, names)
 		})
 	}
 }
