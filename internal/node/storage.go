@@ -75,7 +75,7 @@ func (n *node) openRaftHost() (err error) {
 		Budget: n.metrics.NewBudget("raft", n.plan.Raft), StageSnapshot: n.stageSnapshot, OnFailure: n.fail,
 		MaxAbsence: n.config.ReplaceAfter, IsLogTooLarge: n.isLogTooLarge, OnLogRotation: n.originMarker.renew,
 		RetainedLogBytes: n.disk.GetHeadroomBytes(), LacksDiskSpace: n.lacksDiskSpace, IsDiskCritical: n.disk.IsCritical,
-		SnapshotBytesPerSecond: n.config.SnapshotBytesPerSecond, IsMembershipFrozen: n.isMembershipFrozen,
+		IsDiskLow: n.disk.IsLow, SnapshotBytesPerSecond: n.config.SnapshotBytesPerSecond, IsMembershipFrozen: n.isMembershipFrozen,
 	})
 	return err
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/safefile"
 )
 
 // Class is a consumer of disk space. Its value is the space that it must leave
@@ -45,6 +46,9 @@ const (
 	// store, up to what Snapshots must leave.
 	minReserveBytes = 16 << 20
 	reserveDivisor  = 4
+	// Deletes free nothing until the store has filled and checkpointed a few segments. For those,
+	// further files hold the size of the base store, up to maxDeleteBytes. They raise no threshold.
+	maxDeleteBytes = 128 << 20
 	// IsCritical is true below 1/criticalDivisor of the reserve.
 	criticalDivisor = 8
 	// ChangeFeed and AbsentMemberLog may each take 1/retentionDivisor of the disk.
@@ -72,6 +76,7 @@ type Budget struct {
 	// waiterCount is the number of file operations that wait for space.
 	waiterCount    atomic.Int32
 	exhaustedSince atomic.Pointer[time.Time]
+	isLow          atomic.Bool
 	isCritical     atomic.Bool
 	lastRefusal    atomic.Pointer[time.Time]
 }
@@ -103,13 +108,20 @@ func (b *Budget) getReserveTarget(current usage) int64 {
 	return min(minReserveBytes+b.usedBytes.Load()/reserveDivisor, current.getMinimumBytes(Snapshots))
 }
 
-// measureUsage also updates the results of IsExhausted and IsCritical.
+// getHeldTarget returns the expected size of all reserve files.
+func (b *Budget) getHeldTarget(current usage) int64 {
+	withDeletes := b.getReserveTarget(current) + min(b.usedBytes.Load(), maxDeleteBytes)
+	return min(withDeletes, current.getMinimumBytes(Snapshots)) + current.checkpointBytes
+}
+
+// measureUsage also updates the results of IsLow, IsExhausted and IsCritical.
 func (b *Budget) measureUsage() usage {
 	current := usage{unlimitedBytes, unlimitedBytes, b.checkpointBytes.Load()}
 	if reported, err := b.fs.GetDiskUsage(b.root); err == nil {
 		current.totalBytes = int64(reported.TotalBytes)
 		current.availableBytes = int64(reported.AvailBytes) + b.reserve.heldBytes.Load() - current.checkpointBytes
 	}
+	b.isLow.Store(current.availableBytes <= current.getMinimumBytes(Snapshots))
 	target := b.getReserveTarget(current)
 	b.isCritical.Store(current.availableBytes < target/criticalDivisor)
 	if current.availableBytes >= target/2 {
@@ -159,6 +171,9 @@ func (b *Budget) RequestSnapshotBytes(byteCount int64) error {
 	return nil
 }
 
+// IsLow reports whether Snapshots has no spare bytes, so that any write may use the reserve. It makes no system call.
+func (b *Budget) IsLow() bool { return b.isLow.Load() }
+
 // IsExhausted reports whether the node must refuse Raft entries, because only half of the
 // reserve is left, which checkpoints and the cleaner need. It makes no system call.
 func (b *Budget) IsExhausted() bool { return b.exhaustedSince.Load() != nil }
@@ -199,12 +214,12 @@ func (b *Budget) adjustReserve(usedBytes int64) error {
 	for {
 		current, heldBytes := b.measureUsage(), b.reserve.heldBytes.Load()
 		freeBytes := current.availableBytes + current.checkpointBytes - heldBytes
-		switch target := b.getReserveTarget(current) + current.checkpointBytes; {
+		switch target := b.getHeldTarget(current); {
 		case heldBytes > target+reserveFileBytes:
 			b.reserve.releaseFile()
 		// The space of one file stays free, or the next write would delete the new file.
 		case heldBytes+reserveFileBytes <= target && freeBytes >= 2*reserveFileBytes:
-			if err := b.reserve.addFile(); isOutOfSpace(err) {
+			if err := b.reserve.addFile(); safefile.IsOutOfSpace(err) {
 				return nil
 			} else if err != nil {
 				return fmt.Errorf("preallocate a file in %s: %w", b.reserve.directory, err)

@@ -118,7 +118,7 @@ func TestRefusedSnapshotReclaimsSpaceTemporarily(t *testing.T) {
 
 func TestReserveFollowsUsedBytes(t *testing.T) {
 	budget, disk := openTestBudget(t)
-	for _, step := range []struct{ used, expected int64 }{{0, 16}, {64, 32}, {800, 48}, {0, 20}} {
+	for _, step := range []struct{ used, expected int64 }{{0, 16}, {16, 36}, {64, 48}, {800, 48}, {0, 20}} {
 		require.NoError(t, budget.adjustReserve(step.used*mebibyte))
 		require.Equal(t, step.expected*mebibyte, testDiskBytes-disk.freeBytes.Load())
 	}
@@ -142,6 +142,22 @@ func TestWritesUseTheReserveAfterAnotherProgramFillsTheDisk(t *testing.T) {
 	require.NoError(t, budget.adjustReserve(0))
 	require.False(t, budget.IsExhausted())
 	require.EqualValues(t, 200*mebibyte-minReserveBytes, disk.freeBytes.Load())
+}
+
+func TestSpaceForDeletesRaisesNoThreshold(t *testing.T) {
+	const usedBytes = 16 * mebibyte
+	budget, disk := openTestBudget(t)
+	require.NoError(t, budget.adjustReserve(usedBytes))
+	require.False(t, budget.IsLow())
+	disk.freeBytes.Store(0)
+	file := openTestFile(t, budget.NewFailingFS())
+	_, err := file.Write(make([]byte, usedBytes+(minReserveBytes+usedBytes/reserveDivisor)/2))
+	require.NoError(t, err)
+	require.True(t, budget.IsLow())
+	require.False(t, budget.IsExhausted())
+	_, err = file.Write(make([]byte, mebibyte))
+	require.NoError(t, err)
+	require.True(t, budget.IsExhausted())
 }
 
 func TestCopiedReserveFilesDoNotCountWithoutBlocks(t *testing.T) {

@@ -2,15 +2,14 @@ package diskspace
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/safefile"
 )
 
 const (
@@ -18,10 +17,6 @@ const (
 	// The usage is measured again after each measurementBytes written.
 	measurementBytes = 1 << 20
 )
-
-func isOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
 
 // NewFailingFS returns a file system whose operations use the reserve files when the disk
 // is full, and fail after the last. It is for large files whose writer deletes them after an error.
@@ -36,7 +31,7 @@ func (b *Budget) NewWaitingFS(ctx context.Context) vfs.FS {
 func (b *Budget) retryWithReserve(operation func() error) error {
 	for {
 		err := operation()
-		if !isOutOfSpace(err) {
+		if !safefile.IsOutOfSpace(err) {
 			return err
 		}
 		isReleased := b.reserve.releaseFile()
@@ -49,14 +44,14 @@ func (b *Budget) retryWithReserve(operation func() error) error {
 
 func (b *Budget) retryUntilDone(ctx context.Context, operation func() error) error {
 	err := b.retryWithReserve(operation)
-	if !isOutOfSpace(err) {
+	if !safefile.IsOutOfSpace(err) {
 		return err
 	}
 	if b.waiterCount.Add(1) == 1 {
 		b.logger.Warn("the disk and its reserve are full, so writes to it wait for space", "error", err)
 	}
 	defer b.waiterCount.Add(-1)
-	for isOutOfSpace(err) {
+	for safefile.IsOutOfSpace(err) {
 		if !concurrent.Sleep(ctx, retryInterval) {
 			return fmt.Errorf("wait for disk space: %w: %w", ctx.Err(), err)
 		}

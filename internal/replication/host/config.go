@@ -44,6 +44,8 @@ type Config struct {
 	// RetainedLogBytes is how much log stays on disk although no member needs it.
 	// The default and maximum is 320 MiB.
 	RetainedLogBytes int64
+	// IsDiskLow is wal.Config.IsDiskLow.
+	IsDiskLow func() bool
 	// OnLogRotation is wal.Config.OnRotation.
 	OnLogRotation func() error
 	// Older entries stay for a member until it has been silent for MaxAbsence, or until

@@ -100,7 +100,7 @@ func Open(config Config) (*Host, error) {
 	h.log, err = wal.Open(wal.Config{
 		FS: config.FS, Directory: config.Directory, OnFailure: h.fail, OnCommit: h.flushPeers,
 		RetainedBytes: config.RetainedLogBytes, CacheBytes: h.cacheQuota.limit, IsTooLarge: config.isLogTooLarge,
-		OnRotation: config.OnLogRotation,
+		OnRotation: config.OnLogRotation, IsDiskLow: config.IsDiskLow,
 	})
 	if err != nil {
 		h.releaseQuotas()

@@ -45,6 +45,16 @@ func TestEveryFrameIsWrittenToPreallocatedSpace(t *testing.T) {
 	require.Greater(t, log.GetSegmentNumber(), uint32(2))
 }
 
+func TestOnlyFramesArePreallocatedOnALowDisk(t *testing.T) {
+	config := newConfig(allocationCheckingFS{vfs.NewMem(), t}, 1<<20)
+	config.IsDiskLow = func() bool { return true }
+	log, err := Open(config)
+	require.NoError(t, err)
+	appendEntries(t, log.GetGroup(1), 10, 3000)
+	require.Equal(t, log.writer.segment.size, log.writer.file.(*allocationCheckingFile).allocatedBytes)
+	require.NoError(t, log.Close())
+}
+
 func TestSegmentOfAnEarlierReleaseIsNotRecycled(t *testing.T) {
 	fs, path := vfs.NewMem(), "/wal/"+formatSegmentName(1)
 	require.NoError(t, openLog(t, fs, 1<<20).Close())

@@ -44,6 +44,9 @@ type Config struct {
 	// IsTooLarge, if not nil, is asked after RequestTrim about the entries of all groups and the
 	// bytes of their segments. Each true result raises GetExcessIndex by one segment.
 	IsTooLarge func(byteCount int64, entryCount int) bool
+	// While IsDiskLow, which may be nil, returns true, new segments are not preallocated, and
+	// GetExpiredIndex leaves only the current segment. It must not block.
+	IsDiskLow func() bool
 	// CacheBytes bounds the entries cached for all groups together.
 	CacheBytes int64
 	// OnFailure is called once if a write fails. No Done is called afterwards.
@@ -200,6 +203,8 @@ func (l *Log) Close() error {
 func (l *Log) getSegmentBytes() int64 {
 	return min(l.config.RetainedBytes/retainedSegmentCount, maxSegmentBytes)
 }
+
+func (l *Log) isDiskLow() bool { return l.config.IsDiskLow != nil && l.config.IsDiskLow() }
 
 func (l *Log) listGroups() []*GroupLog {
 	l.mutex.Lock()

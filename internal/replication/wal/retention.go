@@ -8,7 +8,7 @@ const trimSegmentCount = 4
 // GetExpiredIndex returns the last index that lies outside the retained
 // segments, or zero if there is none.
 func (g *GroupLog) GetExpiredIndex() uint64 {
-	return g.findLastIndexBefore(g.log.getFirstRetainedNumber())
+	return g.findLastIndexBefore(g.log.getFirstNumberWithin(g.log.getRetainedCount()))
 }
 
 // GetExcessIndex returns the last index that must be discarded even if another
@@ -26,16 +26,25 @@ func (g *GroupLog) findLastIndexBefore(segmentNumber uint32) uint64 {
 	return 0
 }
 
-func (l *Log) getFirstRetainedNumber() uint32 {
+// getRetainedCount returns how many closed segments stay although no replica needs them.
+func (l *Log) getRetainedCount() uint32 {
+	if l.isDiskLow() {
+		return 0
+	}
+	return retainedSegmentCount
+}
+
+// getFirstNumberWithin returns the number of the oldest of the last closedCount closed segments.
+func (l *Log) getFirstNumberWithin(closedCount uint32) uint32 {
 	current := l.GetSegmentNumber()
-	return current - min(current, retainedSegmentCount)
+	return current - min(current, closedCount)
 }
 
 // RequestTrim makes a log that has outgrown Config.RetainedBytes check Config.IsTooLarge,
 // and remove the segments that truncations have freed. It does not block.
 func (l *Log) RequestTrim() {
 	l.mutex.Lock()
-	isOversized := len(l.segments) > retainedSegmentCount+trimSegmentCount
+	isOversized := len(l.segments) > int(l.getRetainedCount())+trimSegmentCount
 	l.mutex.Unlock()
 	if isOversized {
 		l.isTrimDue.Store(true)
@@ -72,7 +81,7 @@ func (l *Log) markExcess(needed []*segment, entryCount int) {
 		if segment.number < l.firstAllowedNumber.Load() {
 			continue
 		}
-		if remainingCount == 0 || segment.number >= l.getFirstRetainedNumber() ||
+		if remainingCount == 0 || segment.number >= l.getFirstNumberWithin(retainedSegmentCount) ||
 			l.config.IsTooLarge == nil || !l.config.IsTooLarge(byteCount, entryCount) {
 			return
 		}

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,4 +52,23 @@ func checkLogIsBounded(t *testing.T, entriesPerTrim int) {
 		require.LessOrEqual(t, trimAndCountFiles(t, log), maxSegmentCount+2*(trimSegmentCount+entriesPerTrim/2))
 	}
 	require.Greater(t, trimAndCountFiles(t, log), maxSegmentCount-trimSegmentCount)
+}
+
+func TestLowDiskExpiresTheRetainedSegments(t *testing.T) {
+	var isDiskLow atomic.Bool
+	config := newConfig(vfs.NewMem(), 1<<10)
+	config.IsDiskLow, config.IsTooLarge = isDiskLow.Load, func(int64, int) bool { return true }
+	log, err := Open(config)
+	require.NoError(t, err)
+	defer log.Close()
+	group := log.GetGroup(1)
+	appendEntries(t, group, retainedSegmentCount, 500)
+	require.Greater(t, trimAndCountFiles(t, log), trimSegmentCount+2)
+	require.Zero(t, group.GetExpiredIndex())
+
+	isDiskLow.Store(true)
+	trimAndCountFiles(t, log)
+	require.Zero(t, group.GetExcessIndex(), "entries that another replica needs must stay")
+	group.Truncate(group.GetExpiredIndex())
+	require.LessOrEqual(t, trimAndCountFiles(t, log), 2)
 }

@@ -89,6 +89,10 @@ func (l *Log) createSegmentFile(next *segment) error {
 		return err
 	}
 	l.writer.file = file
+	if l.isDiskLow() {
+		// A whole segment would take the space of other files, which ext4 keeps even if the call fails.
+		l.writer.preallocatedBytes = pageBytes
+	}
 	// Not every file system can preallocate, and a full disk fails a later write.
 	_ = file.Preallocate(0, l.writer.preallocatedBytes)
 	copycheck.AddSentinel(l.config.FS, l.getPath(temporaryName))
