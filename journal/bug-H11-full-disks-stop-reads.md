@@ -17,4 +17,4 @@ entries that cannot commit.
 **Cost.** One flag in Raft messages, which earlier releases ignore. Their full followers still refuse every entry.
 
 **Limit.** If a node fails while another is full and lacks more entries than its reserve holds, no majority has the log, and the shard
-is unavailable as after two failures.
+is unavailable as after two failures. That is [H84](bug-H84-full-lagging-node-stops-reads.md).

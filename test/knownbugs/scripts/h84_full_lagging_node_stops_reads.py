@@ -1,0 +1,65 @@
+"""One node is down, and another has a full disk and lacks more log than its reserve holds. After an election, the
+third node answers no key read, although it has every record.
+
+--control leaves the disk's space free."""
+# Deterministic.
+
+import os
+import shutil
+import subprocess
+import sys
+
+from cluster import BASE_PORT, JSON, Cluster
+from support import exit_with_verdict, wait_until, write_all
+
+BINARY = os.path.abspath(sys.argv[1])
+IS_CONTROL = "--control" in sys.argv
+READ_TIMEOUT = 30
+
+
+def mount_small_disk(directory: str) -> None:
+    if directory.endswith("n2"):
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300m", "tmpfs", directory], check=True)
+
+
+def fill_disk(directory: str) -> None:
+    with open(f"{directory}/filler", "wb") as file:
+        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free)
+
+
+def count_reserve_files(cluster: Cluster) -> int:
+    directory = f"{cluster.directory}/n2/reserve"
+    return len(os.listdir(directory)) if os.path.isdir(directory) else 0
+
+
+def run_scenario(cluster: Cluster) -> bool:
+    assert wait_until(lambda: count_reserve_files(cluster) >= 3, 30), "n2 has fewer than 3 reserve files after 30 s"
+    cluster.stop_node(2)
+    operations: list[JSON] = [{"op": "put", "id": f"m{i}", "payload": {"text": "x" * 50_000}} for i in range(600)]
+    write_all(cluster, operations, batch_size=10)
+    cluster.stop_node(0, 9)
+    cluster.stop_node(1)
+    if not IS_CONTROL:
+        fill_disk(f"{cluster.directory}/n2")
+    cluster.start_node(1)
+    cluster.start_node(2)
+    assert wait_until(lambda: all(cluster.send_request("GET", "/metrics", index=i)[0] == 200 for i in (1, 2)), 60)
+
+    def can_read_records() -> bool:
+        return all(cluster.send_request("GET", f"/v1/records/m{i}", index=1, timeout=5)[0] == 200 for i in range(30))
+
+    if wait_until(can_read_records, READ_TIMEOUT):
+        return False
+    os.remove(f"{cluster.directory}/n2/filler")
+    assert wait_until(can_read_records, 90), "key reads still fail 90 s after the space was freed"
+    return True
+
+
+if __name__ == "__main__":
+    with Cluster(BINARY, BASE_PORT, prepare_directory=mount_small_disk) as cluster:
+        try:
+            has_bug = run_scenario(cluster)
+        finally:
+            subprocess.run(["umount", "--lazy", f"{cluster.directory}/n2"], check=True)
+    print(f"BUG: key reads failed for {READ_TIMEOUT} s on a full disk" if has_bug else "OK: key reads succeeded")
+    exit_with_verdict(has_bug)
