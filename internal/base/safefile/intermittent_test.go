@@ -2,6 +2,8 @@ package safefile
 
 import (
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -26,5 +28,36 @@ func TestIntermittentReadErrorsAreNoDamage(t *testing.T) {
 			_, err := ReadBytes(fs, "/file", format)
 			require.NotErrorIs(t, err, ErrCorrupt)
 		}
+	})
+}
+
+// unreliableFile fails the first read of each byte, as if each were a page that the kernel then caches.
+type unreliableFile struct {
+	vfs.File
+	cachedBytes int64
+}
+
+func (f *unreliableFile) ReadAt(data []byte, offset int64) (int, error) {
+	if offset+int64(len(data)) <= f.cachedBytes {
+		return f.File.ReadAt(data, offset)
+	}
+	count, _ := f.File.ReadAt(data[:f.cachedBytes-offset], offset)
+	f.cachedBytes++
+	return count, syscall.EIO
+}
+
+func TestErrorsAtDifferentOffsetsOfOneReadAreNoDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		base, expected := vfs.NewMem(), []byte(strings.Repeat("content", readRetryCount))
+		file, err := base.Create("/file", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(slices.Clone(expected))
+		require.NoError(t, err)
+		file, err = NewDamageReportingFS(base, "/").(*damageReportingFS).wrapFile(&unreliableFile{File: file}, nil)
+		require.NoError(t, err)
+		actual := make([]byte, len(expected))
+		count, err := file.ReadAt(actual, 0)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual[:count])
 	})
 }

@@ -133,6 +133,18 @@ func (f *damageReportingFile) Read(data []byte) (int, error) {
 	return readWithRetries(f.fs, func() (int, error) { return f.File.Read(data) })
 }
 
-func (f *damageReportingFile) ReadAt(data []byte, offset int64) (int, error) {
-	return readWithRetries(f.fs, func() (int, error) { return f.File.ReadAt(data, offset) })
+// ReadAt counts the failures of each offset separately, or a large read would add up those of all its pages.
+func (f *damageReportingFile) ReadAt(data []byte, offset int64) (byteCount int, err error) {
+	for {
+		count, err := readWithRetries(f.fs, func() (int, error) {
+			count, err := f.File.ReadAt(data[byteCount:], offset+int64(byteCount))
+			if count > 0 && errors.Is(err, syscall.EIO) {
+				return count, nil
+			}
+			return count, err
+		})
+		if byteCount += count; err != nil || count == 0 || byteCount == len(data) {
+			return byteCount, err
+		}
+	}
 }
