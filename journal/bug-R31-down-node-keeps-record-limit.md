@@ -8,6 +8,6 @@
 
 **Fix.** A silent node with as much memory for the shard as the leader has at least the leader's limit. A smaller one gains the rows that fit in the deleted keywords.
 
-**Tests.** `TestRecordLimitOfASilentNodeFollowsFreedMemory`.
+**Tests.** `TestMemoryLimitsOfAMemberFollowTheCurrentKeywords`, since [B28](bug-B28-keywords-beyond-a-down-voter.md) replaced this estimate.
 
 **Cost.** None. A smaller silent node gains nothing from the columns of a dropped index, or if it runs an earlier release.

@@ -36,6 +36,8 @@ type Stats struct {
 	// KeywordBytesAvailable is the room for new keywords and lists beside the present rows, and their cells unless
 	// those are optional. GetValueCost gives a value's share.
 	KeywordBytesAvailable int64
+	// ExcessBytes is the memory that the present rows and keywords may need beyond the budget, even without cells.
+	ExcessBytes int64
 	// KeywordReserveBytes is the reserve that RecordCapacity leaves for new keywords.
 	KeywordReserveBytes int64
 	// UsedKeywordBytes is the size of the present keywords and lists. RowBytes is what
@@ -61,6 +63,7 @@ func (x *Index) GetStats() Stats {
 		stats.UsedKeywordBytes, stats.RowBytes = x.table.GetUsedKeywordBytes(), x.estimateRowBytes()
 		stats.SpareSlotCount = x.countSpareSlots(graph)
 		stats.KeywordBytesAvailable = freeBytes + max(0, x.computeUnassignedBytes(graph, !x.areCellsOptional()))
+		stats.ExcessBytes = max(0, -freeBytes-x.computeUnassignedBytes(graph, false))
 		return nil
 	})
 	if err != nil {
@@ -78,9 +81,7 @@ func (x *Index) GetRestoreStats() Stats {
 	err := x.runShortRead(func() error {
 		graph := x.graph.GetStats()
 		_, freeBytes := x.table.GetKeywordBytes()
-		count := max(stats.RowCount, stats.RecordCapacity)
-		slackBytes := x.estimateCompactBytes(count) - x.estimateArrayBytes(count, count)
-		loanBytes := min(max(stats.KeywordReserveBytes, x.config.Budget.Limit()*restoreLoanPercent/100), slackBytes/2)
+		loanBytes := x.computeRestoreLoanBytes(stats)
 		stats.RecordCapacity = max(1, x.computeRecordCapacity(graph, false, min(0, stats.KeywordReserveBytes-loanBytes)))
 		stats.KeywordBytesAvailable = freeBytes + max(0, x.computeUnassignedBytes(graph, false)+loanBytes)
 		return nil
@@ -89,6 +90,12 @@ func (x *Index) GetRestoreStats() Stats {
 		return Stats{}
 	}
 	return stats
+}
+
+func (x *Index) computeRestoreLoanBytes(stats Stats) int64 {
+	count := max(stats.RowCount, stats.RecordCapacity)
+	slackBytes := x.estimateCompactBytes(count) - x.estimateArrayBytes(count, count)
+	return min(max(stats.KeywordReserveBytes, x.config.Budget.Limit()*restoreLoanPercent/100), slackBytes/2)
 }
 
 // getMaxRows exceeds the record capacity by over half. It is no larger, because the bits that
@@ -112,6 +119,8 @@ func (x *Index) getMaxSlots() int {
 	return int(maxSlots)
 }
 
+func (x *Index) getMaxRecordCount() int { return x.getMaxSlots() * 100 / (100 + tombstonePercent) }
+
 func addTombstoneSlack(recordCount int) int {
 	return recordCount + (recordCount*tombstonePercent+99)/100
 }
@@ -132,7 +141,7 @@ func (x *Index) computeUnassignedBytes(graph hnsw.Stats, includesCells bool) int
 
 func (x *Index) computeRecordCapacity(graph hnsw.Stats, includesCells bool, reserveBytes int64) int {
 	keywordBytes, freeKeywordBytes := x.table.GetKeywordBytes()
-	return sort.Search(x.getMaxSlots()*100/(100+tombstonePercent), func(count int) bool {
+	return sort.Search(x.getMaxRecordCount(), func(count int) bool {
 		available := x.config.Budget.Limit() - keywordBytes - reserveBytes
 		if includesCells {
 			available -= x.estimateCellBytes(count + 1)

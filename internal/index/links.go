@@ -34,9 +34,13 @@ type slotLinks struct {
 	maxRowLink, maxSlotLink uint32
 }
 
-func (l *slotLinks) initialize(budget *memory.Budget, maxRows, maxSlots int) error {
+func (l *slotLinks) setMaxLinks(maxRows, maxSlots int) {
 	// During a load, previousRows holds generations.
 	l.maxRowLink, l.maxSlotLink = uint32(max(maxRows, math.MaxUint8)), uint32(maxSlots)
+}
+
+func (l *slotLinks) initialize(budget *memory.Budget, maxRows, maxSlots int) error {
+	l.setMaxLinks(maxRows, maxSlots)
 	var errs [5]error
 	l.slots.PackedArray, errs[0] = memory.NewPackedArray(budget, maxRows, l.maxSlotLink)
 	l.previousRows.PackedArray, errs[1] = memory.NewPackedArray(budget, maxRows, l.maxRowLink)

@@ -164,6 +164,21 @@ func (s *State) FindPurge(id uint64) *Purge {
 	return findElement(s.Purges, func(purge *Purge) bool { return purge.ID == id })
 }
 
+// GetAssignment returns a node's memory limit, and the part of the key space that its replicas cover.
+// Both are 0 for an unknown node.
+func (s *State) GetAssignment(id transport.NodeID) (memoryLimit int64, keyFraction float64) {
+	node := s.FindNode(id)
+	if node == nil {
+		return 0, 0
+	}
+	for i := range s.Shards {
+		if s.Shards[i].hasReplica(id) {
+			keyFraction += s.Shards[i].Range.Fraction()
+		}
+	}
+	return node.MemoryLimit, keyFraction
+}
+
 func findElement[T any](elements []T, matches func(*T) bool) *T {
 	for i := range elements {
 		if matches(&elements[i]) {

@@ -60,8 +60,9 @@ func (r *run) applySchema() error {
 	if schema == pass.schema {
 		return nil
 	}
-	// Every change of the metadata brings a new schema. Only one with other fields ends a suspension.
-	if pass.suspension == nil || !slices.Equal(schema.ListIndexedFields(), pass.schema.ListIndexedFields()) {
+	// Every change of the metadata brings a new schema. Only other fields or field states end a suspension.
+	if pass.suspension == nil || schema.Building != pass.schema.Building ||
+		!slices.Equal(schema.ListIndexedFields(), pass.schema.ListIndexedFields()) {
 		return r.indexFields(schema)
 	}
 	pass.schema = schema
@@ -77,6 +78,12 @@ func (r *run) indexFields(schema *record.Schema) error {
 	// An empty index needs no backfill. A field that is being built stays pending, because it may not fit.
 	if r.index.GetStats().RowCount == 0 {
 		pending &= schema.Building | pass.Fields
+	}
+	// Ready fields get a pass of their own first, so that a new field that does not fit cannot suspend them.
+	if incomplete := pending | pass.Fields&next; incomplete&^schema.Building != 0 {
+		deferred := incomplete & schema.Building
+		fields = slices.DeleteFunc(fields, func(field record.Field) bool { return deferred.Contains(field.ID) })
+		next, pending = next&^deferred, pending&^deferred
 	}
 	pass.schema, pass.Fields, pass.suspension = schema, pass.Fields&next, nil
 	if pending != 0 {
@@ -111,7 +118,7 @@ func (r *run) setColumns(fields []record.Field) error {
 func (r *run) publishBackfill() {
 	pass, blockedReason := &r.backfill, ""
 	if pass.suspension != nil {
-		blockedReason = fmt.Sprintf("it needs at least %d bytes of free index memory", pass.suspension.getRequiredBytes())
+		blockedReason = fmt.Sprintf("it needs at least %d bytes of free index memory", pass.getRequiredBytes())
 	}
 	r.updateFieldStatus(func(status *FieldStatus) {
 		status.SchemaVersion, status.BlockedReason = pass.schema.Version, blockedReason
@@ -131,7 +138,9 @@ func (r *run) advanceBackfill() (hasWorked bool, err error) {
 		if !r.builder.hasReached(pass.targets) {
 			return false, nil
 		}
+		r.updateFieldStatus(func(status *FieldStatus) { status.Unsaved |= pass.Fields })
 		*pass = backfill{schema: pass.schema}
+		err = r.indexFields(pass.schema) // Starts the pass of a deferred field.
 	default:
 		if err = r.fillSlice(); errors.Is(err, memory.ErrExhausted) {
 			err = r.suspendBackfill()

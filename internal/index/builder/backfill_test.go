@@ -271,3 +271,36 @@ func TestBatchThatSuspendsAListBackfillKeepsTheDrainRate(t *testing.T) {
 	node.waitUntilIndexed()
 	require.Less(t, node.builder.GetDrainRate(), maxDrainRate)
 }
+
+// A checkpoint may precede the add of a field that is ready, and whose values have since taken the reserve.
+func TestReadyFieldIsBackfilledWithoutAReserve(t *testing.T) {
+	const batchSize, admissionMarginBytes = 100, 256 << 10
+	for _, isOtherFieldBuilding := range []bool{false, true} {
+		t.Run(fmt.Sprint("isOtherFieldBuilding=", isOtherFieldBuilding), func(t *testing.T) {
+			node := startNodeWithBudget(t, vfs.NewMem(), builder.Retention{}, 28<<20)
+			defer node.close()
+			node.waitUntilIndexed()
+			for puts := newKeywordPuts(80_000); node.builder.GetIndexStats().KeywordBytesAvailable > admissionMarginBytes; {
+				node.applyInBatches(puts[:batchSize])
+				node.waitUntilIndexed()
+				puts = puts[batchSize:]
+			}
+			node.setDroppedFields(record.NewFieldSet(1))
+
+			schema := *machinetest.Schema
+			if isOtherFieldBuilding {
+				schema.Fields = append(slices.Clone(schema.Fields), record.Field{ID: 2, Name: "rank", Type: record.Int64})
+				schema.Building = record.NewFieldSet(2)
+			}
+			node.builder.SetSchema(&schema)
+			require.Eventually(t, func() bool {
+				status := node.builder.GetFieldStatus()
+				return status.BlockedReason != "" || !isOtherFieldBuilding && status.Complete == allFields
+			}, waitTimeout, time.Millisecond)
+			require.Equal(t, allFields, node.builder.GetFieldStatus().Complete)
+			if !isOtherFieldBuilding {
+				node.requireConsistent()
+			}
+		})
+	}
+}

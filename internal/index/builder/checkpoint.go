@@ -39,15 +39,21 @@ func (r *run) saveCheckpoints() error {
 	previous, failureCount := time.Now(), 0
 	for concurrent.WaitForTick(r.ctx, config.CheckpointInterval/checksPerInterval) {
 		r.turn.Lock()
-		busyTime, isCatchingUp := r.busyTime, r.catchUp.isActive
+		busyTime, isCatchingUp, unsavedFields := r.busyTime, r.catchUp.isActive, r.fieldStatus.Load().Unsaved
 		r.turn.Unlock()
 		elapsed := time.Since(previous)
 		isRefreshDue := elapsed >= config.CheckpointInterval && r.needsRefresh()
-		if !isRefreshDue && !isCheckpointDue(config.CheckpointInterval, elapsed, busyTime, isCatchingUp) {
+		if unsavedFields == 0 && !isRefreshDue && !isCheckpointDue(config.CheckpointInterval, elapsed, busyTime, isCatchingUp) {
 			continue
 		}
 		err := r.saveCheckpoint(r.ctx)
 		previous = time.Now()
+		// A disk error clears the fields too, because one node's disk must not keep an index from becoming ready.
+		if !errors.Is(err, errCheckpointInvalidated) && !errors.Is(err, index.ErrCheckpointAborted) {
+			r.turn.Lock()
+			r.updateFieldStatus(func(status *FieldStatus) { status.Unsaved &^= unsavedFields })
+			r.turn.Unlock()
+		}
 		if failureCount++; err == nil {
 			failureCount = 0
 		} else if failureCount >= maxCheckpointFailures && r.ctx.Err() == nil {

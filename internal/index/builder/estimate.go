@@ -123,3 +123,12 @@ func (b *Builder) EstimateField(field record.Field) (requiredBytes, availableByt
 	likelyBytes, _ := sample.estimateBytes(stats.RowCount)
 	return columnBytes + likelyBytes, availableBytes, nil
 }
+
+// EstimatePeerStats is index.Index.EstimatePeerStats. Its result is zero until the index is loaded.
+func (b *Builder) EstimatePeerStats(peer index.PeerLoad) index.Stats {
+	current, err := b.GetIndex()
+	if err != nil {
+		return index.Stats{}
+	}
+	return current.EstimatePeerStats(peer)
+}

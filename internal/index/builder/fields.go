@@ -17,6 +17,8 @@ type FieldStatus struct {
 	SchemaVersion uint64
 	// Complete fields have their value in every row. Pending ones are being filled.
 	Complete, Pending record.FieldSet
+	// Unsaved fields have completed their backfill since the last checkpoint, so a crash would repeat it.
+	Unsaved record.FieldSet
 	// Fraction is the share of keys that the backfill has passed.
 	Fraction float64
 	// BlockedReason says why the backfill is not advancing, or is empty.

@@ -26,7 +26,12 @@ type suspension struct {
 	nextMeasurementAt time.Time
 }
 
-func (s *suspension) getRequiredBytes() int64 {
+// getRequiredBytes returns the free memory that ends the suspension.
+func (b *backfill) getRequiredBytes() int64 {
+	s := b.suspension
+	if b.hasOnlyReadyFields() {
+		return s.valueBytes
+	}
 	return s.valueBytes + s.valueBytes/retryGrowthDivisor + s.reserveBytes
 }
 
@@ -41,11 +46,17 @@ type measurement struct {
 
 func (b *backfill) isPending(field record.Field) bool { return b.Fields.Contains(field.ID) }
 
+// hasOnlyReadyFields reports whether the cluster already uses the pending fields, which this node has missed or
+// has lost in a crash. They need no reserve, because admission has let writes take it.
+func (b *backfill) hasOnlyReadyFields() bool { return b.Fields&b.schema.Building == 0 }
+
 // suspendBackfill drops the columns of the pending fields. To stop the pass would not stop their growth: every
 // change brings its record's stored values, for which admission has not charged it.
 func (r *run) suspendBackfill() error {
 	pass, previousBytes := &r.backfill, r.index.GetStats().KeywordBytesAvailable
-	if err := r.setColumns(slices.DeleteFunc(pass.schema.ListIndexedFields(), pass.isPending)); err != nil {
+	omitted := pass.Fields | pass.schema.Building&^record.CollectFieldIDs(r.index.GetFields())
+	isOmitted := func(field record.Field) bool { return omitted.Contains(field.ID) }
+	if err := r.setColumns(slices.DeleteFunc(pass.schema.ListIndexedFields(), isOmitted)); err != nil {
 		return err
 	}
 	stats := r.index.GetStats()
@@ -54,16 +65,26 @@ func (r *run) suspendBackfill() error {
 		valueBytes: stats.KeywordBytesAvailable - previousBytes, reserveBytes: getFieldReserveBytes(stats),
 		nextMeasurementAt: time.Now().Add(minMeasurementDelay),
 	}
+	if pass.hasOnlyReadyFields() {
+		// The next attempt needs more free memory than this one had, or a measurement.
+		pass.suspension.valueBytes = stats.KeywordBytesAvailable + pass.suspension.reserveBytes/2
+	}
 	r.publishBackfill()
 	return nil
 }
 
 // suspendBackfillIfFull keeps half of getFieldReserveBytes for writes.
+// Ready fields may instead exceed the budget's estimate by as much, because arrays grow in steps.
 func (r *run) suspendBackfillIfFull() error {
 	if !r.backfill.holdsMemory() {
 		return nil
 	}
-	if stats := r.index.GetStats(); stats.KeywordBytesAvailable < getFieldReserveBytes(stats)/2 {
+	stats := r.index.GetStats()
+	isFull := stats.KeywordBytesAvailable < getFieldReserveBytes(stats)/2
+	if r.backfill.hasOnlyReadyFields() {
+		isFull = stats.ExcessBytes > getFieldReserveBytes(stats)/2
+	}
+	if isFull {
 		return r.suspendBackfill()
 	}
 	return nil
@@ -72,7 +93,7 @@ func (r *run) suspendBackfillIfFull() error {
 // advanceSuspension ends the suspension if its required memory is free, or else measures a slice of the records.
 func (r *run) advanceSuspension() (hasWorked bool, err error) {
 	pass, s := &r.backfill, r.backfill.suspension
-	if r.index.GetStats().KeywordBytesAvailable >= s.getRequiredBytes() {
+	if r.index.GetStats().KeywordBytesAvailable >= pass.getRequiredBytes() {
 		return true, r.indexFields(pass.schema)
 	}
 	if s.measurement == nil {

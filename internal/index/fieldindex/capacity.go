@@ -110,3 +110,25 @@ func (t *Table) GetKeywordBytes() (chargedBytes, freeBytes int64) {
 	}
 	return chargedBytes, freeBytes
 }
+
+// EstimateScaledKeywordBytes returns the used part of GetKeywordBytes for a table that has rowRatio times
+// as many rows of the same kind.
+func (t *Table) EstimateScaledKeywordBytes(rowRatio float64) int64 {
+	const poolsPerList = 3
+	stepBytes := memory.EstimateArrayBytes(1)
+	var fixedBytes, sharedBytes int64
+	for _, c := range t.columns {
+		if c.lists != nil {
+			fixedBytes += poolsPerList * stepBytes
+		}
+		if d := c.dictionary; d != nil {
+			fixedBytes += stepBytes
+			// A keyword of n rows is up to n times as likely to be in a subset of the rows as a keyword of one row.
+			keywordRatio := min(1, rowRatio*float64(c.index.entryCount)/float64(max(d.keywordCount, 1)))
+			sharedBytes += int64(max(keywordRatio-rowRatio, 0) * float64(d.cellCount*cellBytes+d.keywordCount*bucketBytes))
+		}
+	}
+	chargedBytes, freeBytes := t.GetKeywordBytes()
+	fixedBytes = min(fixedBytes, chargedBytes-freeBytes)
+	return fixedBytes + sharedBytes + int64(rowRatio*float64(chargedBytes-freeBytes-fixedBytes))
+}

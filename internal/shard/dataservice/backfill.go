@@ -25,7 +25,9 @@ func (b *BackfillServer) GetProgress(context.Context, *peerpb.GetProgressRequest
 		status = data.Builder.GetFieldStatus()
 	}
 	return &peerpb.GetProgressResponse{
-		SchemaVersion: status.SchemaVersion, CompleteFields: uint64(status.Complete), Fraction: status.Fraction, BlockedReason: status.BlockedReason,
+		SchemaVersion: status.SchemaVersion, Fraction: status.Fraction, BlockedReason: status.BlockedReason,
+		// During a repeated backfill, admission would give the memory of a ready field to other writes.
+		CompleteFields: uint64(status.Complete &^ status.Unsaved),
 	}, nil
 }
 

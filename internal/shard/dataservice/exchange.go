@@ -64,10 +64,11 @@ func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *p
 	own := &peerReport{report: peerpb.NewIndexedReport(e.service.newReport()), receivedAt: time.Now()}
 	data := e.service.data.Load()
 	entryVersionLimit := data.GetEntryVersionLimit()
+	estimator := newPeerEstimator(data, own.report.NodeReport)
 	for _, replica := range data.Replicas.List() {
 		state, status := replica.GetState(), replica.GetRaftStatus()
 		var reports []admission.Report
-		voterCount, entryVersion := 0, entryVersionLimit
+		voterCount, entryVersion, limits := 0, entryVersionLimit, unlimitedMemory
 		for _, member := range status.Members {
 			if !member.Learner {
 				voterCount++
@@ -78,7 +79,9 @@ func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *p
 			}
 			reported := source.report.FindReplica(state.ID)
 			report := source.newAdmissionReport(reported, member)
-			report.RecordLimit = source.getRecordLimit(state.ID, report.Age, &own.report)
+			if source != own {
+				estimator.addMember(&limits, &report, state)
+			}
 			entryVersion = min(entryVersion, e.getEntryVersion(member.Node, source))
 			if reported != nil {
 				reports = append(reports, report)
@@ -87,6 +90,9 @@ func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *p
 				isActive := status.IsLeader && (!report.Serving || report.IndexedWeight != state.Weight)
 				poll(member.Node, source, isActive)
 			}
+		}
+		for i := range reports {
+			limits.restrictReport(&reports[i])
 		}
 		replica.SetReports(shard.Reports{Replicas: reports, VoterCount: voterCount, EntryVersion: uint8(entryVersion)})
 	}
@@ -146,14 +152,6 @@ func (e *reportExchange) pollIfDue(ctx context.Context, node transport.NodeID, p
 			e.updatePolicies(skipPoll)
 		}
 	})
-}
-
-// getRecordLimit estimates the limit of a silent node, whose index must still hold the shard when it returns.
-func (p *peerReport) getRecordLimit(shardID uint64, age time.Duration, own *peerpb.IndexedReport) uint64 {
-	if age < admission.ReportLifetime {
-		return p.report.FindReplica(shardID).GetRecordLimit()
-	}
-	return p.report.EstimateRecordLimit(shardID, own)
 }
 
 func (p *peerReport) newAdmissionReport(replica *peerpb.ReplicaReport, member membership.Member) admission.Report {

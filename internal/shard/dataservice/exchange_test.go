@@ -1,38 +1,65 @@
 package dataservice
 
 import (
+	"math"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
-func TestRecordLimitOfASilentNodeFollowsFreedMemory(t *testing.T) {
-	newReport := func(mebibytes, keywordBytes, recordLimit uint64) peerpb.IndexedReport {
-		report := &peerpb.NodeReport{MemoryLimitBytes: mebibytes << 20, UsedKeywordBytes: keywordBytes, RowBytes: 100}
-		for id, keyRange := range record.FullRange.Divide(2) {
-			info := &peerpb.ShardInfo{Id: uint64(id), Range: peerpb.NewRange(keyRange)}
-			report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{Shard: info, RecordLimit: recordLimit})
-		}
-		return peerpb.NewIndexedReport(report)
-	}
+func TestMemoryLimitsOfAMemberFollowTheCurrentKeywords(t *testing.T) {
+	const rowBytes, reportedLimit, unlimited = 100, 10_000, math.MaxUint64
+	ranges := record.FullRange.Divide(2)
+	smallBudgetBytes := memory.ComputeRecordBytes(128 << 20)
+	silent := admission.Report{Age: admission.ReportLifetime, Serving: true}
 	for name, test := range map[string]struct {
-		own           peerpb.IndexedReport
-		age           time.Duration
-		expectedLimit uint64
+		report                                 admission.Report
+		peerMebibytes, ownCapacity             int64
+		freeBytes                              int64
+		expectedReportedLimit, expectedMaximum uint64
+		expectsKeywordRoom                     bool
 	}{
-		"a node that responds":        {newReport(128, 0, 50_000), 0, 10_000},
-		"equal memory":                {newReport(128, 0, 50_000), admission.ReportLifetime, 50_000},
-		"less memory":                 {newReport(512, 2_000_000, 700_000), admission.ReportLifetime, 40_000},
-		"less memory without deletes": {newReport(512, 9_000_000, 600_000), admission.ReportLifetime, 10_000},
-		"no loaded index":             {newReport(128, 0, 0), admission.ReportLifetime, 10_000},
+		"serving voter":               {admission.Report{Serving: true}, 128, 1, 0, reportedLimit, unlimited, true},
+		"serving learner":             {admission.Report{Serving: true, Learner: true}, 128, 1, 0, reportedLimit, reportedLimit, false},
+		"catching up":                 {admission.Report{}, 128, 1, 1000, reportedLimit, 5, false},
+		"equal memory":                {silent, 512, 1, 0, 0, unlimited, true},
+		"less memory after deletes":   {silent, 128, 1, 8_000_000, 0, 40_000, true},
+		"less memory without deletes": {silent, 128, 1, 2_000_000, 0, reportedLimit, true},
+		"less memory after keywords":  {silent, 128, 1, 1000, 0, 5, false},
+		"no loaded index":             {silent, 128, 0, 0, reportedLimit, unlimited, true},
 	} {
-		peer := &peerReport{report: newReport(128, 8_000_000, 10_000)}
-		require.Equal(t, test.expectedLimit, peer.getRecordLimit(1, test.age, &test.own), name)
+		own := &peerpb.NodeReport{MemoryLimitBytes: 512 << 20, RecordCapacity: uint64(test.ownCapacity)}
+		for _, keyRange := range ranges {
+			own.Replicas = append(own.Replicas, &peerpb.ReplicaReport{Shard: &peerpb.ShardInfo{Range: peerpb.NewRange(keyRange)}})
+		}
+		estimator := &peerEstimator{
+			own: own, estimates: map[transport.NodeID]peerEstimate{},
+			getAssignment: func(transport.NodeID) (int64, float64) { return test.peerMebibytes << 20, 1 },
+			estimateStats: func(peer index.PeerLoad) index.Stats {
+				require.Equal(t, smallBudgetBytes, peer.BudgetBytes, name)
+				return index.Stats{
+					RecordCapacity: int(test.freeBytes / rowBytes), KeywordBytesAvailable: test.freeBytes, KeywordReserveBytes: 1 << 20,
+				}
+			},
+		}
+		limits, report := unlimitedMemory, test.report
+		report.RecordLimit = reportedLimit
+		estimator.addMember(&limits, &report, &store.ShardState{Range: ranges[0]})
+		require.Equal(t, test.expectedReportedLimit, report.RecordLimit, name)
+
+		leader := admission.Report{RecordLimit: unlimited, KeywordWindow: unlimited, KeywordBytes: unlimited}
+		limits.restrictReport(&leader)
+		require.Equal(t, test.expectedMaximum, leader.RecordLimit, name)
+		require.Equal(t, test.expectsKeywordRoom, leader.KeywordWindow > 0, name)
+		require.Equal(t, test.expectsKeywordRoom, leader.KeywordBytes > 0, name)
 	}
 }
 

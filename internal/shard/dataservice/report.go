@@ -2,7 +2,6 @@ package dataservice
 
 import (
 	"context"
-	"math"
 	"sync"
 	"time"
 
@@ -85,8 +84,6 @@ func (s *Service) newReport() *peerpb.NodeReport {
 	isRestoring := data.Replicas.IsRestoring()
 	if isRestoring {
 		stats = data.Builder.GetRestoreStats()
-		// The source's keywords may have ended at the margin.
-		stats.KeywordBytesAvailable += keywordMarginBytes / 2
 	}
 	// Keys are hashed, so a shard's share of records and of work follows its range.
 	totalFraction, workRates := 0.0, data.Builder.GetWorkRates()
@@ -102,30 +99,16 @@ func (s *Service) newReport() *peerpb.NodeReport {
 			LagBound: data.LagBound, Lag: status.Lag, CompactionDebt: sample.load.CompactionDebt,
 			DrainRate: min(share*data.Builder.GetDrainRate(), replica.GetApplyRate()), WorkRates: workRates.Scale(share),
 		}
-		workWindow, recordLimit := admission.ComputeWorkWindow(load), share*float64(stats.RecordCapacity)
-		if isRestoring {
-			recordLimit = computeRestoreLimit(recordLimit, int(state.RecordCount)+freeCount)
-		}
-		if stats.RecordCapacity > 0 {
-			recordLimit = max(recordLimit, 1) // A limit of 0 stands for an index that is not loaded.
-		}
+		workWindow := admission.ComputeWorkWindow(load)
+		limits := computeMemoryLimits(stats, share, isRestoring, int(state.RecordCount)+freeCount)
 		report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{
 			Shard: describeShard(replica), Serving: status.Serving, IndexLagMs: uint64(status.Lag.Milliseconds()), RecordCount: state.RecordCount,
 			IndexedWeight: status.IndexedWeight, WeightWindow: admission.ComputeWindow(load), DrainRate: load.DrainRate,
 			IndexFull: status.IndexFull, EntryVersion: statemachine.EntryVersion, WorkWindows: workWindow[:],
 			Diverged: replica.GetVerdict() == divergence.Diverged, Disputed: replica.GetVerdict() == divergence.Disputed,
-			RecordLimit:   uint64(recordLimit),
-			DiskWindow:    new(uint64(share * float64(diskWindow))),
-			KeywordWindow: admission.ComputeKeywordWindow(int64(share * float64(stats.KeywordBytesAvailable-keywordMarginBytes))),
-			KeywordBytes:  uint64(share * float64(max(min(stats.KeywordBytesAvailable, stats.KeywordReserveBytes)-keywordMarginBytes, 0))),
+			RecordLimit: limits.recordLimit, KeywordWindow: limits.keywordWindow, KeywordBytes: limits.keywordBytes,
+			DiskWindow: new(uint64(share * float64(diskWindow))),
 		})
 	}
 	return report
-}
-
-// computeRestoreLimit lets a shard exceed shareCount by the deviation of hashed keys, up to the maxCount that
-// the node has room for. Edits may have lowered the source's capacity below the size of its larger shards.
-func computeRestoreLimit(shareCount float64, maxCount int) float64 {
-	const deviationCount = 5
-	return min(shareCount+deviationCount*math.Sqrt(shareCount), float64(max(maxCount, 0)))
 }

@@ -1,0 +1,118 @@
+package operations
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
+)
+
+func initWithLists(c *testCluster) {
+	require.NoError(c.t, c.StartNodes())
+	schema := &lagboundv1.Schema{Dimensions: 2, Fields: map[string]string{"tags": "keyword_list"}}
+	_, err := c.Init(newContext(c.t), &lagboundv1.InitRequest{Shards: 1, Schema: schema})
+	require.NoError(c.t, err)
+}
+
+// putUntilFull puts records with long distinct keywords in field, until one gets CAPACITY_EXCEEDED.
+// It returns the number of stored records.
+func (c *testCluster) putUntilFull(idPrefix, field string) (recordCount int) {
+	const batchSize = 10
+	for isFull := false; !isFull; {
+		request := &lagboundv1.WriteRequest{}
+		for i := range batchSize {
+			id, keywords := fmt.Sprint(idPrefix, recordCount+i), make([]string, record.MaxListLength)
+			for j := range keywords {
+				keywords[j] = fmt.Sprintf("%-200s%d", id, j)
+			}
+			request.Operations = append(request.Operations, &lagboundv1.Operation{
+				Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: id, Fields: client.Fields{field: client.KeywordList(keywords...)},
+			})
+		}
+		response, err := c.client.Write(newContext(c.t), request)
+		require.NoError(c.t, err)
+		if err := client.GetFirstError(response); err != nil {
+			require.Equal(c.t, client.CapacityExceeded, client.GetCode(err), "%v", err)
+			isFull = true
+		}
+		for _, result := range response.GetResults() {
+			if result.GetError() == nil {
+				recordCount++
+			}
+		}
+	}
+	return recordCount
+}
+
+func TestSmallerNodeHoldsTheKeywordsWrittenWhileItWasDown(t *testing.T) {
+	for _, restartsPeers := range []bool{false, true} {
+		t.Run(fmt.Sprint("restartsPeers=", restartsPeers), func(t *testing.T) {
+			c := newCluster(t, localcluster.Config{NodeCount: 3, MemoryLimit: 192 << 20})
+			small := c.nodes[2]
+			small.MemoryLimit = memory.MinLimit
+			initWithLists(c)
+			small.Kill()
+			if restartsPeers {
+				c.nodes[0].Kill()
+				c.nodes[1].Kill()
+				require.NoError(t, c.nodes[0].Start())
+				require.NoError(t, c.nodes[1].Start())
+			}
+			time.Sleep(admission.ReportLifetime)
+			recordCount := c.putUntilFull("", "tags")
+			require.Greater(t, recordCount, 700, "128 MiB have room for about 900 such records")
+
+			require.NoError(t, small.Start())
+			c.requireHealthy(recordCount)
+		})
+	}
+}
+
+func TestReadyIndexOfAFullNodeSurvivesACrash(t *testing.T) {
+	c := newCluster(t, localcluster.Config{NodeCount: 3, MemoryLimit: memory.MinLimit})
+	initWithLists(c)
+	// Edits of these records may take the reserve, unlike creates.
+	const emptyCount, deletedCount = 300, 100
+	creates, deletes := &lagboundv1.WriteRequest{}, &lagboundv1.WriteRequest{}
+	for i := range emptyCount {
+		creates.Operations = append(creates.Operations,
+			&lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("edited", i)})
+	}
+	for i := range deletedCount {
+		deletes.Operations = append(deletes.Operations,
+			&lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: fmt.Sprint("old", i)})
+	}
+	c.writeAll(creates)
+	recordCount := emptyCount + c.putUntilFull("old", "tags") - deletedCount
+	c.writeAll(deletes)
+	c.requireHealthy(recordCount)
+	// A clean stop writes a checkpoint that lacks the added field.
+	require.NoError(t, c.Stop(newContext(t)))
+	require.NoError(t, c.StartNodes())
+	require.NoError(t, c.WaitUntilReady(newContext(t)))
+	requireSuccess(t, "index", "add", "labels", "keyword_list", "--endpoints", c.nodes[0].GRPCAddress)
+	require.Less(t, c.putUntilFull("edited", "labels"), emptyCount)
+
+	for _, node := range c.nodes {
+		node.Kill()
+	}
+	require.NoError(t, c.StartNodes())
+	recordCount += c.putUntilFull("new", "tags")
+	waitUntil(t, func(t *assert.CollectT) {
+		filter := fmt.Sprintf(`{"filter": {"labels": "%-200s0"}}`, "edited0")
+		status, body := c.sendRequest(http.MethodPost, c.nodes[0].GetURL("/v1/count"), "", filter)
+		require.Equal(t, http.StatusOK, status, body)
+		require.Contains(t, body, `"count":1,`)
+	})
+	c.requireHealthy(recordCount)
+}
