@@ -21,7 +21,10 @@ const markInterval = 10 * time.Second
 
 var errStartCanceled = errors.New("a shutdown was requested during the start")
 
-var unconfirmedFormat = safefile.Format{Name: "unconfirmed", Version: 2, OldestVersion: 1}
+var (
+	unconfirmedFormat = safefile.Format{Name: "unconfirmed", Version: 2, OldestVersion: 1}
+	branchFormat      = safefile.Format{Name: "branch-pending", Version: 1}
+)
 
 // originMarker serializes the writes of the Raft directory's marker, because each removes all other anchors.
 type originMarker struct {
@@ -48,6 +51,9 @@ func (n *node) checkForCopy(ctx context.Context, peerAddress string, sockets lis
 	d := n.directory
 	raftDirectory := copycheck.Directory{FS: d.fs, Path: d.getPath(raftName)}
 	if err := d.detectCopy(raftDirectory); err != nil {
+		return err
+	}
+	if err := d.detectPendingBranch(); err != nil {
 		return err
 	}
 	if err := n.refuseDuplicate(ctx, peerAddress, sockets); err != nil {
@@ -108,11 +114,29 @@ func (d *dataDirectory) saveCopyMarker(forcedGroups []membership.GroupID) error 
 	return safefile.WriteBytes(d.fs, d.getPath(unconfirmedName), unconfirmedFormat, content)
 }
 
-// confirmCopy makes the next start an ordinary restart.
+// detectPendingBranch follows detectCopy. Its marker outlasts that of the unconfirmed
+// copy, which the node or an operator may remove before a shard's first election.
+func (d *dataDirectory) detectPendingBranch() error {
+	_, err := safefile.ReadBytes(d.fs, d.getPath(branchName), branchFormat)
+	isAbsent := errors.Is(err, fs.ErrNotExist)
+	d.requiresBranch = d.isCopy || !isAbsent
+	switch {
+	case isAbsent && d.isCopy:
+		return safefile.WriteBytes(d.fs, d.getPath(branchName), branchFormat, nil)
+	case isAbsent || errors.Is(err, safefile.ErrCorrupt):
+		return nil
+	}
+	return err
+}
+
+func (d *dataDirectory) removeMarker(name string) error {
+	path := d.getPath(name)
+	return errors.Join(d.fs.RemoveAll(path), safefile.SyncDirectory(d.fs, d.fs.PathDir(path)))
+}
+
+// confirmCopy lets the next start proceed without confirmations.
 func (n *node) confirmCopy() error {
-	d := n.directory
-	path := d.getPath(unconfirmedName)
-	if err := errors.Join(d.fs.RemoveAll(path), safefile.SyncDirectory(d.fs, d.fs.PathDir(path))); err != nil {
+	if err := n.directory.removeMarker(unconfirmedName); err != nil {
 		return err
 	}
 	n.config.Logger.Info("all voters have confirmed that the copied data directory is current")

@@ -21,6 +21,7 @@ const (
 	identityName    = "identity"
 	retirementName  = "retirement"
 	unconfirmedName = "unconfirmed"
+	branchName      = "branch-pending"
 	soleReplicaName = "sole-replica"
 	raftName        = "raft"
 	storeName       = "store"
@@ -42,6 +43,8 @@ type dataDirectory struct {
 	isNew bool
 	// isCopy means that the node started on a copy that its peers had not confirmed.
 	isCopy bool
+	// requiresBranch means that some replica may have had no leader since the first start on a copy.
+	requiresBranch bool
 	// forcedGroups are the groups that a recovery had continued from that copy before this start.
 	forcedGroups []membership.GroupID
 }

@@ -130,6 +130,9 @@ func (n *node) start(ctx context.Context, sockets listeners) error {
 			ForcedGroups: n.directory.forcedGroups, Save: n.directory.saveCopyMarker, Remove: n.confirmCopy,
 		})
 	}
+	if n.directory.requiresBranch {
+		n.host.RequireBranch(func() error { return n.directory.removeMarker(branchName) })
+	}
 	if err := n.cluster.Start(n.host); err != nil {
 		return err
 	}

@@ -12,6 +12,10 @@ import (
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
+// upgradeTimeout bounds how long a branch waits for statemachine.Version4. Copied metadata may
+// predate an upgrade, so it cannot tell a node that is starting from one of an earlier release.
+const upgradeTimeout = 10 * time.Second
+
 // Reports is the latest news from the members of a shard.
 type Reports struct {
 	Replicas   []admission.Report
@@ -26,6 +30,11 @@ func (r *Replica) SetReports(reports Reports) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.entryVersion = reports.EntryVersion
+	if !r.beginsBranch() {
+		p.upgradeDeadline = time.Time{}
+	} else if p.upgradeDeadline.IsZero() {
+		p.upgradeDeadline = time.Now().Add(upgradeTimeout)
+	}
 	p.controller.Update(time.Now(), r.getLeaderStateLocked(), reports.Replicas, reports.VoterCount)
 	if len(p.waiting) > 0 {
 		r.scheduleDecisionLocked(time.Now())
@@ -161,11 +170,17 @@ func (r *Replica) checkPreconditionsLocked(command statemachine.Command) *apierr
 		return apierror.New(apierror.Unavailable, "shard %d: the request needs log entry version %d, which not every replica "+
 			"is known to support: finish upgrading the nodes", r.id, required)
 	}
-	// An entry of the baseline version would not record the branch.
-	if r.proposer.entryVersion == 0 && statemachine.BeginsBranch(r.GetState(), r.GetRaftStatus().Term) {
-		return apierror.New(apierror.Unavailable, "shard %d: the leader does not know its replicas' log entry version yet", r.id)
+	// An entry of an earlier version would not record the branch.
+	if deadline := r.proposer.upgradeDeadline; r.proposer.entryVersion < statemachine.Version4 && r.beginsBranch() &&
+		(deadline.IsZero() || time.Now().Before(deadline)) {
+		return apierror.New(apierror.Unavailable, "shard %d continues from copies or a recovery, and waits up to %s "+
+			"for every node to record log entry version %d", r.id, upgradeTimeout, statemachine.Version4)
 	}
 	return nil
+}
+
+func (r *Replica) beginsBranch() bool {
+	return statemachine.BeginsBranch(r.GetState(), r.GetRaftStatus().Term)
 }
 
 func (r *Replica) getLeaderStateLocked() admission.LeaderState {

@@ -93,6 +93,8 @@ type proposer struct {
 	mutex        sync.Mutex
 	controller   admission.Controller
 	entryVersion uint8
+	// upgradeDeadline is upgradeTimeout after the first reports since a branch became due, and otherwise zero.
+	upgradeDeadline time.Time
 	// waiting holds the commands that controller has told to wait. decisionTimer fires at nextDecisionAt.
 	waiting        []*Proposal
 	nextDecisionAt time.Time

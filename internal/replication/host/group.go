@@ -129,6 +129,7 @@ func (g *Group) getEnvironment() replica.Environment {
 		LongestSyncTicks:   h.slowness.longestSyncTicks.Load(),
 		IsLogNew:           h.startup.isLogNew,
 		IsLogCopy:          h.startup.isUnconfirmedCopy.Load(),
+		RequiresBranch:     h.startup.requiresBranch.Load(),
 		ConfirmedBy:        h.startup.getConfirmations(),
 	}
 }

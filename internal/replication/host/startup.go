@@ -30,6 +30,9 @@ type startupCheck struct {
 	// markerMutex guards marker, and is held during its calls.
 	markerMutex sync.Mutex
 	marker      CopyMarker
+	// requiresBranch is set from RequireBranch until removeBranchMarker has returned.
+	requiresBranch     atomic.Bool
+	removeBranchMarker func() error
 	// copyConfirmedBy are those of confirmedBy that have had no newer metadata than this node.
 	copyConfirmedBy atomic.Pointer[map[transport.NodeID]bool]
 
@@ -66,6 +69,9 @@ func (h *Host) HasPassedStartupCheck() bool { return h.startup.isComplete() && h
 func (h *Host) beginStartupCheck() {
 	if h.startup.isUnconfirmedCopy.Load() {
 		h.tasks.Start(h.runCopyCheck)
+	}
+	if h.startup.requiresBranch.Load() {
+		h.tasks.Start(h.runBranchCheck)
 	}
 	nodes := h.collectMemberNodes()
 	h.startup.mutex.Lock()

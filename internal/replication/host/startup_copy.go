@@ -77,7 +77,7 @@ func (g *Group) hasPassedCopyCheck() bool {
 func (g *Group) isBranchPending() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.replica.IsBranchPending()
+	return g.replica.IsBranchPending(g.getEnvironment())
 }
 
 // acceptsMessages reports whether the startup checks let a group receive messages.
@@ -166,12 +166,6 @@ func (h *Host) runCopyCheck(ctx context.Context) {
 			return
 		}
 	}
-	// After a restart without the marker, the first election would not begin a branch.
-	for endTick := h.tick.Load() + startupCheckTicks; h.tick.Load() < endTick && slices.ContainsFunc(h.listGroups(), (*Group).isBranchPending); {
-		if !concurrent.Sleep(ctx, h.config.TickInterval) {
-			return
-		}
-	}
 	if h.ctx.Err() != nil {
 		return // A handshake may have found the copy outdated.
 	}
@@ -189,4 +183,25 @@ func (h *Host) RequireConfirmation(metadata CopyMetadata, marker CopyMarker) {
 	h.startup.metadata, h.startup.marker = metadata, marker
 	h.startup.copyConfirmedBy.Store(&map[transport.NodeID]bool{})
 	h.startup.isUnconfirmedCopy.Store(true)
+}
+
+// runBranchCheck returns once every replica has had a leader.
+func (h *Host) runBranchCheck(ctx context.Context) {
+	for !h.HasPassedStartupCheck() || h.startup.isUnconfirmedCopy.Load() || slices.ContainsFunc(h.listGroups(), (*Group).isBranchPending) {
+		if !concurrent.Sleep(ctx, h.config.TickInterval) {
+			return
+		}
+	}
+	if err := h.startup.removeBranchMarker(); err != nil {
+		h.fail(err)
+		return
+	}
+	h.startup.requiresBranch.Store(false)
+}
+
+// RequireBranch declares that another history may have continued from the log, so that a group's first election
+// must begin a branch. removeMarker is called once every replica has had a leader. Call it before StartGroup.
+func (h *Host) RequireBranch(removeMarker func() error) {
+	h.startup.removeBranchMarker = removeMarker
+	h.startup.requiresBranch.Store(true)
 }

@@ -37,6 +37,8 @@ type Environment struct {
 	// IsLogNew means that this process created the log. IsLogCopy means that the
 	// log is known to be a copy, which some replica's voters have yet to confirm.
 	IsLogNew, IsLogCopy bool
+	// RequiresBranch means that the log is a copy, confirmed or not, on which some replica has had no leader.
+	RequiresBranch bool
 	// ConfirmedBy holds the peers that have found the log current.
 	ConfirmedBy map[transport.NodeID]bool
 }

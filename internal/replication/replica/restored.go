@@ -59,7 +59,7 @@ func (r *Replica) skipTerms(m *raftpb.Message) {
 	switch {
 	case r.restored.hasSkippedTerms || r.softState.Lead != raft.None:
 		return
-	case r.IsBranchPending():
+	case r.IsBranchPending(r.environment):
 		minStep = lineage.BranchTermGap
 	case r.environment.IsLogNew || len(r.excludeConfirmed(r.listVoterNodes(), r.environment)) == 0:
 		return
@@ -73,8 +73,10 @@ func (r *Replica) skipTerms(m *raftpb.Message) {
 // chooseTermStep returns a random number from 1 to 2 times minStep.
 func (r *Replica) chooseTermStep(minStep uint64) uint64 { return minStep + r.random.Uint64N(minStep) }
 
-// IsBranchPending reports whether the log is a confirmed copy that has had no leader yet.
-func (r *Replica) IsBranchPending() bool { return r.HasPassedCopyCheck() && r.getLastLeaderTick() == 0 }
+// IsBranchPending reports whether the log is a copy that has had no leader yet.
+func (r *Replica) IsBranchPending(environment Environment) bool {
+	return environment.RequiresBranch && r.getLastLeaderTick() == 0
+}
 
 // isUnconfirmedCopy means that the replica neither sends nor receives. Any voter that has not
 // confirmed the log may be the only witness of a vote or an append that the copy lacks.

@@ -1,6 +1,9 @@
 package dataservice
 
-import "github.com/lagbound/lagbound/internal/replication/transport"
+import (
+	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+)
 
 // getEntryVersion returns the newest version of log entries that node applies, or 0
 // if it is unknown. A report takes precedence over the recorded version, which a
@@ -10,8 +13,10 @@ func (e *reportExchange) getEntryVersion(node transport.NodeID, peer *peerReport
 	if replicas := peer.report.GetReplicas(); len(replicas) > 0 {
 		return replicas[0].GetEntryVersion()
 	}
-	if !peer.wasPolled {
+	recorded := e.service.data.Load().GetRecordedEntryVersion(node)
+	// No earlier release starts on the directory of a node that has recorded Version4.
+	if !peer.wasPolled && recorded < statemachine.Version4 {
 		return 0
 	}
-	return e.service.data.Load().GetRecordedEntryVersion(node)
+	return recorded
 }

@@ -20,9 +20,9 @@ const (
 	minVersionGap   = 1 << 24
 )
 
-// computeBranchGap spreads the random part of term over the numbers below recoveryGap.
-func computeBranchGap(term uint64) uint64 {
-	return xxhash.Sum64(binary.BigEndian.AppendUint64(nil, term)) % recoveryGap
+// computeBranchGap spreads the random part of a term or a seed over the numbers below recoveryGap.
+func computeBranchGap(random uint64) uint64 {
+	return xxhash.Sum64(binary.BigEndian.AppendUint64(nil, random)) % recoveryGap
 }
 
 // BeginsBranch reports whether the next entry of the leader of term is the first after a recovery or a start on copies.
@@ -33,8 +33,14 @@ func BeginsBranch(state *store.ShardState, term uint64) bool {
 // advanceBranch keeps the histories that continue one state from giving out the same versions and feed sequences.
 // It precedes advanceClock. Versions skip only when commands may give one out, because a skip ends a restore.
 func (t *transaction) advanceBranch(commands []Command) {
-	if t.header.Version >= Version4 && BeginsBranch(t.state, t.header.Term) {
+	switch {
+	case t.header.Version < Version4:
+	case BeginsBranch(t.state, t.header.Term):
 		t.state.AddBranch(computeBranchGap(t.header.Term))
+	case t.setsSeed() && t.state.Sequence > 0:
+		// The shard was upgraded. Earlier entries could record no branch, and a history
+		// that continues a copy from before the upgrade may run a release that records none.
+		t.state.AddBranch(computeBranchGap(t.header.ResultSeed))
 	}
 	if len(t.state.Branches) == 0 {
 		return

@@ -35,6 +35,11 @@ func NewResultSeed(state *store.ShardState) uint64 {
 // A shard's seed never changes, and the halves of a split keep it.
 func getSeed(generation store.Generation) uint64 { return generation.Number >> counterBits }
 
+// setsSeed reports whether the entry is the shard's first of Version4 from a leader.
+func (t *transaction) setsSeed() bool {
+	return t.header.ResultSeed != 0 && getSeed(getOpenGeneration(t.state)) == 0
+}
+
 // advanceClock adds the entry's elapsed time, and opens and expires generations.
 // Time counts only between entries of one leader, so the clock may run slow but
 // never fast.
@@ -44,7 +49,7 @@ func (t *transaction) advanceClock() {
 		state.ClockMillis += t.header.ElapsedMillis
 	}
 	state.ClockTerm = t.header.Term
-	if t.header.ResultSeed != 0 && getSeed(getOpenGeneration(state)) == 0 {
+	if t.setsSeed() {
 		openGeneration(state)
 		state.Generations[len(state.Generations)-1].Number |= t.header.ResultSeed << counterBits
 	}
