@@ -2,6 +2,7 @@ package operations
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -59,6 +60,31 @@ func TestReturnToCopiesExpiresOnlyTheCursorsOfUndoneChanges(t *testing.T) {
 				undoneCursors, undoneVersions = append(undoneCursors, laterCursor), append(undoneVersions, versions...)
 				c.Kill()
 			}
+		})
+	}
+}
+
+func TestCopiesWithoutTheirUnconfirmedMarkersRepeatNoVersion(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	c.putRecords("a", 50)
+	copied := c.copyCluster()
+	for _, node := range copied.nodes {
+		copied.overrideCopyCheck(node)
+	}
+	var versions [][]uint64
+	for _, cluster := range []*testCluster{copied, c} {
+		require.NoError(t, cluster.StartNodes())
+		require.NoError(t, cluster.WaitUntilReady(newContext(t)))
+		cluster.putRecords("a", 50)
+		versions = append(versions, cluster.readVersions("a", 50))
+	}
+	for _, version := range versions[0] {
+		require.NotContains(t, versions[1], version)
+	}
+	for _, node := range copied.nodes {
+		waitUntil(t, func(t *assert.CollectT) {
+			require.NoFileExists(t, filepath.Join(node.DataDirectory, "current", "branch-pending"))
 		})
 	}
 }

@@ -51,6 +51,8 @@ type process struct {
 	logBlocker   logBlocker
 	// isApplyDurable makes each Apply flush, as the metadata group's does.
 	isApplyDurable atomic.Bool
+	// isBranchMarkerRemoved is set by the argument of RequireBranch.
+	isBranchMarkerRemoved atomic.Bool
 	// isCrashed ends dials to the port, which a parallel test may reuse. cluster.mutex guards it.
 	isCrashed bool
 }
@@ -246,6 +248,7 @@ func (c *cluster) openProcess(node nodeID) *process {
 	require.NoError(c.t, err)
 	if slices.Contains(c.copiedNodes, node) {
 		p.host.RequireConfirmation(&c.copyMetadata, CopyMarker{Remove: func() error { return nil }})
+		p.host.RequireBranch(func() error { p.isBranchMarkerRemoved.Store(true); return nil })
 	}
 	c.startStoredGroup(p)
 	go p.transport.Serve() //nolint:errcheck // A failure makes the test time out.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 )
@@ -81,6 +82,28 @@ func TestCopiesOfAllVotersConfirmEachOther(t *testing.T) {
 	c.requireAwaitedVoters(1, 3)
 	c.start(3)
 	c.requireAgreement(threeNodes, "value")
+}
+
+func TestConfirmedCopyKeepsItsBranchMarkerUntilItHasALeader(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.write("value")
+	c.crash(threeNodes...)
+	c.copiedNodes = threeNodes
+	c.copyMetadata.isOutdated.Store(true)
+	c.start(threeNodes...)
+	p := c.getProcess(1)
+	c.waitUntil("both voters have answered", func() bool { return len(*p.host.startup.confirmedBy.Load()) == 2 })
+	c.crash(2, 3)
+	c.copyMetadata.isOutdated.Store(false)
+	c.waitUntil("the copy is confirmed", func() bool { _, isConfirmed := p.host.GetCopyStatus(); return isConfirmed })
+	endTick := p.host.tick.Load() + 2*startupCheckTicks
+	c.waitUntil("the startup timeout has passed twice", func() bool { return p.host.tick.Load() > endTick })
+	require.False(t, p.isBranchMarkerRemoved.Load())
+
+	c.copiedNodes = nil
+	c.start(2)
+	c.waitUntil("the marker is removed", p.isBranchMarkerRemoved.Load)
+	require.GreaterOrEqual(t, c.getGroup(1).GetStatus().Term, uint64(lineage.BranchTermGap))
 }
 
 func TestCopyStopsWaitingForARemovedVoter(t *testing.T) {

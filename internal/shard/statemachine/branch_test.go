@@ -60,3 +60,27 @@ func TestEntriesOfEarlierVersionsBeginNoBranch(t *testing.T) {
 	require.Equal(t, []uint64{1<<40 + 1}, s.write("", newDelete("a")).Versions)
 	require.Empty(t, s.state.Branches)
 }
+
+func TestUpgradesOfOneStateSkipDifferentVersionsOnce(t *testing.T) {
+	put := newPriceOperation(record.Put, "a", 1)
+	var versions []uint64
+	for seed := range uint64(2) {
+		s := newTestShard(t)
+		s.header.Version = statemachine.RecoveryVersion
+		s.write("", put)
+		s.header.Version, s.header.ResultSeed = statemachine.Version4, seed+1
+		version := s.write("", put).Versions[0]
+		require.Greater(t, version, uint64(1<<24))
+		require.Equal(t, []uint64{version + 1}, s.write("", put).Versions)
+		require.Len(t, s.state.Branches, 1)
+		versions = append(versions, version)
+	}
+	require.NotEqual(t, versions[0], versions[1])
+}
+
+func TestSeedOfANewShardBeginsNoBranch(t *testing.T) {
+	s := newTestShard(t)
+	s.header.ResultSeed = 1
+	require.Equal(t, []uint64{1}, s.write("", newPriceOperation(record.Put, "a", 1)).Versions)
+	require.Empty(t, s.state.Branches)
+}
