@@ -95,6 +95,7 @@ func startKeywordFixture(t *testing.T, keywordBytes uint64) (*splitFixture, reco
 
 func TestLeaderDefersAllButTheFirstPartOfAWriteWithManyKeywords(t *testing.T) {
 	f, put := startKeywordFixture(t, 10<<10)
+	f.completeUpgrade()
 	write := &peerpb.ShardWrite{Operations: slices.Repeat(put.Append(nil), record.MaxBatchSize)}
 	initial := f.replica.GetState()
 	response, err := f.service.Write(t.Context(), &peerpb.WriteRequest{Writes: []*peerpb.ShardWrite{write}})

@@ -122,7 +122,10 @@ func encodeEmbedding(values ...float32) record.Embedding {
 
 // executeCommand bypasses the check of a split's members, as a leader of release 0.3.0 does.
 func (f *splitFixture) executeCommand(command statemachine.Command) {
-	entry := statemachine.EncodeEntry(statemachine.Header{RecordLimit: 100}, []statemachine.Command{command})
+	f.executeEntry(statemachine.EncodeEntry(statemachine.Header{RecordLimit: 100}, []statemachine.Command{command}))
+}
+
+func (f *splitFixture) executeEntry(entry []byte) {
 	result := make(chan error, 1)
 	f.host.GetGroup(parentID).Propose(entry, func(_ any, err error) { result <- err })
 	require.NoError(f.t, <-result)

@@ -35,6 +35,13 @@ func newPutCommand(t *testing.T) *statemachine.Write {
 	return machinetest.NewWrite(t, "", machinetest.NewOperation(record.Put, "a"))
 }
 
+// completeUpgrade applies the first write of version 4, which skips versions because the fixture's records are older.
+func (f *splitFixture) completeUpgrade() {
+	header := statemachine.Header{Version: statemachine.Version4, ResultSeed: 1}
+	write := machinetest.NewWrite(f.t, "", machinetest.NewOperation(record.Delete, "absent"))
+	f.executeEntry(statemachine.EncodeEntry(header, []statemachine.Command{write}))
+}
+
 func TestFirstEntryGivesTheShardASeedForItsResults(t *testing.T) {
 	f := startWritableFixture(t)
 	require.NotZero(t, statemachine.NewResultSeed(f.replica.GetState()))
@@ -51,6 +58,7 @@ func TestPeerCallAfterItsDeadlineIsNotApplied(t *testing.T) {
 		require.NoError(t, err)
 		return response
 	}
+	f.completeUpgrade()
 	version := f.replica.GetState().Version
 	first := sendPut(&peerpb.Deadline{StartToken: make([]byte, len(f.startToken)), OffsetMs: time.Hour.Milliseconds()})
 	require.Equal(t, apierror.Unavailable, first.Results[0].GetRefusal().GetError().GetCode(), "another process's clock")
@@ -63,6 +71,7 @@ func TestPeerCallAfterItsDeadlineIsNotApplied(t *testing.T) {
 
 func TestAdmittedWriteAfterItsDeadlineIsNotLogged(t *testing.T) {
 	f, write := startWritableFixture(t), newPutCommand(t)
+	f.completeUpgrade()
 	version := f.replica.GetState().Version
 	write.Deadline = time.Now().Add(-time.Millisecond)
 	_, failure := f.replica.Propose(write, false).Wait(t.Context())

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
@@ -78,6 +79,11 @@ func TestSeedChangesNoResult(t *testing.T) {
 			}
 			writes = append(writes, newWrite(t, fmt.Sprint(random.IntN(40)), operations...))
 			unseeded.header.ElapsedMillis, seeded.header.ElapsedMillis = 5000, 5000
+			if step == firstSeededStep {
+				// A late seed begins a branch. With this term, both shards begin the same one.
+				unseeded.header.Term += lineage.BranchTermGap
+				seeded.header.Term += lineage.BranchTermGap
+			}
 			if step >= firstSeededStep {
 				seeded.header.ResultSeed = uint64(step + 1)
 			}
