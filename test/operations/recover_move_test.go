@@ -12,12 +12,16 @@ import (
 
 func TestLostNodesSetTheirDataAsideAcrossAMove(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct{ hasSurvivorMoved, haveLostMoved, returnFirst bool }{
+	for name, test := range map[string]struct{ hasSurvivorMoved, haveLostMoved, returnFirst, keepJoin bool }{
 		"of the survivor":   {hasSurvivorMoved: true},
 		"of the lost nodes": {haveLostMoved: true},
 		"of both":           {hasSurvivorMoved: true, haveLostMoved: true},
 		"of the survivor, which is down when they return": {hasSurvivorMoved: true, returnFirst: true},
 		"of the lost nodes, which return first":           {haveLostMoved: true, returnFirst: true},
+		"of the survivor, which their --join omits":       {hasSurvivorMoved: true, keepJoin: true},
+		"of the survivor, which their --join omits, and which is down when they return": {
+			hasSurvivorMoved: true, returnFirst: true, keepJoin: true,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -33,8 +37,10 @@ func TestLostNodesSetTheirDataAsideAcrossAMove(t *testing.T) {
 				}
 				join += "," + nodes[i].PeerAddress
 			}
-			for _, node := range nodes {
-				node.Arguments = []string{"--join", join[1:]}
+			for i, node := range nodes {
+				if i == 0 || !test.keepJoin {
+					node.Arguments = []string{"--join", join[1:]}
+				}
 			}
 			survivor, lost := nodes[0], nodes[1:]
 			if test.haveLostMoved {

@@ -254,7 +254,9 @@ func (m *Manager) runDiscoveryLoop() {
 					"members", names, "join", m.config.Join)
 			}
 		default:
-			m.addresses.inviter.Store(nil)
+			if inviter := m.addresses.inviter.Swap(nil); inviter != nil {
+				m.inspectMovedSurvivors([]string{*inviter})
+			}
 			m.discoverNodes(m.lifetime, sampleAddresses(m.listOverriddenAddresses()))
 		}
 		if !concurrent.WaitForTick(m.lifetime, interval) {

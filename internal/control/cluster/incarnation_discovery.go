@@ -19,12 +19,16 @@ func (m *Manager) discoverOtherIncarnation(ctx context.Context, state *State, ad
 	isLost := self.isLostTo(peer)
 	isPeerBehind := state.descendsFrom(next) && (state.expectsNode(peer.node) || state.HasDeparted(peer.node.ID))
 	if !isLost && (isPeerBehind || peer.isLostTo(self)) {
+		// A lost node takes an invitation as proof that --join leads to it, but any caller can add to the learned addresses.
+		if self.seeds = m.listSeeds(); peer.isGivenUpBy(self) && peer.mayBeOriginalOf(self) {
+			return newCopyError(address, errors.New("a recovery has given it up, and --join names no node of its cluster"))
+		}
 		// Only the peer can tell whether its own incarnation has continued, so this call just invites it.
 		_, err := m.getAnonymousClient(address).Discover(ctx, m.newDiscoverRequest(state, address))
 		return err
 	}
 	// An invitation shows that a --join leads here by another name.
-	if self.isGivenUpBy(peer) && self.mayBeOriginalOf(peer) && m.addresses.invitingIncarnationID.Load() != next.getIncarnationID() {
+	if self.isGivenUpBy(peer) && self.mayBeOriginalOf(peer) && !m.isInvitedBy(next) {
 		return newCopyError(address, fmt.Errorf("it was recovered without node %s, and its --join names no node of this cluster: "+
 			"if the recovery was meant for this cluster, start this node on an empty directory", self.node.Name))
 	}
@@ -45,12 +49,22 @@ func (m *Manager) discoverOtherIncarnation(ctx context.Context, state *State, ad
 	return nil
 }
 
+func (m *Manager) isInvitedBy(other *State) bool {
+	return m.addresses.invitingIncarnationID.Load() == other.getIncarnationID()
+}
+
 // seekMovedSurvivors lets a metadata leader learn that a silent member has moved, and was recovered without this node.
 func (m *Manager) seekMovedSurvivors() {
 	m.resolveSeeds()
-	current := m.localCopy.current.Load()
-	self, known := inspection{node: m.config.Self, state: current}, append(m.listMemberAddresses(), m.config.Self.PeerAddress)
+	known := append(m.listMemberAddresses(), m.config.Self.PeerAddress)
 	seeds := slices.DeleteFunc(slices.Clone(m.listSeeds()), func(address string) bool { return slices.Contains(known, address) })
+	m.inspectMovedSurvivors(sampleAddresses(seeds))
+}
+
+// inspectMovedSurvivors contacts only those of addresses whose node was recovered without this one, in another incarnation.
+func (m *Manager) inspectMovedSurvivors(addresses []string) {
+	current := m.localCopy.current.Load()
+	self := inspection{node: m.config.Self, state: current}
 	inspect := func(ctx context.Context, address string) (inspection, error) {
 		peer, err := m.inspectAddress(ctx, address)
 		if peer.state != nil && peer.clusterID == current.ClusterID && self.isLostTo(peer) &&
@@ -59,8 +73,8 @@ func (m *Manager) seekMovedSurvivors() {
 		}
 		return peer, err
 	}
-	if _, err := callInParallel(m.lifetime, 4*callTimeout, sampleAddresses(seeds), inspect); err != nil {
-		m.config.Logger.Debug("an address of --join leads to no survivor", "error", err)
+	if _, err := callInParallel(m.lifetime, 4*callTimeout, addresses, inspect); err != nil {
+		m.config.Logger.Debug("an address leads to no survivor", "error", err)
 	}
 }
 
@@ -133,7 +147,7 @@ func (m *Manager) checkMayFollow(ctx context.Context, state *State, peer inspect
 	case m.isDetached() && !hasDeparted || next.hasRecordedAddress(m.config.Self):
 		return nil
 	// Lost nodes may have elected a leader among themselves.
-	case m.hasLeaderContact() && !isSurvivorExpected && (!isLost || !isSeed || !hasStamp),
+	case m.hasLeaderContact() && !isSurvivorExpected && (!isLost || !isSeed && !m.isInvitedBy(next) || !hasStamp),
 		isDescendant && state.Version >= next.Incarnations[len(state.Incarnations)].FirstVersion:
 		return errors.New("both have a metadata group")
 	case next.FindNode(peer.node.ID) == nil:

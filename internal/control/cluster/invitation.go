@@ -52,7 +52,9 @@ func (m *Manager) acceptsInvitation(inviter string) bool {
 	}
 	state := member.state
 	// A copy of the cluster has the same node IDs, but not this node's address.
-	isExpected := state != nil && m.isMemberAddress(state.State, m.config.Self.PeerAddress, m.config.Self)
+	// A survivor that has moved has no address for a lost node, and invites those of its --join.
+	isExpected := state != nil &&
+		(state.isVacantName(m.config.Self.Name) || m.isMemberAddress(state.State, m.config.Self.PeerAddress, m.config.Self))
 	if isExpected && m.config.WasMemberOf != nil && m.config.WasMemberOf(state.State) {
 		return true
 	}

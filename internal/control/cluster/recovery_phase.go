@@ -35,6 +35,12 @@ func computeVacantID(lost transport.NodeID) transport.NodeID {
 	return transport.NodeID(record.NewKey(fmt.Sprintf("vacant-%d", uint64(lost))).Hash() | 1)
 }
 
+// isVacantName reports whether name is that of a lost node which has no replacement yet.
+func (s *State) isVacantName(name string) bool {
+	node := s.FindNodeByName(name)
+	return node != nil && s.hasFinishedRecovery([]transport.NodeID{node.ID})
+}
+
 // hasFinishedRecovery reports whether a recovery has left each of ids in the position of a lost node.
 func (s *State) hasFinishedRecovery(ids []transport.NodeID) bool {
 	for _, id := range ids {
