@@ -55,6 +55,22 @@ func TestOriginalIgnoresARecoveredCopyInItsJoin(t *testing.T) {
 	})
 }
 
+func TestRecoveredCopyInvitesNoOriginalAtALearnedAddress(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, statemachine.Version4)
+		copied, original := c.startCopy(2).nodes[0], c.nodes[2]
+		recovered := copied.GetState().Clone()
+		recovered.Nodes = []Node{*recovered.FindNode(copied.self.ID)}
+		recovered.LostNodes = []transport.NodeID{c.nodes[1].self.ID, original.self.ID}
+		peer, err := copied.inspectAddress(c.newContext(), original.self.PeerAddress)
+		require.NoError(t, err)
+		err = copied.discoverOtherIncarnation(c.newContext(), recovered, peer.address, peer)
+		require.False(t, original.isInvitedBy(recovered))
+		require.ErrorContains(t, err, "--join names no node of its cluster")
+	})
+}
+
 func TestCopyWithoutAnIncarnationIsNoNodeThatMissedAMove(t *testing.T) {
 	t.Parallel()
 	moved := &State{Nodes: []Node{{ID: 1}}, Incarnations: []Incarnation{{ID: 5}}}
