@@ -16,7 +16,7 @@ That covers the nodes that the survivor never knew ([L31](bug-L31-recover-unknow
 | none, or the same | yes | none, as without a move |
 | none, or the same | no | a stamp is required, and the survivor has it |
 | another | yes | the survivor has any stamp, and its old address is vacant; with a leader, a stamp is required |
-| another | no | the same, but a stamp and the absence of a leader are required |
+| another | no | the same, but a stamp is required, and with a leader an [invitation](bug-L74-lost-leader-ignores-invitation.md) |
 
 A survivor invites the lost nodes that its own `--join` names. A metadata leader with a silent member inspects the addresses of `--join`,
 because lost nodes that have elected a leader run no discovery. An emptied node waits for the other lost nodes in its `--join`, and does not exit.
