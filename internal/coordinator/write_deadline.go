@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -43,7 +44,8 @@ func (c *leaderClocks) convertDeadline(node transport.NodeID, deadline time.Time
 		return &peerpb.Deadline{}
 	}
 	reading := stored.(clockReading)
-	offset := deadline.Sub(reading.receivedAt)
+	// A reading from after a suspend of this machine must not extend an earlier deadline.
+	offset := -concurrent.GetElapsedTime(deadline, reading.receivedAt)
 	offset -= offset.Abs() / clockDriftDivisor
 	return &peerpb.Deadline{StartToken: reading.startToken, OffsetMs: offset.Milliseconds()}
 }

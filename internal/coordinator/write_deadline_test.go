@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent/clocktest"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -32,4 +33,15 @@ func TestDelayedClockReadingDoesNotExtendADeadline(t *testing.T) {
 	}
 	_, hasPassed = clocks.convertDeadline(1, time.Now().Add(-time.Second)).ToTime()
 	require.True(t, hasPassed)
+}
+
+func TestDeadlinePassesDuringASuspendOfTheCoordinator(t *testing.T) {
+	var clocks leaderClocks
+	clocks.recordReading(1, peerpb.NewStartToken(t.Context()))
+	// The write arrived before a suspend of 2 hours, or before a backward step of the wall clock.
+	for offset, expected := range map[time.Duration]bool{-2 * time.Hour: true, 2 * time.Hour: false} {
+		deadline := clocktest.ShiftWallClock(t, time.Now(), offset).Add(time.Hour)
+		_, hasPassed := clocks.convertDeadline(1, deadline).ToTime()
+		require.Equal(t, expected, hasPassed, "offset %s", offset)
+	}
 }

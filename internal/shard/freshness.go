@@ -30,14 +30,8 @@ type barrier struct {
 	sequence uint64
 }
 
-// getElapsedTime includes a suspend of the machine, which stops only the monotonic clock.
-// A wrong wall clock can only overstate the result, which costs a barrier.
-func getElapsedTime(start, end time.Time) time.Duration {
-	return max(end.Sub(start), end.Round(0).Sub(start.Round(0)))
-}
-
 func isWithinBound(coveredAt, now time.Time, lagBound time.Duration) bool {
-	return getElapsedTime(coveredAt, now).Seconds() < clockRateMargin*lagBound.Seconds()
+	return concurrent.GetElapsedTime(coveredAt, now).Seconds() < clockRateMargin*lagBound.Seconds()
 }
 
 // freshness tracks the latest barrier that the index has reached.
@@ -56,7 +50,7 @@ type freshness struct {
 func (f *freshness) add(completed barrier, spacing time.Duration) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if getElapsedTime(f.latestAt, completed.sentAt) >= spacing && !completed.sentAt.Before(f.latestAt) {
+	if concurrent.GetElapsedTime(f.latestAt, completed.sentAt) >= spacing && !completed.sentAt.Before(f.latestAt) {
 		const maxPendingCount = 4 * barriersPerBound
 		f.pending = append(f.pending[max(len(f.pending)-maxPendingCount, 0):], completed)
 		f.latestAt = completed.sentAt

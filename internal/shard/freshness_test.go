@@ -1,21 +1,21 @@
 package shard
 
 import (
+	"log/slog"
 	"testing"
 	"time"
-	"unsafe"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-)
 
-// shiftWallClock changes only the wall reading of now, for which package time has no function.
-func shiftWallClock(t *testing.T, now time.Time, offset time.Duration) time.Time {
-	shifted := now.Add(offset)
-	(*[2]int64)(unsafe.Pointer(&shifted))[1] -= int64(offset)
-	require.Zero(t, shifted.Sub(now))
-	require.Equal(t, offset, shifted.Round(0).Sub(now.Round(0)))
-	return shifted
-}
+	"github.com/lagbound/lagbound/internal/base/concurrent/clocktest"
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/builder"
+	"github.com/lagbound/lagbound/internal/storage/store"
+)
 
 func TestBarrierAgesDuringASuspend(t *testing.T) {
 	const lagBound = time.Hour
@@ -27,11 +27,39 @@ func TestBarrierAgesDuringASuspend(t *testing.T) {
 	beforeSuspend := time.Now()
 	f.add(barrier{beforeSuspend, 1}, time.Minute)
 	require.True(t, isServing(1, beforeSuspend))
-	require.False(t, isServing(1, shiftWallClock(t, beforeSuspend.Add(lagBound), -lagBound)))
+	require.False(t, isServing(1, clocktest.ShiftWallClock(t, beforeSuspend.Add(lagBound), -lagBound)))
 
-	afterSuspend := shiftWallClock(t, beforeSuspend.Add(time.Second), lagBound)
+	afterSuspend := clocktest.ShiftWallClock(t, beforeSuspend.Add(time.Second), lagBound)
 	require.False(t, isServing(1, afterSuspend))
 	f.add(barrier{afterSuspend, 2}, time.Minute)
 	require.False(t, isServing(1, afterSuspend))
 	require.True(t, isServing(2, afterSuspend))
+}
+
+// startReadyFeed returns the feed of an empty shard, once its index is ready.
+func startReadyFeed(t *testing.T) *builder.Feed {
+	filesystem, logger := vfs.NewMem(), slog.New(slog.DiscardHandler)
+	base, err := store.Open(store.Config{FS: filesystem, Directory: "/store", MemtableBytes: 1 << 20, CacheBytes: 1 << 20, Logger: logger})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, base.Close()) })
+	schema, err := record.NewSchema(2, vector.Cosine, record.DefaultFieldTypes)
+	require.NoError(t, err)
+	indexBuilder := builder.New(builder.Config{
+		FS: filesystem, CheckpointPath: "/checkpoint", Store: base, Logger: logger,
+		Index: index.Config{Schema: schema, Budget: memory.NewBudget("index", 32<<20), Workers: 1},
+	})
+	feed := indexBuilder.Attach(&store.ShardState{ID: 1, Range: record.FullRange})
+	indexBuilder.Start()
+	t.Cleanup(indexBuilder.Close)
+	require.Eventually(t, func() bool { return feed.GetProgress().Ready }, time.Minute, time.Millisecond)
+	return feed
+}
+
+func TestReplicaServesOnlyAfterABarrierThatFollowsASuspend(t *testing.T) {
+	const lagBound = time.Hour
+	replica := &Replica{feed: startReadyFeed(t), set: &Set{config: Config{LagBound: lagBound}}}
+	replica.freshness.add(barrier{sentAt: clocktest.ShiftWallClock(t, time.Now(), -lagBound)}, 0)
+	require.False(t, replica.GetIndexStatus().Serving)
+	replica.freshness.add(barrier{sentAt: time.Now()}, time.Minute)
+	require.True(t, replica.GetIndexStatus().Serving)
 }

@@ -39,6 +39,12 @@ func GetTickDelay(interval time.Duration) time.Duration {
 	return delay
 }
 
+// GetElapsedTime includes a suspend of the machine, which stops only the monotonic clock.
+// A wrong wall clock can only overstate the result.
+func GetElapsedTime(start, end time.Time) time.Duration {
+	return max(end.Sub(start), end.Round(0).Sub(start.Round(0)))
+}
+
 // AcquireWithin acquires weight from available, and reports false if timeout
 // elapses or ctx ends first. It does not allocate unless it has to wait.
 func AcquireWithin(ctx context.Context, available *semaphore.Weighted, weight int64, timeout time.Duration) bool {

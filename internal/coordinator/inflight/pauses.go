@@ -43,10 +43,11 @@ func (d *pauseDetector) recordRunning() (resumedAt time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := time.Now()
-	if now.Sub(d.runningAt) > maxSocketWait {
+	gap := concurrent.GetElapsedTime(d.runningAt, now)
+	if gap > maxSocketWait {
 		d.resumedAt = now
 	}
-	if now.Sub(d.runningAt) > minShortPause {
+	if gap > minShortPause {
 		if d.runningAt.Sub(d.shortPauseEnd) > backlogDuration {
 			d.shortPauseStart = d.runningAt
 		}

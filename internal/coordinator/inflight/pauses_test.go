@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent/clocktest"
 )
 
 func TestOnlyTheRetryOfARefusedCallIgnoresEarlierPauses(t *testing.T) {
@@ -23,4 +25,10 @@ func TestOnlyTheRetryOfARefusedCallIgnoresEarlierPauses(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestSuspendOfTheMachineIsAPause(t *testing.T) {
+	beforeSuspend := clocktest.ShiftWallClock(t, time.Now(), -time.Hour)
+	socket := &acceptedSocket{pauses: &pauseDetector{runningAt: beforeSuspend}, openedAfter: beforeSuspend}
+	require.ErrorContains(t, CheckSocket(WithSocket(t.Context(), socket)), "may be outdated")
 }
