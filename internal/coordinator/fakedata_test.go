@@ -47,6 +47,8 @@ type fakeData struct {
 	// countFacet, if not nil, answers a request for one facet in place of realIndex.
 	countFacet func(*fakeServer, *peerpb.Facet) *peerpb.FacetCounts
 
+	// searchDelay is how long a search waits for its index.
+	searchDelay time.Duration
 	// distanceNoise is the largest error of a graph search's distances.
 	distanceNoise float32
 	// errorMargin is that of each approximate scan.

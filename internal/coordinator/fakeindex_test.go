@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/base/wire"
@@ -72,6 +73,9 @@ func (s *fakeServer) Count(ctx context.Context, message *peerpb.CountRequest) (*
 
 // Search gives exact scans lower bounds that are loose enough to scramble the order.
 func (s *fakeServer) Search(ctx context.Context, message *peerpb.SearchRequest) (*peerpb.SearchResponse, error) {
+	if !concurrent.Sleep(ctx, s.data.searchDelay) {
+		return nil, ctx.Err()
+	}
 	return serveCall(ctx, s, message, func(response *peerpb.SearchResponse) {
 		if message.Grouping != nil && s.data.realIndex != nil {
 			s.searchGroups(message, response)

@@ -17,7 +17,7 @@ import (
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
-// exactSearchTimeout bounds one scan of a node's rows.
+// exactSearchTimeout bounds one scan of a node's rows, after its wait for the index.
 const exactSearchTimeout = time.Minute
 
 // searchRanking ranks records by distance. It is immutable during a search.
@@ -114,7 +114,7 @@ func (s *session) newSearchCollector(ranking *searchRanking, withEmbedding bool)
 	}
 	if ranking.Exact {
 		// A longer list costs little beside a second scan of every row.
-		collector.firstScanLimit, collector.callTimeout = 8*ranking.rerankCount, exactSearchTimeout
+		collector.firstScanLimit, collector.callTimeout = 8*ranking.rerankCount, s.indexTimeout+exactSearchTimeout
 	} else {
 		// With like_id, the nearest candidate is always rejected.
 		collector.readsOnlyNearTies = ranking.Ef <= planner.DefaultEf && ranking.LikeID == "" && ranking.Grouping == nil

@@ -201,3 +201,20 @@ func TestOnlyTheClientsEfLimitsWidening(t *testing.T) {
 		})
 	}
 }
+
+func TestStrongExactSearchWaitsForTheLagBound(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		state := *f.metadata.state.Load()
+		state.Version, state.LagBound = state.Version+1, 2*exactSearchTimeout
+		f.metadata.state.Store(&state)
+		f.mustWrite(newPut("a", 1, 1, 0, 0, 0))
+		f.change(func(data *fakeData) { data.searchDelay = state.LagBound })
+		response, err := f.Search(t.Context(), &lagboundv1.SearchRequest{
+			Embedding: make([]float32, 4), Exact: true, Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG,
+		})
+		require.NoError(t, err)
+		require.Len(t, response.Records, 1)
+	})
+}

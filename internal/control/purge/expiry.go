@@ -42,8 +42,6 @@ func NewExpiry(field string, intervalSeconds uint64, dailyAt string) (cluster.Ex
 // SetExpiry replaces the schedule, and returns it as stored. The zero Expiry
 // removes it. A purge that is running continues.
 func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster.Expiry, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	// A removal needs no clocks, so that it works before a recovered cluster has the nodes to start a purge.
 	var now time.Time
 	if expiry.Field != "" {
@@ -59,11 +57,18 @@ func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster
 		}
 		check.saveResult(&expiry, now)
 	}
-	state, err := m.cluster.Update(ctx, func(state *cluster.State) error { return replaceExpiry(state, expiry, now) })
+	state, err := m.updateState(ctx, func(state *cluster.State) error { return replaceExpiry(state, expiry, now) })
 	if err != nil {
 		return cluster.Expiry{}, apierror.From(err, apierror.OutcomeUnknown)
 	}
 	return state.Expiry, nil
+}
+
+// updateState has its own timeout, because the check that precedes it takes as long as the indexes lag.
+func (m *Manager) updateState(ctx context.Context, mutate func(*cluster.State) error) (*cluster.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return m.cluster.Update(ctx, mutate)
 }
 
 // replaceExpiry keeps the results of earlier checks if the field stays the same.
@@ -119,8 +124,6 @@ func (m *Manager) superviseExpiry(ctx context.Context) {
 }
 
 func (m *Manager) startDueExpiry(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	// The state precedes the clock readings, so that a delay cannot make its schedule seem ahead of them.
 	checked := m.cluster.GetState()
 	now, upperTime, err := m.readMajorityTimes(ctx)
@@ -134,7 +137,7 @@ func (m *Manager) startDueExpiry(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = m.cluster.Update(ctx, func(state *cluster.State) error {
+	_, err = m.updateState(ctx, func(state *cluster.State) error {
 		if state.Expiry != checked.Expiry || state.Restore != checked.Restore {
 			return nil // The next poll checks the new schedule or records.
 		}
@@ -154,7 +157,7 @@ func isScheduleAhead(expiry *cluster.Expiry, unixSeconds int64) bool {
 
 // rewindExpiry replaces the NextRunAt that clocks which were ahead have left, unless the schedule differs from expected.
 func (m *Manager) rewindExpiry(ctx context.Context, expected cluster.Expiry, now time.Time) error {
-	_, err := m.cluster.Update(ctx, func(state *cluster.State) error {
+	_, err := m.updateState(ctx, func(state *cluster.State) error {
 		if state.Expiry == expected {
 			state.Expiry.ScheduleAfter(now)
 		}
@@ -176,6 +179,8 @@ func (m *Manager) readMajorityTimes(ctx context.Context) (lower, upper time.Time
 	if state == nil {
 		return lower, upper, apierror.New(apierror.Unavailable, "the node is not in an initialized cluster")
 	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
 	reports := m.cluster.CollectReports(ctx)
 	var times []int64
 	for _, node := range state.Nodes {

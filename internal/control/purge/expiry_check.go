@@ -37,6 +37,9 @@ func (c expiryCheck) saveResult(expiry *cluster.Expiry, now time.Time) {
 // checkValues refuses a field if more than half of its positive values had passed at checkedAt,
 // or have at now if checkedAt is 0. Such a field is likely a price or a creation time.
 func (m *Manager) checkValues(ctx context.Context, field record.Field, checkedAt int64, now time.Time) (expiryCheck, error) {
+	// Each of the two counts may wait for the lag bound.
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout+2*m.cluster.GetState().LagBound)
+	defer cancel()
 	cutoff := cmp.Or(checkedAt, now.Unix())
 	passedCount, err := m.countByFilter(ctx, newIntervalFilter(field, 0, cutoff))
 	if err != nil {
@@ -81,7 +84,9 @@ func (m *Manager) checkDuePurge(ctx context.Context, state *cluster.State, now t
 // checkNewField returns a refusal as an error. It leaves two cases to checkDuePurge: the
 // field of a schedule that is not suspended, and any field during a restore.
 func (m *Manager) checkNewField(ctx context.Context, name string, now time.Time) (expiryCheck, error) {
-	state, err := m.cluster.Refresh(ctx)
+	refreshContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	state, err := m.cluster.Refresh(refreshContext)
 	if err != nil {
 		return expiryCheck{}, apierror.From(err, apierror.Unavailable)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -95,7 +96,10 @@ func (c *clockCluster) CollectReports(context.Context) map[transport.NodeID]*pee
 	return c.reports
 }
 
-func (c *clockCluster) Update(_ context.Context, mutate func(*cluster.State) error) (*cluster.State, error) {
+func (c *clockCluster) Update(ctx context.Context, mutate func(*cluster.State) error) (*cluster.State, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	return c.state, mutate(c.state)
 }
 
@@ -207,5 +211,24 @@ func TestExpiryContinuesAfterFastClocksAreCorrected(t *testing.T) {
 		superviseExpiry()
 		c.finishPurge(t)
 		require.Equal(t, []int64{trueTime + 90}, c.values)
+	})
+}
+
+func TestExpiryStartsWhileTheIndexesLagWithinALongBound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		manager, c := newClockCluster(100)
+		c.state.LagBound, c.values = time.Hour, []int64{99, 200, 300}
+		manager.countByFilter = func(ctx context.Context, filter record.Filter) (uint64, error) {
+			if !concurrent.Sleep(ctx, c.state.LagBound) {
+				return 0, ctx.Err()
+			}
+			return c.countByFilter(ctx, filter)
+		}
+		_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: 1})
+		require.NoError(t, err)
+		c.reports[1].UnixSeconds++
+		require.NoError(t, manager.startDueExpiry(t.Context()))
+		c.finishPurge(t)
+		require.Equal(t, []int64{200, 300}, c.values)
 	})
 }

@@ -48,13 +48,9 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 			return nil, apierror.New(apierror.Unavailable, "this node has no replica of shard %d", id)
 		}
 	}
-	errs := make([]error, len(replicas))
-	concurrent.RunParallel(len(replicas), func(i int) {
-		// The barrier names the cause if the replica is cut off from its leader.
-		if _, errs[i] = replicas[i].ReadBarrier(ctx); errs[i] == nil {
-			_, errs[i] = replicas[i].WaitForIndex(ctx, true, 0)
-		}
-	})
+	errs, sequences := make([]error, len(replicas)), make([]uint64, len(replicas))
+	// The barrier names the cause if the replica is cut off from its leader.
+	concurrent.RunParallel(len(replicas), func(i int) { sequences[i], errs[i] = replicas[i].ReadBarrier(ctx) })
 	if err := errors.Join(errs...); err != nil {
 		return nil, apierror.From(err, apierror.Unavailable)
 	}
@@ -66,7 +62,7 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 	var sources []builder.VerifySource
 	var ranges []record.Range
 	for i, replica := range replicas {
-		// The snapshot would expire while its task waits for a worker.
+		// The snapshot would expire during the wait for the index, or while its task waits for a worker.
 		snapshot, err := replica.TakeChecksumSnapshot(request.GetChecksumId())
 		if err != nil {
 			return nil, apierror.From(err, apierror.Unavailable)
@@ -80,6 +76,10 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 				checksum.Checksum, err = snapshot.ComputeChecksum(order, visit)
 				return errors.Join(err, closeSnapshot())
 			}})
+	}
+	concurrent.RunParallel(len(replicas), func(i int) { _, errs[i] = replicas[i].WaitForIndex(ctx, false, sequences[i]) })
+	if err := errors.Join(errs...); err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
 	}
 	// The check of the index's structure outlasts ctx. Retries wait here, where ctx frees their snapshots.
 	if err := s.verification.Acquire(ctx, 1); err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
@@ -57,4 +58,21 @@ func TestVerifyDoesNotOmitTheChildOfALaterSplit(t *testing.T) {
 	_, err := f.service.Verify(t.Context(), &peerpb.VerifyRequest{ChecksumId: 1, ShardIds: []uint64{parentID}})
 	require.ErrorContains(t, err, "shard 1 was split after its checksum")
 	require.NoError(t, f.verifyWithin(waitTimeout, 2))
+}
+
+// A snapshot that is not claimed expires sooner than the longest lag bound.
+func TestVerifyClaimsItsSnapshotBeforeItWaitsForTheIndex(t *testing.T) {
+	f := allowWrites(startFixtureWithLagBound(t, time.Hour))
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer failpoint.SetHook(func(name string) {
+		if name == "builder/before-apply" {
+			<-ctx.Done()
+		}
+	})()
+	defer cancel()
+	_, failure := f.replica.Propose(newPutCommand(t), false).Wait(ctx)
+	require.Nil(t, failure)
+	_, err := f.service.Verify(ctx, &peerpb.VerifyRequest{ChecksumId: 1, ShardIds: []uint64{parentID}})
+	require.ErrorContains(t, err, "has no snapshot for checksum 1")
+	require.NoError(t, ctx.Err())
 }
