@@ -196,6 +196,12 @@ func TestDivergedLeaderIsReplaced(t *testing.T) {
 	c.waitForDisputes(altered, intact)
 	c.waitForLeadership(altered)
 	require.Zero(t, countRemovals(t, altered)+countRemovals(t, intact))
+	for _, request := range [][3]string{{"GET", "/v1/records/a0"}, {"POST", "/v1/query", "{}"}, {"POST", "/v1/count", "{}"}} {
+		waitUntil(t, func(t *assert.CollectT) {
+			_, body := c.sendRequest(request[0], intact.GetURL(request[1]), "", request[2])
+			require.Contains(t, body, "no majority of its shard agrees", "the absent node must not hide the dispute")
+		})
+	}
 
 	require.NoError(t, absent.Start())
 	c.requireReplaced(altered, 2*alteredRecordCount)

@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -222,7 +223,27 @@ func (g *Gather[T]) handleRefusals(ctx context.Context, part Part[T], refusals [
 	} else {
 		result.merge(g.handleFailure(ctx, refused, excluded, cause))
 	}
+	addRefusalMessages(result.failures, refusals)
 	return result
+}
+
+// addRefusalMessages prepends a replica's reason to the failures of its range. Those have the error
+// of the node that was asked last, which is usually one that is down.
+func addRefusalMessages(failures []Failure, refusals []*peerpb.Refusal) {
+	if len(failures) == 0 {
+		return
+	}
+	messages := make(map[record.Range]string, len(refusals))
+	for _, refusal := range refusals {
+		messages[refusal.Range.ToRange()] = refusal.GetError().GetMessage()
+	}
+	for i, failure := range failures {
+		if message := messages[failure.Range]; !strings.Contains(failure.Error.Message, message) {
+			combined := *failure.Error
+			combined.Message = message + "; " + combined.Message
+			failures[i].Error = &combined
+		}
+	}
 }
 
 // runHedge returns the outcome that should replace a slow call. If other
