@@ -10,6 +10,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -133,7 +136,15 @@ func TestPurgeIsRetriedAtANodeThatStallsRepeatedly(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 1})
 	node, ctx := c.nodes[0], newContext(t)
+	channel, err := grpc.NewClient(node.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer channel.Close()
+	stub := lagboundv1.NewLagboundClient(channel)
 	createPurges := func() {
+		waitUntil(t, func(collect *assert.CollectT) {
+			_, err := stub.CreatePurge(ctx, &lagboundv1.CreatePurgeRequest{Filter: client.Filter{"seller": client.Equal("c")}})
+			require.NoError(collect, err, "a gRPC call without a key")
+		})
 		_, err := c.client.CreatePurge(ctx, &lagboundv1.CreatePurgeRequest{Filter: client.Filter{"seller": client.Equal("a")}})
 		require.NoError(t, err)
 		waitUntil(t, func(collect *assert.CollectT) {
@@ -141,7 +152,19 @@ func TestPurgeIsRetriedAtANodeThatStallsRepeatedly(t *testing.T) {
 			require.Equal(collect, http.StatusOK, status, response)
 		})
 	}
-	createPurges() // This opens both connections.
+	createPurges() // This opens the connections.
+	// A refusal must not end another call on the connection of stub.
+	health, err := healthpb.NewHealthClient(channel).Watch(ctx, &healthpb.HealthCheckRequest{})
+	require.NoError(t, err)
+	watchErrors := make(chan error, 1)
+	go func() {
+		for {
+			if _, err := health.Recv(); err != nil {
+				watchErrors <- err
+				return
+			}
+		}
+	}()
 	stallNode := func() {
 		assert.NoError(t, node.Signal(syscall.SIGSTOP))
 		time.Sleep(600 * time.Millisecond)
@@ -158,4 +181,5 @@ func TestPurgeIsRetriedAtANodeThatStallsRepeatedly(t *testing.T) {
 	defer stalls.Wait()
 	defer cancel()
 	createPurges()
+	require.Empty(t, watchErrors)
 }

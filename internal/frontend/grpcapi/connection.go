@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"runtime"
+	"sync/atomic"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -101,6 +102,9 @@ type connection struct {
 	readBytes    int
 	// hasBacklog is set if the latest read filled its buffer.
 	hasBacklog bool
+	// needsGoAway is set by a call, and hasSentGoAway by the one goroutine that writes.
+	needsGoAway   atomic.Bool
+	hasSentGoAway bool
 }
 
 func getConnection(ctx context.Context) *connection {

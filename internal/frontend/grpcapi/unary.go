@@ -74,7 +74,8 @@ func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
 			return err
 		}
 	}
-	if m.role == auth.Admin || m.class == inflight.Control {
+	isAdministrative := m.role == auth.Admin || m.class == inflight.Control
+	if isAdministrative {
 		ctx = request.WithAdminKeys(ctx, metadata.ValueFromIncomingContext(ctx, lagboundv1.IdempotencyKeyHeader))
 	}
 	reservation, err := m.server.limiter.Admit(ctx, m.class)
@@ -84,6 +85,9 @@ func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
 	c := &call{server: m.server, connection: getConnection(ctx), reservation: reservation}
 	response, err := m.invoke(ctx, service, c)
 	if err != nil {
+		if isAdministrative {
+			c.connection.drainIfPaused(ctx, err)
+		}
 		c.release()
 		return err
 	}
