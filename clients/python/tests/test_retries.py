@@ -191,6 +191,29 @@ def test_verify_outlasts_the_timeout_at_a_responsive_endpoint(proxy: FaultProxy)
         assert proxied.verify()
 
 
+def test_wait_for_an_index_outlasts_attempts_at_a_responsive_endpoint(proxy: FaultProxy) -> None:
+    with Client(proxy.address, attempt_timeout=0.5) as proxied:
+        proxy.faults = ["await_health_checks"]
+        proxied.count()  # No node has responded yet.
+        for send_request in (
+            proxied.count,
+            lambda: proxied.query(consistency="strong"),
+            lambda: proxied.preview_purge({"seller": "a"}),
+        ):
+            proxy.faults = ["silent", "await_health_checks"]
+            send_request()
+
+
+def test_wait_for_an_index_ends_at_the_timeout(proxy: FaultProxy) -> None:
+    # The last element keeps the proxy answering health checks.
+    proxy.faults = ["silent"] * 10 + ["forward"]
+    with (
+        Client(proxy.address, timeout=2, attempt_timeout=0.5) as proxied,
+        pytest.raises(lagbound.UnavailableError),
+    ):
+        proxied.count()
+
+
 def test_reads_are_retried_and_reuse_connection(proxy: FaultProxy) -> None:
     proxy.faults = ["drop_response", "overload", "forward"]
     with Client(proxy.address) as proxied:

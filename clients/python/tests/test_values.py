@@ -103,3 +103,12 @@ def test_value_of_an_enum_member_is_checked(value: object) -> None:
 
     with pytest.raises(lagbound.InvalidArgumentError, match="payload"):
         encode_json({"payload": Limit.DEFAULT})
+
+
+@pytest.mark.parametrize("unit", ["15ns", "ns", "s", "3M", "Y"])
+def test_duration_is_refused(unit: str) -> None:
+    durations = np.array([2, 3], f"timedelta64[{unit}]")
+    for value in (durations, durations[0], [durations], durations.view([("a", durations.dtype)])):
+        for members in ({"payload": value}, {"filter": {"price": {"lt": value}}}):
+            with pytest.raises(lagbound.InvalidArgumentError, match=r"is a timedelta64.*divide"):
+                encode_json(members)

@@ -20,7 +20,10 @@ class Administration:
     """The endpoint that returned each unread cursor."""
 
     def _post(self, path: str, policy: Policy = Policy.READ, **members: object) -> dict[str, Any]:
-        return self._transport.send("POST", path, encode_members(**members), policy)
+        is_count = path in ("/v1/count", "/v1/facets") or "dry_run" in members
+        awaits_index = is_count or members.get("consistency") == "strong"
+        body = encode_members(**members)
+        return self._transport.send("POST", path, body, policy, awaits_index=awaits_index)
 
     def get_status(self) -> Status:
         """Return the nodes, shards and schema."""
@@ -66,7 +69,9 @@ class Administration:
             daily_at=daily_at,
             allow_expired_majority=allow_expired_majority,
         )
-        response = self._transport.send("PUT", "/v1/expiry", body, Policy.IDEMPOTENT)
+        response = self._transport.send(
+            "PUT", "/v1/expiry", body, Policy.IDEMPOTENT, awaits_index=True
+        )
         return cast(Expiry, response["expiry"])
 
     def clear_expiry(self) -> None:

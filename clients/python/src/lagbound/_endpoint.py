@@ -102,7 +102,6 @@ class Endpoint:
                         # SSLSocket.shutdown would discard the TLS state that the reader uses.
                         socket.socket.shutdown(request_socket, socket.SHUT_RDWR)
 
-        request_socket.settimeout(None)
         threading.Thread(target=run_health_checks, daemon=True).start()
         try:
             yield
@@ -119,14 +118,14 @@ class Endpoint:
         request: tuple[str, str, bytes | None, Mapping[str, str]],
         timeout: float,
         *,
-        is_long_running: bool = False,
+        monitored_timeout: float | None = None,
     ) -> tuple[int, bytes, str | None]:
         """Send (method, path, body, headers), and release `connection`.
 
-        Return the response's status, body and cluster ID. With `is_long_running`, `timeout`
-        applies to health checks instead of the request.
+        Return the response's status, body and cluster ID. With `monitored_timeout`, which may be
+        infinite, the response may take that long, and `timeout` applies to health checks.
         """
-        is_reusable = False
+        is_reusable, monitor = False, None
         try:
             connection.sock.settimeout(timeout)
             is_sent = False
@@ -134,13 +133,16 @@ class Endpoint:
             with contextlib.suppress(BrokenPipeError, ConnectionResetError):
                 connection.request(*request)
                 is_sent = True
-            monitor = self._monitor_health(connection.sock, timeout) if is_long_running else None
+            if monitored_timeout is not None:
+                is_unlimited = math.isinf(monitored_timeout)
+                connection.sock.settimeout(None if is_unlimited else monitored_timeout)
+                monitor = self._monitor_health(connection.sock, timeout)
             with monitor or contextlib.nullcontext(), connection.getresponse() as response:
                 data = response.read()
             if response.getheader("Lagbound-Slow"):
                 self.failed_at = time.monotonic()
             # A health check in progress may still shut the socket down.
-            is_reusable = is_sent and not response.will_close and not is_long_running
+            is_reusable = is_sent and not response.will_close and monitor is None
             return response.status, data, response.getheader(CLUSTER_HEADER)
         finally:
             if is_reusable and not self._is_closed and len(self._idle) < _MAX_IDLE_CONNECTIONS:

@@ -2,6 +2,7 @@
 
 import enum
 import itertools
+import math
 import os
 import random
 import time
@@ -140,6 +141,7 @@ class Transport:
         wait: float = 0.0,
         parse: Parser = decode_json,
         affinity: Affinity | None = None,
+        monitored_timeout: float | None = None,
         started_at: float,
     ) -> dict[str, Any]:
         """Make one attempt of the call that began at `started_at`, or raise LagboundError."""
@@ -153,7 +155,7 @@ class Transport:
         try:
             connection = endpoint.acquire_connection(timeout)
             status, data, cluster_id = endpoint.send_request(
-                connection, request, timeout + wait, is_long_running=policy is Policy.LONG_RUNNING
+                connection, request, timeout + wait, monitored_timeout=monitored_timeout
             )
         except (OSError, HTTPException) as error:
             endpoint.failed_at = time.monotonic()
@@ -181,14 +183,19 @@ class Transport:
         wait: float = 0.0,
         parse: Parser = decode_json,
         affinity: Affinity | None = None,
+        awaits_index: bool = False,
     ) -> dict[str, Any]:
         """Send a request until it succeeds, fails permanently or times out.
 
         `wait` is the time in seconds for which the node may hold the request, which extends the
-        timeouts. `parse` decodes the body of a successful response.
+        timeouts. `parse` decodes the body of a successful response. With `awaits_index`, each
+        attempt takes as long as the indexes lag. After one has timed out, the others therefore
+        last for as long as their nodes answer health checks.
         """
         schedule = RetrySchedule(self, self.timeouts.total + wait)
         may_be_applied = False
+        # is_unreachable may allow only one attempt.
+        needs_monitor = self.is_unreachable(1, math.inf)
         # The key keeps an abandoned attempt from undoing a later call.
         headers = {"Idempotency-Key": uuid.uuid4().hex} if policy is Policy.IDEMPOTENT else None
         for timeout in schedule:
@@ -196,6 +203,11 @@ class Transport:
                 # An attempt that cannot be repeated gets all the time.
                 is_single = policy is Policy.AT_MOST_ONCE
                 limit = self.timeouts.total if is_single else timeout
+                monitored_timeout = math.inf if policy is Policy.LONG_RUNNING else None
+                if awaits_index and needs_monitor:
+                    remaining = schedule.started_at + self.timeouts.total - time.monotonic()
+                    # A silent node takes one interval and one health check.
+                    limit, monitored_timeout = timeout / 2, max(remaining, timeout)
                 return self.send_once(
                     method,
                     path,
@@ -206,10 +218,12 @@ class Transport:
                     wait=wait,
                     parse=parse,
                     affinity=affinity,
+                    monitored_timeout=monitored_timeout,
                     started_at=schedule.started_at,
                 )
             except LagboundError as error:
                 failure, schedule.retry_after = error, error.retry_after
+            needs_monitor = needs_monitor or isinstance(failure.__cause__, TimeoutError)
             may_be_applied = may_be_applied or isinstance(failure, OutcomeUnknownError)
             if not failure.is_retryable or (may_be_applied and is_single):
                 break

@@ -182,7 +182,7 @@ def _reject_unencodable_dates(path: str, dates: NDArray[np.datetime64]) -> None:
 
 
 def _reject_unencodable(path: str, value: object) -> None:
-    """Reject what orjson would encode as null although it is not None, or as another date."""
+    """Reject what orjson would encode as null although it is not None, or as another time."""
     # The text 1e999 is valid JSON, unlike inf and nan.
     is_json_number = isinstance(value, _ExactFloat) and value.text[-1].isdigit()
     if is_json_number or isinstance(value, str | int):
@@ -194,6 +194,11 @@ def _reject_unencodable(path: str, value: object) -> None:
         )
     if isinstance(value, np.datetime64 | np.timedelta64) and np.isnat(value):
         raise InvalidArgumentError(f"{path} is NaT: use None for a missing value")
+    if isinstance(value, np.timedelta64):
+        raise InvalidArgumentError(
+            f"{path} is a {value.dtype}, and JSON has no durations: "
+            "divide it by a unit, such as np.timedelta64(1, 's')"
+        )
     if isinstance(value, np.ndarray | np.datetime64) and value.dtype.kind == "M":
         _reject_unencodable_dates(path, np.asarray(value))
     if isinstance(value, np.ndarray | np.void) and value.dtype.names:
@@ -202,7 +207,7 @@ def _reject_unencodable(path: str, value: object) -> None:
     elif isinstance(value, np.ndarray):
         if np.ma.is_masked(value):
             raise InvalidArgumentError(f"{path} has masked elements: use None for a missing value")
-        if value.dtype.kind == "O" or (value.dtype.kind in "fmM" and not np.isfinite(value).all()):
+        if value.dtype.kind in "Om" or (value.dtype.kind in "fM" and not np.isfinite(value).all()):
             for indexes, element in np.ndenumerate(value):
                 _reject_unencodable(f"{path}{list(indexes)}", element)
     elif isinstance(value, Mapping):
