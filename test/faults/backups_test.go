@@ -48,8 +48,8 @@ func (f *featureWorkload) runBackup(context.Context, driver.Generator, *testNode
 	run.end = f.Recorder.ReadClock()
 	f.backups = append(f.backups, run)
 	slices.SortStableFunc(f.backups, func(a, b backupRun) int { return cmp.Compare(b.end-b.start, a.end-a.start) })
-	if len(f.backups) > restoredBackupCount {
-		assert.NoError(f.t, os.RemoveAll(f.backups[restoredBackupCount].directory))
+	for _, faster := range f.backups[min(len(f.backups), restoredBackupCount):] {
+		assert.NoError(f.t, os.RemoveAll(faster.directory))
 	}
 }
 
