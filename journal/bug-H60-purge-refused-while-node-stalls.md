@@ -11,7 +11,7 @@ With one endpoint, half of the `purge` commands failed too. On a starved core, 1
 with unknown outcomes. There the node remembers the refused request's idempotency key. The Go client repeats a purge only after a refusal,
 so an attempt with that key was sent after the pause. The dashboard's test now repeats its purge after this refusal.
 
-**What remains.** Another gRPC client must send a key or reconnect, or else wait for 2 s without a pause.
+[H80](bug-H80-grpc-purge-without-a-key.md) covers gRPC clients that send no key.
 
 **Tests.** `TestPurgeIsRetriedAtANodeThatStallsRepeatedly` fails without either part. `TestOnlyTheRetryOfARefusedCallIgnoresEarlierPauses`
 shows that another call, and a later pause, are still refused.

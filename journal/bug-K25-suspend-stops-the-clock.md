@@ -9,8 +9,8 @@ took its index for fresh. No machine was suspended.
 
 **Fix.** The age is the larger of those on the monotonic and the wall clock. `CLOCK_BOOTTIME` was not chosen: only Linux has it, and the simulation could not control it.
 
-**Test.** `TestBarrierAgesDuringASuspend`.
+**Tests.** `TestBarrierAgesDuringASuspend`, and `TestReplicaServesOnlyAfterABarrierThatFollowsASuspend`, which fails if only `GetIndexStatus` is reverted.
 
 **Cost.** After a forward step of the wall clock, a replica does not serve until its next barrier.
 
-A hypervisor that stops every clock of a machine leaves no local trace, and a write's deadline is still on monotonic clocks. So the fault model keeps its assumption.
+A hypervisor that stops every clock of a machine leaves no local trace. So the fault model keeps its assumption.

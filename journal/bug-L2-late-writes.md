@@ -22,7 +22,7 @@ and a command in a leader's queue.
 Rejected: an expiry time from the client, which plain HTTP clients do not send and a wrong wall clock breaks; and a longer retention, which only needs a longer pause.
 
 **What remains.** A proxy that holds a request for over 10 minutes and then opens a new connection sends the same bytes as a client that reuses an expired key.
-Only keys that are never forgotten could tell them apart. A suspend that stops the monotonic clock is outside the fault model.
+Only keys that are never forgotten could tell them apart. [L72](bug-L72-write-after-a-suspend.md) covers a suspend.
 Since [L60](bug-L60-repeat-outlives-key.md) that takes over 16 minutes, and `l2_proxy_delivers_expired_write.py` shows it.
 The clients could state when a call began on a node's clock. That was not built: a proxy may deliver the request to any node, or to a restarted one, which cannot
 read another process's monotonic clock. It needs a clock of the whole cluster, a round trip before a client's first write, and new fields in both protocols.

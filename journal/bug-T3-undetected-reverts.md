@@ -19,3 +19,7 @@ With its `--replace-after` of 10 s, `TestUnappliedSplitSurvivesTheRepairOfThePar
 Seeds needed afterwards: `leader-before-term` and `apply-before-term` 1, `commit-hint` 25, `failed-sync` 31, `mixed-files` 57, `uncommitted-snapshot` 111,
 `read-ahead-to-commit` 145, `split-lost-to-snapshot` 173, `split-lost-to-removal` 217, `stop-in-membership-entry` 231, `abandoned-split-with-stale-members` 289.
 `leaderless-child` needed 204 before the new operations. Afterwards it had no result within the run's 22 minutes.
+
+**Independent check,** by a model tester who did not write the change. The new operations precede the earlier ones, and no assertion is removed. Two rows prove less than their names did:
+`abandoned-split` is gone, and `install-after-fence` now has two patches. With only the first of those, the tests of `replication/host` fail at an invariant, so that fix stays covered.
+The seed counts were not measured again.
