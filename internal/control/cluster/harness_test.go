@@ -84,7 +84,8 @@ func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 // addNode returns a stopped node whose only seed is the first node.
 func (c *testCluster) addNode() *testNode {
 	name := fmt.Sprintf("n%d", len(c.nodes)+1)
-	node := &testNode{cluster: c, self: Node{Name: name, PeerAddress: name + ":1", MemoryLimit: 512 << 20}, join: []string{"n1:1"}}
+	self := Node{Name: name, PeerAddress: name + ":1", MemoryLimit: 512 << 20, EntryVersion: safeSplitEntryVersion}
+	node := &testNode{cluster: c, self: self, join: []string{"n1:1"}}
 	node.wipe()
 	c.nodes = append(c.nodes, node)
 	return node

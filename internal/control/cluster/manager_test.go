@@ -231,6 +231,28 @@ func TestClusterGrowsBySplitsAndMoves(t *testing.T) {
 	})
 }
 
+func TestGrownClusterSplitsOnceNoNodeMayDiscardASplit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3)
+		outdated := c.nodes[2]
+		outdated.self.EntryVersion = 0
+		c.initialize()
+		for range 3 {
+			c.addNode().start()
+		}
+		time.Sleep(10 * time.Second)
+		state := c.waitUntilSettled()
+		require.Len(t, state.Nodes, 6)
+		require.Len(t, state.Shards, 3)
+
+		outdated.crash()
+		outdated.self.EntryVersion = safeSplitEntryVersion
+		outdated.start()
+		c.waitUntil(func(t *assert.CollectT) { assert.Len(t, c.nodes[0].GetState().Shards, 6) })
+	})
+}
+
 // TestSplitSurvivesPowerLoss is not parallel, because the failpoint hook is global.
 func TestSplitSurvivesPowerLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

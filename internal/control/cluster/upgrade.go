@@ -8,6 +8,9 @@ import (
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
+// safeSplitEntryVersion is the log entry version of the first release that discards no acknowledged split.
+const safeSplitEntryVersion = 3
+
 // lastReleases maps an entry version to the last release that applies no newer one.
 var lastReleases = map[uint32]string{2: "0.3.0", 3: "0.4.0"}
 

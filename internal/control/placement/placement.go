@@ -51,6 +51,8 @@ type Node struct {
 	// Full nodes receive no replica, whatever their record count.
 	Full            bool
 	Decommissioning bool
+	// MayDiscardSplit means that the node's release can discard a split that it has acknowledged.
+	MayDiscardSplit bool
 	// Copyset is assigned by Plan. 0 means none.
 	Copyset int
 }
