@@ -14,23 +14,42 @@ import (
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
-func TestRestoreLoadsTheMissingRecordsAfterARecovery(t *testing.T) {
-	t.Parallel()
-	c, directory := startCluster(t, localcluster.Config{NodeCount: 3}), t.TempDir()
-	survivor, lost := c.nodes[0], c.nodes[1:]
+// startInterruptedRestore returns a cluster that holds part of the 1,000 records of the backup in directory.
+func startInterruptedRestore(t *testing.T) (c *testCluster, directory string) {
+	c, directory = startCluster(t, localcluster.Config{NodeCount: 3}), t.TempDir()
 	c.putRecords("a", 1000)
 	storage, err := backup.OpenStorage(directory, backup.S3Config{})
 	require.NoError(t, err)
 	config := backup.Config{Storage: storage, Client: c.client, Concurrency: 1}
 	manifest, err := backup.Create(newContext(t), config)
 	require.NoError(t, err)
-	requireSuccess(t, "purge", "--wait", "--filter", `{"seller": "a"}`, "--endpoints", survivor.GRPCAddress)
+	requireSuccess(t, "purge", "--wait", "--filter", `{"seller": "a"}`, "--endpoints", c.nodes[0].GRPCAddress)
 
 	ctx, cancel := context.WithCancel(newContext(t))
 	defer cancel()
 	config.OnProgress = func(uint64, uint64) { cancel() }
 	_, err = backup.Restore(ctx, config, manifest)
 	require.ErrorIs(t, err, context.Canceled)
+	return c, directory
+}
+
+func TestRestoreFinishesAfterARecoveryWithoutReplacements(t *testing.T) {
+	t.Parallel()
+	c, directory := startInterruptedRestore(t)
+	survivor, lost := c.nodes[0], c.nodes[1:]
+	for _, node := range lost {
+		node.Kill()
+	}
+	c.recoverWithout(survivor, lost...)
+	require.Contains(t, requireSuccess(t, "restore", directory, "--endpoints", survivor.GRPCAddress), "Restored the backup.")
+	c.replaceDisks(lost...)
+	c.requireHealthy(1000)
+}
+
+func TestRestoreLoadsTheMissingRecordsAfterARecovery(t *testing.T) {
+	t.Parallel()
+	c, directory := startInterruptedRestore(t)
+	survivor, lost := c.nodes[0], c.nodes[1:]
 	c.replaceDisks(lost...)
 	c.recoverWithout(survivor, lost...)
 	require.NoError(t, c.WaitUntilReady(newContext(t)))

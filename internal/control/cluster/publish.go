@@ -102,17 +102,19 @@ func (m *Manager) logPublishFailure(state *encodedState, err error) {
 }
 
 // PublishAndWait sends the local copy to every node, and returns those that have not
-// stored it within timeout. The leader sends it to them again.
+// stored it within timeout. The leader sends it to them again. It omits the vacant IDs of lost nodes:
+// no process has one, and a successor joins with a later state.
 func (m *Manager) PublishAndWait(ctx context.Context, timeout time.Duration) (unconfirmed []Node) {
 	state := m.localCopy.current.Load()
-	responses, err := callInParallel(ctx, timeout, listNodeIDs(state.Nodes), func(ctx context.Context, id transport.NodeID) (*peerpb.PublishResponse, error) {
+	nodes := slices.DeleteFunc(slices.Clone(state.Nodes), func(node Node) bool { return state.isVacant(node.ID) })
+	responses, err := callInParallel(ctx, timeout, listNodeIDs(nodes), func(ctx context.Context, id transport.NodeID) (*peerpb.PublishResponse, error) {
 		if id == m.config.Self.ID {
 			return &peerpb.PublishResponse{}, nil
 		}
 		return m.publishToMember(ctx, id, state)
 	})
 	m.logPublishFailure(state, err)
-	return slices.DeleteFunc(slices.Clone(state.Nodes), func(node Node) bool { return responses[node.ID] != nil })
+	return slices.DeleteFunc(nodes, func(node Node) bool { return responses[node.ID] != nil })
 }
 
 func newPublishRequest(state *encodedState) *peerpb.PublishRequest {

@@ -38,13 +38,18 @@ func computeVacantID(lost transport.NodeID) transport.NodeID {
 // isVacantName reports whether name is that of a lost node which has no replacement yet.
 func (s *State) isVacantName(name string) bool {
 	node := s.FindNodeByName(name)
-	return node != nil && s.hasFinishedRecovery([]transport.NodeID{node.ID})
+	return node != nil && s.isVacant(node.ID)
+}
+
+// isVacant reports whether id is the result of computeVacantID for a lost node.
+func (s *State) isVacant(id transport.NodeID) bool {
+	return slices.ContainsFunc(s.LostNodes, func(lost transport.NodeID) bool { return computeVacantID(lost) == id })
 }
 
 // hasFinishedRecovery reports whether a recovery has left each of ids in the position of a lost node.
 func (s *State) hasFinishedRecovery(ids []transport.NodeID) bool {
 	for _, id := range ids {
-		if !slices.ContainsFunc(s.LostNodes, func(lost transport.NodeID) bool { return computeVacantID(lost) == id }) {
+		if !s.isVacant(id) {
 			return false
 		}
 	}
