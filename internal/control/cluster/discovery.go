@@ -305,6 +305,7 @@ func (m *Manager) selectJoinAddress(candidate string) (string, error) {
 	seeds := m.listSeeds()
 	addresses := slices.Compact(slices.Sorted(slices.Values(append([]string{candidate}, seeds...))))
 	responses := m.discoverNodes(m.lifetime, addresses)
+	maps.Copy(responses, m.awaitSlowSeeds(candidate, responses))
 	seed, seedClusterID := "", uint64(0)
 	members := map[string]*peerpb.DiscoverResponse{}
 	for _, address := range seeds {

@@ -5,9 +5,15 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
+
+// slowSeedTimeout bounds the delay that a hung seed adds to a join.
+const slowSeedTimeout = 10 * time.Second
 
 // listSeeds returns Config.Join, and the addresses of its names that have several.
 func (m *Manager) listSeeds() []string {
@@ -68,6 +74,32 @@ func (m *Manager) resolveSeed(ctx context.Context, seed string) (addresses []str
 		}
 	}
 	return addresses, err
+}
+
+// awaitSlowSeeds returns the late responses of the seeds that are not in responses. It waits only while a process
+// holds a seed's address without answering, and not for a member of candidate's cluster, which is no second cluster.
+func (m *Manager) awaitSlowSeeds(
+	candidate string, responses map[string]*peerpb.DiscoverResponse,
+) map[string]*peerpb.DiscoverResponse {
+	seeds := slices.DeleteFunc(slices.Clone(m.listSeeds()), func(seed string) bool { return responses[seed] != nil })
+	if len(seeds) == 0 {
+		return nil
+	}
+	member, _ := m.inspectAddress(m.lifetime, candidate) // Without a state, no seed is known as a member.
+	seeds = slices.DeleteFunc(seeds, func(seed string) bool {
+		return member.state != nil && slices.ContainsFunc(member.state.Nodes, func(node Node) bool { return node.PeerAddress == seed })
+	})
+	awaitSeed := func(ctx context.Context, seed string) (*peerpb.DiscoverResponse, error) {
+		for ctx.Err() == nil {
+			if m.config.Transport.ProbeAddress(ctx, 0, seed) != transport.Silent {
+				break
+			}
+			concurrent.Sleep(ctx, minDiscoveryInterval)
+		}
+		return m.exchangeAddresses(ctx, nil, seed)
+	}
+	lateResponses, _ := callInParallel(m.lifetime, slowSeedTimeout, seeds, awaitSeed) // discoverNodes has logged each failure.
+	return lateResponses
 }
 
 // selectSeeds returns the part of listSeeds for a round.
