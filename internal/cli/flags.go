@@ -14,6 +14,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
@@ -69,7 +70,8 @@ type clusterStatus struct {
 	isConfirmed bool
 }
 
-// fetchStatus returns a linearizable status, or else that of any node.
+// fetchStatus returns a linearizable status, or else that of the node that reaches the most shards. Nodes that
+// reach each other exchange their copies of the metadata, so that of an isolated node may be older.
 func (f *clientFlags) fetchStatus(ctx context.Context, connection *client.Client) (clusterStatus, error) {
 	refreshContext, cancel := context.WithTimeout(ctx, min(cmp.Or(f.Timeout, metadataTimeout), metadataTimeout))
 	defer cancel()
@@ -78,7 +80,35 @@ func (f *clientFlags) fetchStatus(ctx context.Context, connection *client.Client
 		return clusterStatus{StatusResponse: status, isConfirmed: true}, err
 	}
 	status, err = connection.Status(ctx, &lagboundv1.StatusRequest{})
+	if len(status.GetMissingShards()) > 0 {
+		for _, other := range f.fetchEndpointStatuses(ctx, connection.GetClusterID()) {
+			if other != nil && len(other.GetMissingShards()) < len(status.GetMissingShards()) {
+				status = other
+			}
+		}
+	}
 	return clusterStatus{StatusResponse: status}, err
+}
+
+// fetchEndpointStatuses returns each endpoint's own status, or nil for one that fails or is not in clusterID.
+func (f *clientFlags) fetchEndpointStatuses(ctx context.Context, clusterID string) []*lagboundv1.StatusResponse {
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	statuses := make([]*lagboundv1.StatusResponse, len(f.Endpoints))
+	concurrent.RunParallel(len(statuses), func(i int) {
+		endpointFlags := *f
+		endpointFlags.Endpoints = f.Endpoints[i : i+1]
+		connection, err := endpointFlags.connect()
+		if err != nil {
+			return
+		}
+		defer connection.Close()
+		status, err := connection.Status(ctx, &lagboundv1.StatusRequest{})
+		if err == nil && connection.GetClusterID() == clusterID {
+			statuses[i] = status
+		}
+	})
+	return statuses
 }
 
 // printResponse prints response with --json, and otherwise text.
