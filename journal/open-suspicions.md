@@ -5,7 +5,6 @@ Model testers collected these from the documents, the journal and the code of 0.
 
 | id | fault | evidence |
 |---|---|---|
-| K5 | A split while any node runs 0.3.0 can leave the child's records on one disk, or the child without a leader. [An attempt at a fix](bug-K5-split-beside-an-old-node.md) was withdrawn. | stated |
 | K12 | Files from different times are not detected if only 0.3.0 wrote them, or if a stamp is over 1,024 starts old. The only voter after a recovery is set aside if it also loses all its metadata. | stated |
 | K13 | `recover` refuses survivors that missed a split. [Its other part](bug-K13-lost-majority-returns-alone.md) has a script. | stated |
 | K16 | A discarded 60-node run reported stale versions. The driver was blamed, without proof. It did not repeat on 15 to 20 nodes. | observed once |
