@@ -15,6 +15,13 @@ groups:
         labels: {severity: critical, job: lagbound}
         annotations:
           summary: "No node answers. Start the nodes, or repair the scrape job."
+      # A node outside a cluster has no lag bound, and none of the metrics of shards.
+      - alert: LagboundClusterDown
+        expr: count by (job) (lagbound_ready) unless count by (job) (lagbound_index_lag_bound_seconds)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node that answers is in a cluster. Check that the data volumes are mounted."
       - alert: LagboundShardWithoutLeader
         expr: max by (job, shard) (lagbound_replica_is_leader) == 0
         for: 30s

@@ -45,6 +45,19 @@ tests:
           - {labels: '{alertname="LagboundShardUnderReplicated", shard="2"}', value: 1}
           - {labels: '{alertname="LagboundLagNearBound", shard="1"}', value: 1}
           - {labels: '{alertname="LagboundPurgeStalled", purge_id="2"}', value: 1}
+  # n1 restarts on an empty directory at 2 m, and n2 at 5 m.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="lagbound", instance="n1"}', values: 1x10}
+      - {series: 'lagbound_ready{job="lagbound", instance="n1"}', values: 1 1 0x8}
+      - {series: 'lagbound_ready{job="lagbound", instance="n2"}', values: 1x4 0x5}
+      - {series: 'lagbound_index_lag_bound_seconds{job="lagbound", instance="n1"}', values: 5 5 stale}
+      - {series: 'lagbound_index_lag_bound_seconds{job="lagbound", instance="n2"}', values: 5x4 stale}
+    promql_expr_test:
+      - {expr: 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 4m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="LagboundClusterDown"}', value: 1}]
   # n1 is down from 1 m, n2 from 6 m, and service discovery removes both at 11 m.
   - interval: 1m
     input_series:

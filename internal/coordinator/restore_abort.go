@@ -80,6 +80,9 @@ func (c *Coordinator) advanceAbort(ctx context.Context, state *cluster.State) er
 	if totals.MaxVersion == getVersionLimit(state.Restore) {
 		state.SkippedVersions = cluster.SkippedVersions{After: max(state.Restore.MinVersion, 1) - 1, Last: totals.MaxVersion}
 	}
+	if state.Restore.CreatedExpiry {
+		state.Expiry = cluster.Expiry{}
+	}
 	state.Restore = cluster.Restore{}
 	return nil
 }

@@ -133,6 +133,27 @@ func TestNoExpiryRefusesTheScheduleOfAnInterruptedRestore(t *testing.T) {
 	require.Nil(t, c.getStatus().Expiry)
 }
 
+func TestAbortClearsOnlyTheScheduleThatItsRestoreSet(t *testing.T) {
+	t.Parallel()
+	c, directory := startCluster(t, localcluster.Config{NodeCount: 1}, 1), t.TempDir()
+	c.requireSuccess("expiry set expires_at --every 8760h")
+	manifest := c.backUpAndEmpty(directory, 1000)
+	manifest.RecordCount++
+	abortAfterTheLastStep := func() {
+		_, err := backup.Restore(t.Context(), newBackupConfig(c, directory), manifest)
+		require.ErrorContains(t, err, "holds only 1000 records")
+		require.NotNil(t, c.getStatus().Expiry)
+		c.requireSuccess("restore --abort")
+	}
+	abortAfterTheLastStep()
+	require.NotNil(t, c.getStatus().Expiry, "the cluster's own schedule")
+
+	c.requireSuccess("expiry clear")
+	abortAfterTheLastStep()
+	c.requireSuccess("restore --no-expiry " + directory)
+	require.Nil(t, c.getStatus().Expiry)
+}
+
 func TestLateRepeatsChangeNoLaterRestore(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 1}, 1)

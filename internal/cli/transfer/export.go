@@ -93,7 +93,8 @@ func (c *ExportConfig) queryPages(ctx context.Context, cursor string, pages chan
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case client.GetCode(err) == client.Overloaded:
+		// A response that exceeds the node's memory for one request is an InvalidArgument.
+		case client.GetCode(err) == client.Overloaded, client.GetCode(err) == client.InvalidArgument && limit > 1:
 			limit = max(limit/4, 1)
 			continue
 		case err != nil:

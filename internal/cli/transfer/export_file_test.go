@@ -36,6 +36,21 @@ func TestConcurrentExportToOnePathIsRefused(t *testing.T) {
 	requireContent(t, path, expected.String())
 }
 
+func TestExportLowersTheLimitOfAPageThatIsTooLarge(t *testing.T) {
+	config := newExportConfig(t, rowformat.JSONLines)
+	var expected, actual strings.Builder
+	_, err := ExportStream(t.Context(), config, &expected)
+	require.NoError(t, err)
+	config.Cluster = &fakeCluster{recordCount: 3000, queryBudget: 100, maxPageLimit: 200}
+	_, err = ExportStream(t.Context(), config, &actual)
+	require.NoError(t, err)
+	require.Equal(t, expected.String(), actual.String())
+
+	config.Cluster = &fakeCluster{recordCount: 3000, queryBudget: 100, maxPageLimit: -1}
+	_, err = ExportStream(t.Context(), config, &actual)
+	require.ErrorContains(t, err, "too large")
+}
+
 func TestExportKeepsThePermissionsOfTheFileThatItReplaces(t *testing.T) {
 	for _, format := range []rowformat.Format{rowformat.JSONLines, rowformat.Parquet} {
 		config, path := newExportConfig(t, format), filepath.Join(t.TempDir(), "output")

@@ -32,6 +32,8 @@ type fakeCluster struct {
 	selectCode func(*lagboundv1.Operation) client.Code
 	// recordCount is the number of records that Query returns, and queryBudget the calls that succeed.
 	recordCount, queryBudget int
+	// maxPageLimit, unless 0, is the highest limit that Query accepts.
+	maxPageLimit int
 }
 
 func (c *fakeCluster) Write(_ context.Context, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
@@ -71,6 +73,9 @@ func (c *fakeCluster) Read(_ context.Context, request *lagboundv1.ReadRequest) (
 func (c *fakeCluster) Query(_ context.Context, request *lagboundv1.QueryRequest) (*lagboundv1.QueryResponse, error) {
 	if c.queryBudget--; c.queryBudget < 0 {
 		return nil, &client.Error{Code: client.Unavailable}
+	}
+	if c.maxPageLimit != 0 && int(request.GetLimit()) > c.maxPageLimit {
+		return nil, &client.Error{Code: client.InvalidArgument, Message: "the response is too large"}
 	}
 	start, _ := strconv.Atoi(request.Cursor)
 	end, response := start+int(request.GetLimit()), &lagboundv1.QueryResponse{}

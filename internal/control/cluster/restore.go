@@ -22,12 +22,14 @@ type Restore struct {
 	// Unconfirmed means that a node may still accept writes, so both versions may still rise.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Compared means that the shards have held RecordCount records, which is all of the backup, and may be sealed.
-	// It and Aborting are set only once every node applies statemachine.Version4.
+	// It, Aborting and CreatedExpiry are set only once every node applies statemachine.Version4.
 	Compared    bool   `json:"compared,omitempty"`
 	RecordCount uint64 `json:"record_count,omitempty"`
 	// Aborting means that the records are being deleted, so the restore can no longer finish.
 	Aborting bool `json:"aborting,omitempty"`
-	Done     bool `json:"done"`
+	// CreatedExpiry means that the cluster had no expiry schedule until one was set during the restore.
+	CreatedExpiry bool `json:"created_expiry,omitempty"`
+	Done          bool `json:"done"`
 }
 
 // SkippedVersions are those above After and up to Last. The abort of a restore without records has

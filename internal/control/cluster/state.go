@@ -257,7 +257,8 @@ type encodedState struct {
 // getFormatVersion returns the oldest version that holds all of s.
 func (s *State) getFormatVersion() byte {
 	switch {
-	case len(s.Incarnations) > 0, s.Restore.Compared, s.Restore.Aborting, s.SkippedVersions.Last > 0, len(s.RequestIDs) > 0:
+	case len(s.Incarnations) > 0, s.Restore.Compared, s.Restore.Aborting, s.Restore.CreatedExpiry,
+		s.SkippedVersions.Last > 0, len(s.RequestIDs) > 0:
 		return newestStateFormatVersion
 	case s.Schema.CountListFields() > 0:
 		return listStateFormatVersion

@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 const (
@@ -83,6 +84,9 @@ func replaceExpiry(state *cluster.State, expiry cluster.Expiry, now time.Time) e
 	previous := state.Expiry
 	isSameField := expiry.Field == previous.Field
 	expiry.Restored = state.GetRestoringBackupID() != ""
+	if expiry.Restored && previous.Field == "" && state.IsUpgraded(statemachine.Version4) {
+		state.Restore.CreatedExpiry = true
+	}
 	if isSameField && expiry.CheckedAt == 0 {
 		expiry.AllowExpiredMajority = expiry.AllowExpiredMajority || previous.AllowExpiredMajority
 		expiry.CheckedAt, expiry.Restored = previous.CheckedAt, previous.Restored
