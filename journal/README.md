@@ -201,6 +201,10 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L68: after slow clocks were corrected, a suspended schedule deleted records](bug-L68-slow-clocks-bypass-expiry-check.md)
 - [L69: `changes --cursor C --cursor-file F` did not write F on an idle cluster](bug-L69-cursor-file-is-not-written.md)
 - [L70: import took a later header with unknown columns for a row](bug-L70-header-with-unknown-columns.md)
+- [L71: after a return to copies from before the upgrade, versions repeated and a feed cursor skipped changes](bug-L71-rollback-across-upgrade.md)
+- [L72: a write that waited through a suspend of its coordinator had no deadline](bug-L72-write-after-a-suspend.md)
+- [L73: `restore --abort` left the backup's expiry schedule](bug-L73-abort-keeps-schedule.md)
+- [L74: lost nodes that had elected a leader ignored a moved survivor, and kept serving](bug-L74-lost-leader-ignores-invitation.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
@@ -234,6 +238,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W31: import stored NumPy's floats as keywords](bug-W31-numpy-floats-become-keywords.md)
 - [W32: after a crash, replicas that were known to differ answered again](bug-W32-crash-forgets-corrected-digest.md)
 - [W33: a part of a pipe's last value stayed in its record](bug-W33-truncated-value-stays.md)
+- [W34: import stored a list of joined floats as keywords](bug-W34-joined-floats-become-keywords.md)
+- [W35: Python sent a `timedelta64` without its unit](bug-W35-python-duration-without-unit.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
 - [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)
@@ -260,6 +266,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B23: the goroutines of index queries were in no budget](bug-B23-index-query-goroutines.md)
 - [B24: gRPC calls take memory before their admission (open)](bug-B24-grpc-calls-before-admission.md)
 - [B27: a restore into 1,024 shards exceeded the memory limit, and stored nothing](bug-B27-probe-for-each-shard.md)
+- [B28: leaders admitted keywords that a smaller voter that was down could not hold](bug-B28-keywords-beyond-a-down-voter.md)
 - [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
 - [S2: an invalid tokens file made a revoked token valid again](bug-S2-deleted-token-valid-again.md)
 - [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)
@@ -333,8 +340,19 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H72: intermittent read errors made nodes set intact data aside](bug-H72-intermittent-read-errors.md)
 - [H73: shards without a majority delayed the purge of all others](bug-H73-unavailable-shards-delay-purge.md)
 - [H74: with a long lag bound, a purge deleted nothing under load](bug-H74-purge-under-long-lag-bound.md)
+- [H75: a crash of a full cluster left a ready index unavailable](bug-H75-ready-index-lost-in-a-crash.md)
 - [H76: retried tied searches filled the request memory before any became a long scan](bug-H76-retried-searches-never-queue.md)
 - [H77: a NumPy date in a payload aborted the Python process](bug-H77-datetime-aborts-python.md)
+- [H78: with a long lag bound, scheduled expiry never started under load](bug-H78-expiry-under-a-long-lag-bound.md)
+- [H79: Python abandoned a count that waited for a lagging index](bug-H79-python-abandons-index-wait.md)
+- [H80: a stalling node refused every gRPC purge without a key](bug-H80-grpc-purge-without-a-key.md)
+- [H81: restarts on a full disk used up the reserve](bug-H81-restarts-use-up-the-reserve.md)
+- [H82: on a full disk, a small store refused deletes before it could free a segment](bug-H82-small-store-refuses-deletes.md)
+- [H83: a bad sector on a full disk did not count as damage](bug-H83-bad-sector-on-a-full-disk.md)
+- [H84: with one node down and another full and far behind, reads stop](bug-H84-full-lagging-node-stops-reads.md)
+- [H85: emptied lost nodes refused the invitation of a moved survivor, and never joined](bug-H85-emptied-node-refuses-survivor.md)
+- [H86: `verify` failed while an index lagged by over a minute](bug-H86-verify-under-a-long-lag.md)
+- [H89: after `recover`, an interrupted restore waited for the lost nodes](bug-H89-restore-awaits-lost-nodes.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
@@ -379,7 +397,12 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R44: a node refuses to start with a much lower memory limit (open)](bug-R44-restart-with-low-limit-is-refused.md)
 - [R45: deletes during a request left a facet of few values incomplete](bug-R45-incomplete-facet-after-deletes.md)
 - [R46: `recover` reported a survivor that had just started as down](bug-R46-recover-misses-a-started-survivor.md)
-- [K5: a split while a node runs 0.3.0 (open)](bug-K5-split-beside-an-old-node.md)
+- [R47: a read of a disputed shard named only a node that was down](bug-R47-refusal-hidden-by-a-down-node.md)
+- [R48: no alert fired when every node that answered was empty](bug-R48-no-alert-for-empty-nodes.md)
+- [R49: `export` failed on records with many short list elements](bug-R49-export-short-lists.md)
+- [R50: a `--join` that named two clusters was accepted if one seed was slow](bug-R50-join-ignores-a-slow-cluster.md)
+- [R51: without a metadata majority, `backup` took the metadata of an isolated endpoint](bug-R51-backup-takes-isolated-metadata.md)
+- [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)
 - [K13: lost nodes that return alone acknowledge writes that are discarded (open)](bug-K13-lost-majority-returns-alone.md)
@@ -397,6 +420,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [K44: a batch of existing keywords was refused as if they were new](bug-K44-existing-keywords-refused-as-new.md)
 - [K45: the backup of a full 0.3.0 cluster did not fit in the same memory](bug-K45-backup-of-a-full-older-cluster.md)
 - [K46: a replica without a leader deferred all sweeps of a restarted node](bug-K46-catch-up-never-ends.md)
+- [K48: documents contradicted each other](bug-K48-documents-disagree.md)
 - [K48: a JSON Lines export lost a payload's line breaks](bug-K48-export-loses-line-breaks.md)
 - [K48: half an emoji in one keyword failed a whole batch](bug-K48-surrogate-fails-batch.md)
 - [K49: a new node at a member's former address tried to join that member's cluster](bug-K49-invitation-at-a-reused-address.md)
@@ -410,3 +434,4 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Lead: an empty or null feed cursor silently started at the present](bug-lead-empty-feed-cursor.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](bug-lead-slow-commit.md)
+- [Leads: `verify` with a full index, and removals from stale metadata](bug-leads-verify-and-removal.md)
