@@ -11,3 +11,6 @@
 **Test.** `TestVerifyClaimsItsSnapshotBeforeItWaitsForTheIndex`.
 
 **Cost.** The snapshot keeps overwritten data on disk during that wait.
+
+**What remains.** Each record that changes during `verify` costs a scan of the unindexed changes. With saturating puts on a busy machine, the case above had no result after 700 s.
+In a second run it succeeded 30 s after the puts stopped. With a bound of 2 minutes it took about 260 s under load, as it did before the fix.
