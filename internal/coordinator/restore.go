@@ -5,10 +5,13 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -20,8 +23,10 @@ const (
 	restoreVersionGap = 1 << 24
 	// metadataTimeout bounds an update of the cluster's metadata.
 	metadataTimeout = 10 * time.Second
-	// restoreStepTimeout is how long a step waits for leaders and for admission.
+	// restoreStepTimeout is how long a step waits for leaders and for admission while no shard completes it.
 	restoreStepTimeout = 5 * time.Second
+	// maxRestoreCalls bounds the concurrent shard calls of a step, each of which takes memory on several nodes.
+	maxRestoreCalls = 32
 )
 
 // getVersionLimit returns the version at which a shard is sealed, and refuses restored records.
@@ -176,6 +181,7 @@ func (c *Coordinator) readShardTotals(ctx context.Context) (*peerpb.RestoreRespo
 // returns the sum of the record counts and the highest version.
 func (c *Coordinator) stepRestore(ctx context.Context, keyRange record.Range, template *peerpb.RestoreRequest, records []request.RestoredRecord) (*peerpb.RestoreResponse, error) {
 	var mutex sync.Mutex
+	answeredCount := 0
 	totals, deadline := &peerpb.RestoreResponse{}, time.Now().Add(restoreStepTimeout)
 	step := func(ctx context.Context, _ peerpb.DataClient, shardRange record.Range) (bool, *peerpb.Refusal, error) {
 		message := &peerpb.RestoreRequest{Range: peerpb.NewRange(shardRange), VersionFloor: template.VersionFloor, VersionLimit: template.VersionLimit}
@@ -195,11 +201,21 @@ func (c *Coordinator) stepRestore(ctx context.Context, keyRange record.Range, te
 		mutex.Lock()
 		defer mutex.Unlock()
 		totals.RecordCount, totals.MaxVersion = totals.RecordCount+response.RecordCount, max(totals.MaxVersion, response.MaxVersion)
+		answeredCount, deadline = answeredCount+1, time.Now().Add(restoreStepTimeout)
 		return true, nil, nil
 	}
-	err := c.router.StepShards(ctx, keyRange, step, func(cause *apierror.Error) bool {
+	limit := routing.StepLimit{Semaphore: semaphore.NewWeighted(maxRestoreCalls), Weight: 1}
+	err := c.router.StepShardsWithin(ctx, limit, keyRange, step, func(cause *apierror.Error) bool {
+		mutex.Lock()
+		defer mutex.Unlock()
 		return cause.Code != apierror.InvalidArgument && cause.Code != apierror.CapacityExceeded && time.Now().Before(deadline)
 	})
+	if err != nil && ctx.Err() != nil && time.Now().Before(deadline) && answeredCount > maxRestoreCalls {
+		return totals, apierror.New(apierror.From(err, apierror.OutcomeUnknown).Code,
+			"only %d of %d shards answered before the timeout, so the nodes are too slow for that many: "+
+				"raise --memory-limit, or restore into fewer shards",
+			answeredCount, len(c.router.GetTable().FindOverlapping(keyRange)))
+	}
 	if err != nil {
 		return totals, apierror.From(err, apierror.OutcomeUnknown)
 	}

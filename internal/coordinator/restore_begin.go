@@ -38,17 +38,18 @@ func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.Begi
 			return nil, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, cluster.ReservationTimeout)
-	defer cancel()
 	// The request is recorded with the confirmation, so that a retry can follow a released reservation.
 	adminContext, err := c.newAdminContext(ctx, "restore", message)
 	if err != nil {
 		return nil, err
 	}
-	restore, err := c.updateRestore(ctx, func(state *cluster.State) error {
+	// The reservation and the confirmation each call every shard, so each has its own timeout.
+	reserveContext, cancelReserve := context.WithTimeout(ctx, metadataTimeout)
+	defer cancelReserve()
+	restore, err := c.updateRestore(reserveContext, func(state *cluster.State) error {
 		switch {
 		case !state.HasRequest(adminContext):
-			return c.reserveCluster(ctx, state, message)
+			return c.reserveCluster(reserveContext, state, message)
 		case state.Restore.BackupID != message.BackupId || state.Restore.Aborting:
 			return apierror.New(apierror.NotFound, "the restore of backup %s that this request began was aborted", message.BackupId)
 		}
@@ -63,8 +64,10 @@ func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.Begi
 		}
 		return &lagboundv1.BeginRestoreResponse{Done: true}, nil
 	}
+	confirmContext, cancelConfirm := context.WithTimeout(ctx, cluster.ReservationTimeout)
+	defer cancelConfirm()
 	restore, err = c.updateRestore(adminContext, func(state *cluster.State) error {
-		return c.confirmRestore(ctx, state, message.BackupId)
+		return c.confirmRestore(confirmContext, state, message.BackupId)
 	})
 	if err != nil {
 		// If this fails too, the metadata leader releases the reservation.

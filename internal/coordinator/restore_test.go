@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,9 +26,14 @@ type fakeBackupServer struct {
 	shardRecordCount atomic.Uint64
 	// onSeal, if set, is called after a shard is sealed.
 	onSeal atomic.Pointer[func() error]
+	// onCall, if set, is called at the start of each call.
+	onCall atomic.Pointer[func()]
 }
 
 func (s *fakeBackupServer) Restore(_ context.Context, request *peerpb.RestoreRequest) (*peerpb.RestoreResponse, error) {
+	if onCall := s.onCall.Load(); onCall != nil {
+		(*onCall)()
+	}
 	version := s.raiseVersion(request.Range.ToRange(), request.VersionFloor)
 	if onSeal := s.onSeal.Load(); onSeal != nil && request.VersionFloor > 0 {
 		if err := (*onSeal)(); err != nil {
@@ -180,4 +186,37 @@ func TestBeginRestoreCompletesAnInterruptedAbort(t *testing.T) {
 		f.requireBegin(false, false, "b1")
 		require.Greater(t, f.metadata.state.Load().Restore.VersionFloor, uint64(testVersionLimit))
 	})
+}
+
+func TestRestoreIntoManySlowShards(t *testing.T) {
+	t.Parallel()
+	const shardCount = 4 * maxRestoreCalls
+	for callDuration, expectedError := range map[time.Duration]string{2 * time.Second: "", 4 * time.Second: "only 64 of 128 shards"} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, 1)
+			state := f.metadata.state.Load().Clone()
+			template := state.Shards[0]
+			state.Shards = nil
+			for i, keyRange := range record.FullRange.Divide(shardCount) {
+				template.ID, template.Range = uint64(i+1), keyRange
+				state.Shards = append(state.Shards, template)
+			}
+			f.metadata.state.Store(state)
+			var callCount atomic.Int64
+			var exceedsLimit atomic.Bool
+			f.backups.onCall.Store(new(func() {
+				exceedsLimit.CompareAndSwap(false, callCount.Add(1) > maxRestoreCalls)
+				time.Sleep(callDuration)
+				callCount.Add(-1)
+			}))
+			_, err := f.BeginRestore(t.Context(), &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: describeSchema(state.Schema)})
+			if expectedError == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, expectedError)
+			}
+			require.False(t, exceedsLimit.Load(), "more than maxRestoreCalls calls were in progress")
+			time.Sleep(callDuration)
+		})
+	}
 }

@@ -106,10 +106,7 @@ func (r *Router) ApplyHints(hints ...*peerpb.ShardInfo) {
 	if table == nil {
 		return
 	}
-	for _, hint := range hints {
-		table = table.applyHint(hint)
-	}
-	r.table.Store(table)
+	r.table.Store(table.applyHints(hints...))
 }
 
 // ApplyReport merges the shards of a node's report into the table, and notes whether it is slow.
@@ -119,9 +116,11 @@ func (r *Router) ApplyReport(report *peerpb.NodeReport) {
 		isRecovering := slices.ContainsFunc(report.Replicas, func(replica *peerpb.ReplicaReport) bool { return !replica.Serving })
 		r.getHealth(transport.NodeID(report.Node)).isRecovering.Store(isRecovering)
 	}
-	for _, replica := range report.GetReplicas() {
-		r.ApplyHints(replica.GetShard())
+	hints := make([]*peerpb.ShardInfo, len(report.GetReplicas()))
+	for i, replica := range report.GetReplicas() {
+		hints[i] = replica.GetShard()
 	}
+	r.ApplyHints(hints...)
 }
 
 // GetClient returns the data service of node.

@@ -60,12 +60,12 @@ func newTestRouter(t *testing.T, state *cluster.State) *Router {
 func TestTableKeepsNewestLeaderVotersAndBoundaries(t *testing.T) {
 	state := newRingState(3)
 	whole, halves := state.Shards[0].Range, state.Shards[0].Range.Divide(2)
-	table := (*Table)(nil).applyState(state).applyHint(&peerpb.ShardInfo{
+	table := (*Table)(nil).applyState(state).applyHints(&peerpb.ShardInfo{
 		Id: 1, Range: peerpb.NewRange(halves[0]), Leader: 3, Term: 5, AppliedIndex: 20,
 		Members: []*peerpb.Member{{Node: 2}, {Node: 3}, {Node: 4, Learner: true}},
 	})
 	stale := &peerpb.ShardInfo{Id: 1, Range: peerpb.NewRange(whole), Leader: 2, Term: 4, AppliedIndex: 10, Members: []*peerpb.Member{{Node: 1}}}
-	require.Same(t, table, table.applyHint(stale))
+	require.Same(t, table, table.applyHints(stale))
 
 	table = table.applyState(newRingState(3))
 	require.Equal(t, halves, table.SplitRanges(whole))
@@ -74,7 +74,7 @@ func TestTableKeepsNewestLeaderVotersAndBoundaries(t *testing.T) {
 	require.Equal(t, nodeList{2, 3, 1}, table.Shards[0].ListNodes())
 
 	// The upper half has its own terms, which may be lower than its parent's.
-	table = table.applyHint(&peerpb.ShardInfo{Id: 9, Range: peerpb.NewRange(halves[1]), Leader: 2, Term: 2})
+	table = table.applyHints(&peerpb.ShardInfo{Id: 9, Range: peerpb.NewRange(halves[1]), Leader: 2, Term: 2})
 	require.EqualValues(t, 9, table.Shards[1].ID)
 	require.EqualValues(t, 2, table.Shards[1].Leader)
 
@@ -140,4 +140,26 @@ func TestRemovingManyRangesAllocatesLittle(t *testing.T) {
 	outside, inside := RemoveRange(ranges, removed...)
 	require.Equal(t, ranges[1000:], outside)
 	require.Equal(t, ranges[:1000], inside)
+}
+
+func TestReportOfManyNewLeadersCopiesTheTableOnce(t *testing.T) {
+	const shardCount = 256
+	state, report := newRingState(shardCount), &peerpb.NodeReport{Node: 2}
+	for _, shard := range state.Shards {
+		hint := &peerpb.ShardInfo{Id: shard.ID, Range: peerpb.NewRange(shard.Range), Leader: 2}
+		report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{Shard: hint})
+	}
+	router := newTestRouter(t, state)
+	first := router.GetTable()
+	allocationCount := testing.AllocsPerRun(10, func() {
+		for _, replica := range report.Replicas {
+			replica.Shard.Term++
+		}
+		router.ApplyReport(report)
+	})
+	require.Less(t, allocationCount, float64(shardCount/4))
+	for i, shard := range router.GetTable().Shards {
+		require.Equal(t, report.Replicas[i].Shard.Term, shard.Term)
+		require.Zero(t, first.Shards[i].Term)
+	}
 }

@@ -119,36 +119,44 @@ func (t *Table) applyState(state *cluster.State) *Table {
 	return next
 }
 
-// applyHint returns t updated with one replica's view, or t itself if the view
-// adds nothing.
-func (t *Table) applyHint(hint *peerpb.ShardInfo) *Table {
-	if hint.GetRange() == nil {
-		return t
-	}
-	keyRange := hint.Range.ToRange()
+// applyHints returns t updated with replicas' views, or t itself if they add nothing. It copies t at most once.
+func (t *Table) applyHints(hints ...*peerpb.ShardInfo) *Table {
 	next := t
-	if t.FindShard(keyRange.First).Range.First != keyRange.First || t.FindShard(keyRange.Last).Range.Last != keyRange.Last {
-		next = &Table{State: t.State, Shards: slices.Clone(t.Shards)}
-		next.addBoundary(keyRange.First)
-		next.addBoundary(keyRange.Last + 1) // wraps to 0, which is always a boundary
-	}
-	index := next.FindIndex(keyRange.First)
-	shard := next.Shards[index]
-	changed := shard.ID != hint.Id
-	shard.ID = hint.Id
-	if hint.Leader != 0 && hint.Term > shard.Term {
-		shard.Leader, shard.Term, changed = transport.NodeID(hint.Leader), hint.Term, true
-	}
-	if hint.AppliedIndex > shard.votersIndex {
-		if voters := listVoters(hint); len(voters) > 0 && !slices.Equal(voters, shard.Voters) {
-			shard.Voters, shard.votersIndex, changed = voters, hint.AppliedIndex, true
+	copyOnce := func() {
+		if next == t {
+			next = &Table{State: t.State, Shards: slices.Clone(t.Shards)}
 		}
 	}
-	if changed {
-		next = &Table{State: t.State, Shards: slices.Clone(next.Shards)}
-		next.Shards[index] = shard
+	for _, hint := range hints {
+		if hint.GetRange() == nil {
+			continue
+		}
+		keyRange := hint.Range.ToRange()
+		if next.FindShard(keyRange.First).Range.First != keyRange.First || next.FindShard(keyRange.Last).Range.Last != keyRange.Last {
+			copyOnce()
+			next.addBoundary(keyRange.First)
+			next.addBoundary(keyRange.Last + 1) // wraps to 0, which is always a boundary
+		}
+		index := next.FindIndex(keyRange.First)
+		if shard := next.Shards[index]; shard.applyHint(hint) {
+			copyOnce()
+			next.Shards[index] = shard
+		}
 	}
 	return next
+}
+
+func (s *Shard) applyHint(hint *peerpb.ShardInfo) (changed bool) {
+	s.ID, changed = hint.Id, s.ID != hint.Id
+	if hint.Leader != 0 && hint.Term > s.Term {
+		s.Leader, s.Term, changed = transport.NodeID(hint.Leader), hint.Term, true
+	}
+	if hint.AppliedIndex > s.votersIndex {
+		if voters := listVoters(hint); len(voters) > 0 && !slices.Equal(voters, s.Voters) {
+			s.Voters, s.votersIndex, changed = voters, hint.AppliedIndex, true
+		}
+	}
+	return changed
 }
 
 func listVoters(hint *peerpb.ShardInfo) []transport.NodeID {
