@@ -103,6 +103,13 @@ func (n *node) applyClusterState(state *cluster.State) error {
 	return nil
 }
 
+func (n *node) countReplicas() int {
+	if data := n.data.Load(); data != nil {
+		return len(data.Replicas.List())
+	}
+	return 0
+}
+
 func (n *node) getRecordedEntryVersion(id transport.NodeID) uint32 {
 	state := n.appliedState.Load()
 	if member := state.FindNode(id); member != nil {

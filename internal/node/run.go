@@ -77,7 +77,7 @@ func Run(ctx context.Context, config Config) error {
 	if ownsProcess {
 		governorContext, stopGovernor := context.WithCancel(context.Background())
 		defer stopGovernor()
-		go plan.RunGovernor(governorContext, n.requests, process.GetResidentBytes)
+		go plan.RunGovernor(governorContext, n.requests, process.GetResidentBytes, n.countReplicas)
 	}
 	hasStarted, err := n.serveUntilStopped(ctx, sockets)
 	err = n.handleFailure(err, hasStarted)

@@ -29,6 +29,9 @@ const (
 	// little to start one. So the governor starts one after maxLiveAge of withholding.
 	maxLiveAge = 500 * time.Millisecond
 
+	// replicaBytes is about what an idle replica takes of the runtime's memory, mostly in stacks.
+	replicaBytes = 16 << 10
+
 	// A reservation of largeReservationBytes or more waits for a collection if the
 	// runtime is more than maxExcessBytes above its limit.
 	largeReservationBytes = 2 * withholdingStep
@@ -68,11 +71,19 @@ func (p Plan) computeLimits(current reading) (runtimeLimit, withheld int64) {
 	return runtimeLimit, int64(min(max(pressure, 0), 1) * maxWithheldShare * float64(p.Requests))
 }
 
+// computeReplicaLoan returns the memory that the Go runtime borrows from the records while they do not use it.
+// No budget covers the replicas, and hundreds of them leave a small runtime no room for garbage, so that it
+// collects without a pause. The loan is only for garbage: it does not reduce the withheld request memory.
+func (p Plan) computeReplicaLoan(current reading, replicaCount int) int64 {
+	unusedBytes := executableBytes + p.Records - max(current.resident-current.runtime, 0)
+	return max(min(int64(replicaCount)*replicaBytes, unusedBytes), 0)
+}
+
 // RunGovernor keeps the process under the plan's limit where the budgets' estimates
 // fall short, until ctx ends. It lowers the Go runtime's limit when other memory
 // leaves less than planned. When live objects approach that limit, it withholds
 // memory from requests, so that they are refused and the collector keeps up.
-func (p Plan) RunGovernor(ctx context.Context, requests *Budget, getResidentBytes func() int64) {
+func (p Plan) RunGovernor(ctx context.Context, requests *Budget, getResidentBytes func() int64, countReplicas func() int) {
 	debug.SetGCPercent(gcPercent)
 	requests.isGoverned.Store(true)
 	defer requests.isGoverned.Store(false)
@@ -83,6 +94,7 @@ func (p Plan) RunGovernor(ctx context.Context, requests *Budget, getResidentByte
 		current := readRuntime()
 		current.resident = getResidentBytes()
 		runtimeLimit, withheld := p.computeLimits(current)
+		runtimeLimit += p.computeReplicaLoan(current, countReplicas())
 		requests.spareBytes.Store(p.computeSpareBytes(current))
 		// Setting the limit stops the world, so small changes are skipped.
 		if max(runtimeLimit-appliedLimit, appliedLimit-runtimeLimit) >= 2*mebibyte {

@@ -30,6 +30,19 @@ func TestGovernorDecisions(t *testing.T) {
 	require.Less(t, withheld, plan.Requests*7/8, "reads and status must still be served")
 }
 
+func TestManyReplicasBorrowOnlyTheMemoryThatRecordsDoNotUse(t *testing.T) {
+	plan, err := NewPlan(MinLimit)
+	require.NoError(t, err)
+	computeLoan := func(recordBytes int64, replicaCount int) int64 {
+		resident := executableBytes + plan.GoRuntime + recordBytes
+		return plan.computeReplicaLoan(reading{resident: resident, runtime: plan.GoRuntime}, replicaCount)
+	}
+	require.EqualValues(t, 16*mebibyte, computeLoan(0, 1024))
+	require.EqualValues(t, mebibyte, computeLoan(plan.Records-mebibyte, 1024))
+	require.Zero(t, computeLoan(plan.Records+mebibyte, 1024))
+	require.Zero(t, computeLoan(0, 0))
+}
+
 func TestLargeReservationCollectsExcessGarbage(t *testing.T) {
 	countCollections := func(budget *Budget, size int64) uint32 {
 		var before, after runtime.MemStats
@@ -62,7 +75,7 @@ func TestWithheldMemoryReturnsWithoutAllocation(t *testing.T) {
 	var governor sync.WaitGroup
 	defer governor.Wait()
 	defer cancel()
-	governor.Go(func() { plan.RunGovernor(ctx, requests, func() int64 { return 0 }) })
+	governor.Go(func() { plan.RunGovernor(ctx, requests, func() int64 { return 0 }, func() int { return 0 }) })
 	require.Eventually(t, func() bool { return requests.Used() > 0 }, time.Minute, 100*time.Millisecond)
 	runtime.KeepAlive(liveBuffer)
 	require.Eventually(t, func() bool { return requests.Used() == 0 }, 20*time.Second, 100*time.Millisecond)
