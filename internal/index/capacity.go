@@ -63,6 +63,10 @@ func (x *Index) GetStats() Stats {
 		stats.UsedKeywordBytes, stats.RowBytes = x.table.GetUsedKeywordBytes(), x.estimateRowBytes()
 		stats.SpareSlotCount = x.countSpareSlots(graph)
 		stats.KeywordBytesAvailable = freeBytes + max(0, x.computeUnassignedBytes(graph, !x.areCellsOptional()))
+		if freeCount := int64(stats.RecordCapacity - stats.RowCount); freeCount > 0 {
+			// Arrays grow in steps, so the remaining rows may take much less than their mean size.
+			stats.RowBytes = max(1, min(stats.RowBytes, (stats.KeywordBytesAvailable-stats.KeywordReserveBytes)/freeCount))
+		}
 		stats.ExcessBytes = max(0, -freeBytes-x.computeUnassignedBytes(graph, false))
 		return nil
 	})

@@ -69,3 +69,29 @@ func TestIndexThatKeywordsFillOffersNoMissingMemoryAndHasACapacity(t *testing.T)
 	require.Positive(t, x.GetStats().RecordCapacity)
 	require.Less(t, x.GetStats().RecordCapacity, x.GetStats().RowCount)
 }
+
+// The arrays of many fields grow at the same row count, so the rows up to that step need no further memory.
+func TestRowBytesOfManyListFieldsDoNotOverstateTheFreeMemory(t *testing.T) {
+	t.Parallel()
+	config, fieldTypes := newConfig(t, 64, 28<<20), map[string]string{}
+	for i := range 60 {
+		fieldTypes[fmt.Sprint("list", i)] = "keyword_list"
+	}
+	var err error
+	config.Schema, err = record.NewSchema(64, vector.Cosine, fieldTypes)
+	require.NoError(t, err)
+	var fields record.Fields
+	for id := range record.FieldID(len(fieldTypes)) {
+		fields = fields.Append(id, record.NewKeywordList("a"))
+	}
+	const sampleCount = 400
+	x, expectedCount := newIndex(t, config), 0
+	for stats := x.GetStats(); stats.RowCount < stats.RecordCapacity; stats = x.GetStats() {
+		if stats.RowCount == sampleCount {
+			freeBytes := int64(stats.RecordCapacity-sampleCount) * stats.RowBytes
+			expectedCount = sampleCount + int(freeBytes/(stats.RowBytes+stats.UsedKeywordBytes/sampleCount))
+		}
+		require.NoError(t, x.Apply([]Change{{Key: record.NewKey(fmt.Sprint(stats.RowCount)), Version: 1, Fields: fields}}))
+	}
+	require.InEpsilon(t, x.GetStats().RowCount, expectedCount, 0.15)
+}
