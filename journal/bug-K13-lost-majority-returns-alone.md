@@ -12,4 +12,4 @@ When n0 returns, they set their data aside, and the record is absent. It remains
 
 **Test.** `test/knownbugs/scripts/k13_lost_majority_returns_alone.py`, as an expected failure. It showed the loss in three of three runs, and its control in none of two.
 
-K13 also says that `recover` refuses survivors that missed a split. That part is in [the open suspicions](open-suspicions.md).
+K13 also says that `recover` refuses survivors that missed a split. That part has [its own entry](bug-K13-recover-after-a-missed-split.md).

@@ -1,7 +1,9 @@
 package faults
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"regexp"
 	"testing"
 
@@ -83,4 +85,52 @@ func TestRecoveryDuringASplit(t *testing.T) {
 	forEach(nodes, (*testNode).heal)
 	nodes[0].start()
 	c.recoverAndConverge(joined, nodes[1:])
+}
+
+// The joined node's metadata has the split, and the only surviving replica has the whole range.
+func TestRecoveryRepeatsASplitThatTheSurvivorMissed(t *testing.T) {
+	for i, failpoint := range []string{"", "split/before-propose"} {
+		t.Run("crash at "+cmp.Or(failpoint, "no failpoint"), func(t *testing.T) {
+			c, nodes := startScenario(t, clusterConfig{seed: uint64(7130 + i), shardCount: 1})
+			survivor, lost := nodes[0], nodes[1:]
+			c.Write(nodes, generatePuts(100, 300)...)
+			c.waitUntilIndexed()
+			joined := c.reserveSplit(nodes)
+			survivor.kill()
+			forEach(nodes, (*testNode).heal)
+			c.WaitUntil("the joined node stores the split", func(ctx context.Context) error {
+				const message = "a split created a shard"
+				if lost[0].countLogMessages(message)+lost[1].countLogMessages(message) == 0 {
+					return fmt.Errorf("no node has logged %q", message)
+				}
+				_, err := joined.client.Service.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
+				return err
+			})
+			var lostCursor string
+			c.WaitUntil("the feed has a cursor", func(ctx context.Context) error {
+				response, err := joined.client.Service.ReadChanges(ctx, &lagboundv1.ReadChangesRequest{})
+				lostCursor = response.GetCursor()
+				return err
+			})
+			c.GetStatus(joined) // The joined node learns the child's leader and term.
+			forEach(lost, (*testNode).kill)
+			forEach(lost, (*testNode).removeData)
+			survivor.start()
+			if failpoint != "" {
+				hasFired := survivor.arm(faultinject.Trigger{Failpoint: failpoint})
+				c.WaitUntil("the recovery is interrupted", func(ctx context.Context) error {
+					if err := survivor.recoverWithout(ctx, lost); !hasFired() {
+						return fmt.Errorf("the recovery ended with error %w", err)
+					}
+					return nil
+				})
+				survivor.restartAfterCrash(hasFired)
+			}
+			c.WaitUntil("the recovery succeeds", func(ctx context.Context) error { return joined.recoverWithout(ctx, lost) })
+			c.Write([]*testNode{joined}, generatePuts(4000, 100)...)
+			c.recoverAndConverge(joined, lost)
+			_, err := joined.client.Service.ReadChanges(t.Context(), &lagboundv1.ReadChangesRequest{Cursor: lostCursor})
+			require.ErrorContains(t, err, "CURSOR_EXPIRED")
+		})
+	}
 }

@@ -59,19 +59,25 @@ func (n *testNode) restartUntilTruncated() {
 	time.Sleep(3 * time.Second) // The node completes its startup check and truncates its log.
 }
 
+// reserveSplit adds a node, and returns it once one of nodes has reserved a split, which waits until that one heals.
+func (c *testCluster) reserveSplit(nodes []*testNode) (joined *testNode) {
+	for _, node := range nodes {
+		node.inject(faultinject.Faults{PausedFailpoint: "cluster/split-reserved"})
+	}
+	joined = c.startNewNode()
+	c.waitUntilFired(func() bool {
+		return slices.ContainsFunc(nodes, func(node *testNode) bool { return faultinject.HasPaused(node.controlDirectory) })
+	})
+	return joined
+}
+
 // prepareSkippedSplit uses only process crashes to make leader the only node that has applied a split.
 // Both followers are down. crashed has the split entry, and lagging needs a snapshot of the parent.
 func prepareSkippedSplit(t *testing.T, replaceAfter time.Duration) (c *testCluster, leader, lagging, crashed *testNode) {
 	binary := buildPatched(t, "no-retention", append([]patch{noRetention}, childTransferPatches...))
 	c, nodes := startScenario(t, clusterConfig{seed: 5300, shardCount: 1, binary: binary, replaceAfter: replaceAfter})
 	c.Write(nodes, generatePuts(100, 200)...)
-	for _, node := range nodes {
-		node.inject(faultinject.Faults{PausedFailpoint: "cluster/split-reserved"})
-	}
-	c.startNewNode()
-	c.waitUntilFired(func() bool {
-		return slices.ContainsFunc(nodes, func(node *testNode) bool { return faultinject.HasPaused(node.controlDirectory) })
-	})
+	c.reserveSplit(nodes)
 	leader = c.findLeader()
 	followers := c.getNodes(leader)
 	lagging, crashed = followers[0], followers[1]

@@ -133,23 +133,30 @@ func (m *Manager) requestSplits(state *State, replicasByShard map[uint64][]repor
 			ids = append(ids, shard.ID)
 		}
 	}
-	_, err := callInParallel(m.lifetime, callTimeout, ids, func(ctx context.Context, id uint64) (response *peerpb.SplitResponse, err error) {
+	_, err := callInParallel(m.lifetime, callTimeout, ids, func(ctx context.Context, id uint64) (*peerpb.SplitResponse, error) {
 		failpoint.Reach("cluster/split-reserved")
 		shard := state.FindShard(id)
 		request := &peerpb.SplitRequest{Range: peerpb.NewRange(shard.Range), NewShardId: shard.SplitID}
-		if leader := findLeader(replicasByShard[id]); leader == m.config.Self.ID {
-			response, err = m.config.LocalData.Split(ctx, request)
-		} else {
-			response, err = peerpb.NewDataClient(m.config.Transport.GetConnection(leader)).Split(ctx, request)
-		}
-		if refusal := response.GetRefusal(); refusal != nil {
-			err = apierror.FromProto(refusal.Error)
-		}
-		return response, err
+		return m.requestSplit(ctx, findLeader(replicasByShard[id]), request)
 	})
 	if err != nil {
 		m.config.Logger.Info("a shard did not split yet", "error", err)
 	}
+}
+
+// requestSplit returns a refusal as an error.
+func (m *Manager) requestSplit(
+	ctx context.Context, leader transport.NodeID, request *peerpb.SplitRequest,
+) (response *peerpb.SplitResponse, err error) {
+	if leader == m.config.Self.ID {
+		response, err = m.config.LocalData.Split(ctx, request)
+	} else {
+		response, err = peerpb.NewDataClient(m.config.Transport.GetConnection(leader)).Split(ctx, request)
+	}
+	if refusal := response.GetRefusal(); refusal != nil {
+		err = apierror.FromProto(refusal.Error)
+	}
+	return response, err
 }
 
 func (m *Manager) logDecisions(previous, state *State) {

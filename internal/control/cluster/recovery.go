@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -148,6 +149,7 @@ func (r *recovery) recoverGroups(ctx context.Context, response *lagboundv1.Recov
 		header.Version = statemachine.Version4
 	}
 	command := statemachine.EncodeEntry(header, []statemachine.Command{&statemachine.Recovery{}})
+	splitDeadline := time.Now().Add(forceTimeout)
 	// A recovered log may hold a split, whose new shard needs another round.
 	for forcedIDs := []uint64(nil); ; {
 		plan, err := r.inspectSurvivors(ctx)
@@ -158,6 +160,14 @@ func (r *recovery) recoverGroups(ctx context.Context, response *lagboundv1.Recov
 		plan.shardIDs = slices.DeleteFunc(plan.shardIDs, func(id uint64) bool { return slices.Contains(forcedIDs, id) })
 		forcedIDs = append(forcedIDs, plan.shardIDs...)
 		plan.describeIn(response)
+		if len(plan.shardIDs) == 0 && len(plan.missedSplits) > 0 {
+			// The next inspection shows whether a failed request has taken effect.
+			err := r.repeatSplits(ctx, plan)
+			if err != nil && (time.Now().After(splitDeadline) || !waitForEvent(ctx, nil, exchangeRetryInterval)) {
+				return fmt.Errorf("repeat a split that the survivors missed: %w", err)
+			}
+			continue
+		}
 		if len(plan.shardIDs) == 0 {
 			failpoint.Reach("recover/before-metadata")
 			return r.updateMetadata(ctx, plan, response)

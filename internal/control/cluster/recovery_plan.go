@@ -30,7 +30,8 @@ type recoveryPlan struct {
 	shardIDs       []uint64
 	isMetadataLost bool
 	// isResumed means that an interrupted recovery has banned the same nodes.
-	isResumed bool
+	isResumed    bool
+	missedSplits []missedSplit
 }
 
 func newRecoveryPlan(
@@ -67,6 +68,7 @@ func newRecoveryPlan(
 			plan.shardIDs = append(plan.shardIDs, id)
 		}
 	}
+	plan.missedSplits = plan.findMissedSplits(responses)
 	return plan, cmp.Or(plan.checkCoverage(), plan.checkLogSources())
 }
 
@@ -168,6 +170,9 @@ func (p *recoveryPlan) checkCoverage() error {
 		return apierror.New(apierror.InvalidArgument, "no replica of the metadata group survives; %s", advice)
 	}
 	for _, shard := range p.state.Shards {
+		if p.isInMissedSplit(shard) {
+			continue
+		}
 		if len(p.replicas[shard.ID]) == 0 && !p.isCreatedBySplit(shard) {
 			return apierror.New(apierror.InvalidArgument, "no replica of shard %d survives; %s", shard.ID, advice)
 		}

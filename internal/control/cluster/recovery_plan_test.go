@@ -28,7 +28,7 @@ func planRecovery(t *testing.T, shards []Shard, replicasByNode ...[]*peerpb.Surv
 	require.NoError(t, err)
 	responses := map[transport.NodeID]*peerpb.InspectSurvivorResponse{}
 	for i, replicas := range replicasByNode {
-		responses[transport.NodeID(i+1)] = &peerpb.InspectSurvivorResponse{State: state.data, Replicas: replicas}
+		responses[transport.NodeID(i+1)] = &peerpb.InspectSurvivorResponse{State: state.data, Replicas: replicas, ListsFields: true}
 	}
 	return newRecoveryPlan(responses, nil)
 }
@@ -61,6 +61,28 @@ func TestRecoveryRequiresOneShardForEveryKey(t *testing.T) {
 	require.ErrorContains(t, checkPlan(whole, metadata, splitting), "a split of shard 1 was lost")
 	require.ErrorContains(t, checkPlan(split, metadata, unsplit, newSurvivingReplica(2, halves[1])),
 		"a split of shard 1 was lost")
+}
+
+func TestRecoveryRepeatsMissedSplitsFromTheWidestRange(t *testing.T) {
+	lower, upper := record.FullRange.Divide(2)[0], record.FullRange.Divide(2)[1]
+	quarters := append(lower.Divide(2), upper.Divide(2)...)
+	shards := []Shard{
+		{ID: 1, Range: quarters[0]}, {ID: 3, Range: quarters[1]}, {ID: 2, Range: quarters[2]}, {ID: 4, Range: quarters[3]},
+	}
+	metadata, unsplit := newSurvivingReplica(0, record.Range{}), newSurvivingReplica(1, record.FullRange)
+	plan, err := planRecovery(t, shards, []*peerpb.SurvivingReplica{metadata, unsplit})
+	require.NoError(t, err)
+	require.Equal(t, []missedSplit{{1, 2, record.FullRange}}, plan.missedSplits)
+	require.Empty(t, plan.findMissedSplits(map[transport.NodeID]*peerpb.InspectSurvivorResponse{1: {}}), "on release 0.4.0")
+
+	plan, err = planRecovery(t, shards,
+		[]*peerpb.SurvivingReplica{metadata, newSurvivingReplica(1, lower), newSurvivingReplica(2, upper)})
+	require.NoError(t, err)
+	require.Equal(t, []missedSplit{{1, 3, lower}, {2, 4, upper}}, plan.missedSplits)
+
+	_, err = planRecovery(t, shards,
+		[]*peerpb.SurvivingReplica{metadata, unsplit}, []*peerpb.SurvivingReplica{newSurvivingReplica(4, quarters[3])})
+	require.ErrorContains(t, err, "a split of shard 1 was lost")
 }
 
 func TestRecoveryUsesOnlyTheLogOfADivergedReplica(t *testing.T) {

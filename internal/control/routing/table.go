@@ -92,6 +92,12 @@ func (t *Table) applyState(state *cluster.State) *Table {
 	next := &Table{State: state, Shards: []Shard{{Range: record.FullRange}}}
 	if t != nil {
 		next.Shards = slices.Clone(t.Shards)
+		// A recovery can repeat a split, whose child then starts below the terms of the lost one.
+		if !slices.Equal(t.State.LostNodes, state.LostNodes) {
+			for i := range next.Shards {
+				next.Shards[i].Term = 0
+			}
+		}
 	}
 	for _, shard := range state.Shards {
 		next.addBoundary(shard.Range.First)
