@@ -23,8 +23,8 @@ func (n *node) isLogTooLarge(byteCount int64) bool {
 }
 
 // lacksDiskSpace exempts the metadata, whose entries are few.
-func (n *node) lacksDiskSpace(group membership.GroupID) bool {
-	return group != cluster.MetadataGroup && n.disk.IsExhausted()
+func (n *node) lacksDiskSpace(group membership.GroupID, pendingBytes int64) bool {
+	return group != cluster.MetadataGroup && n.disk.IsExhaustedAfter(pendingBytes)
 }
 
 func (n *node) maintainReserve(ctx context.Context) {

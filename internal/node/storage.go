@@ -74,8 +74,9 @@ func (n *node) openRaftHost() (err error) {
 		FS: n.config.FS, Directory: n.directory.getPath(raftName), Transport: n.transport, Logger: n.config.Logger,
 		Budget: n.metrics.NewBudget("raft", n.plan.Raft), StageSnapshot: n.stageSnapshot, OnFailure: n.fail,
 		MaxAbsence: n.config.ReplaceAfter, IsLogTooLarge: n.isLogTooLarge, OnLogRotation: n.originMarker.renew,
-		RetainedLogBytes: n.disk.GetHeadroomBytes(), LacksDiskSpace: n.lacksDiskSpace, IsDiskCritical: n.disk.IsCritical,
-		IsDiskLow: n.disk.IsLow, SnapshotBytesPerSecond: n.config.SnapshotBytesPerSecond, IsMembershipFrozen: n.isMembershipFrozen,
+		RetainedLogBytes: n.disk.GetHeadroomBytes(), LacksDiskSpace: n.lacksDiskSpace,
+		IsDiskCritical: n.disk.IsCriticalAfter, IsDiskLow: n.disk.IsLow,
+		SnapshotBytesPerSecond: n.config.SnapshotBytesPerSecond, IsMembershipFrozen: n.isMembershipFrozen,
 	})
 	return err
 }

@@ -49,7 +49,7 @@ const (
 	// Deletes free nothing until the store has filled and checkpointed a few segments. For those,
 	// further files hold the size of the base store, up to maxDeleteBytes. They raise no threshold.
 	maxDeleteBytes = 128 << 20
-	// IsCritical is true below 1/criticalDivisor of the reserve.
+	// IsCriticalAfter is true below 1/criticalDivisor of the reserve.
 	criticalDivisor = 8
 	// ChangeFeed and AbsentMemberLog may each take 1/retentionDivisor of the disk.
 	retentionDivisor = 4
@@ -77,8 +77,9 @@ type Budget struct {
 	waiterCount    atomic.Int32
 	exhaustedSince atomic.Pointer[time.Time]
 	isLow          atomic.Bool
-	isCritical     atomic.Bool
 	lastRefusal    atomic.Pointer[time.Time]
+	// These are the available bytes above the thresholds of IsExhausted and IsCriticalAfter.
+	bytesUntilExhausted, bytesUntilCritical atomic.Int64
 }
 
 // Open returns the budget of the file system that holds the directory root, which the
@@ -114,7 +115,7 @@ func (b *Budget) getHeldTarget(current usage) int64 {
 	return min(withDeletes, current.getMinimumBytes(Snapshots)) + current.checkpointBytes
 }
 
-// measureUsage also updates the results of IsLow, IsExhausted and IsCritical.
+// measureUsage also updates the results of the methods that make no system call.
 func (b *Budget) measureUsage() usage {
 	current := usage{unlimitedBytes, unlimitedBytes, b.checkpointBytes.Load()}
 	if reported, err := b.fs.GetDiskUsage(b.root); err == nil {
@@ -123,7 +124,8 @@ func (b *Budget) measureUsage() usage {
 	}
 	b.isLow.Store(current.availableBytes <= current.getMinimumBytes(Snapshots))
 	target := b.getReserveTarget(current)
-	b.isCritical.Store(current.availableBytes < target/criticalDivisor)
+	b.bytesUntilExhausted.Store(current.availableBytes - target/2)
+	b.bytesUntilCritical.Store(current.availableBytes - target/criticalDivisor)
 	if current.availableBytes >= target/2 {
 		if b.exhaustedSince.Swap(nil) != nil {
 			b.logger.Info("the disk has space for Raft entries again", "available_bytes", current.availableBytes)
@@ -178,9 +180,16 @@ func (b *Budget) IsLow() bool { return b.isLow.Load() }
 // reserve is left, which checkpoints and the cleaner need. It makes no system call.
 func (b *Budget) IsExhausted() bool { return b.exhaustedSince.Load() != nil }
 
-// IsCritical reports whether the node must also refuse the entries that a new leader needs for reads. The
-// remaining space is for votes and for a restart. It makes no system call.
-func (b *Budget) IsCritical() bool { return b.isCritical.Load() }
+// IsExhaustedAfter returns what IsExhausted will once pendingBytes more are written. It makes no system call.
+func (b *Budget) IsExhaustedAfter(pendingBytes int64) bool {
+	return pendingBytes > b.bytesUntilExhausted.Load()
+}
+
+// IsCriticalAfter reports whether, once pendingBytes more are written, the node must also refuse the entries that
+// a new leader needs for reads. The remaining space is for votes and for a restart. It makes no system call.
+func (b *Budget) IsCriticalAfter(pendingBytes int64) bool {
+	return pendingBytes > b.bytesUntilCritical.Load()
+}
 
 // GetExhaustedDuration returns how long IsExhausted has been true.
 func (b *Budget) GetExhaustedDuration() time.Duration {

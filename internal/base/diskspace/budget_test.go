@@ -26,6 +26,7 @@ const (
 // limitedFS charges writes and preallocations to freeBytes, and refunds the latter on removal.
 type limitedFS struct {
 	vfs.FS
+	totalBytes   uint64
 	freeBytes    atomic.Int64
 	preallocated sync.Map
 }
@@ -37,7 +38,7 @@ type limitedFile struct {
 }
 
 func (l *limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{TotalBytes: testDiskBytes, AvailBytes: uint64(l.freeBytes.Load())}, nil
+	return vfs.DiskUsage{TotalBytes: l.totalBytes, AvailBytes: uint64(l.freeBytes.Load())}, nil
 }
 
 func (l *limitedFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
@@ -80,7 +81,7 @@ func (f limitedFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func openTestBudget(t *testing.T) (*Budget, *limitedFS) {
-	disk := &limitedFS{FS: vfs.NewMem()}
+	disk := &limitedFS{FS: vfs.NewMem(), totalBytes: testDiskBytes}
 	disk.freeBytes.Store(testDiskBytes)
 	budget := Open(disk, "", slog.New(slog.DiscardHandler))
 	require.NoError(t, budget.adjustReserve(0))
@@ -122,6 +123,27 @@ func TestReserveFollowsUsedBytes(t *testing.T) {
 		require.NoError(t, budget.adjustReserve(step.used*mebibyte))
 		require.Equal(t, step.expected*mebibyte, testDiskBytes-disk.freeBytes.Load())
 	}
+}
+
+func TestReserveFollowsUsedBytesOnALargeDisk(t *testing.T) {
+	const diskBytes = 100 * testDiskBytes
+	budget, disk := openTestBudget(t)
+	disk.totalBytes = diskBytes
+	disk.freeBytes.Add(diskBytes - testDiskBytes)
+	for _, step := range []struct{ used, expected int64 }{{64, 96}, {128, 176}, {800, 344}, {8000, 1024}} {
+		require.NoError(t, budget.adjustReserve(step.used*mebibyte))
+		require.Equal(t, step.expected*mebibyte, diskBytes-disk.freeBytes.Load())
+	}
+}
+
+func TestPendingBytesCountAsUsed(t *testing.T) {
+	budget, disk := openTestBudget(t)
+	disk.freeBytes.Store(0)
+	require.NoError(t, budget.adjustReserve(0))
+	require.False(t, budget.IsExhaustedAfter(minReserveBytes/2))
+	require.True(t, budget.IsExhaustedAfter(minReserveBytes/2+1))
+	require.False(t, budget.IsCriticalAfter(minReserveBytes*7/8))
+	require.True(t, budget.IsCriticalAfter(minReserveBytes*7/8+1))
 }
 
 func TestWritesUseTheReserveAfterAnotherProgramFillsTheDisk(t *testing.T) {
@@ -218,9 +240,9 @@ func TestOnlyMaintenanceUsesTheSpaceOfTheNextCheckpoint(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, budget.GetSpareBytes(Maintenance), int64(checkpointBytes))
 	require.True(t, budget.IsExhausted())
-	require.False(t, budget.IsCritical())
+	require.False(t, budget.IsCriticalAfter(0))
 	_, err = file.Write(make([]byte, minReserveBytes/4))
 	require.NoError(t, err)
 	require.EqualValues(t, checkpointBytes, budget.GetSpareBytes(Maintenance))
-	require.True(t, budget.IsCritical())
+	require.True(t, budget.IsCriticalAfter(0))
 }

@@ -51,3 +51,20 @@ func TestOnlyALastingReadErrorOfAnAvailableVolumeIsDamage(t *testing.T) {
 		})
 	}
 }
+
+func TestReadErrorOnAFullDiskWithoutAStoredProbeIsNoDamage(t *testing.T) {
+	for name, isTruncated := range map[string]bool{"missing": false, "truncated": true} {
+		t.Run(name, func(t *testing.T) {
+			base, format := vfs.NewMem(), Format{Name: "test", Version: 1}
+			require.NoError(t, WriteBytes(base, "/file", format, []byte("content")))
+			if isTruncated {
+				require.NoError(t, WriteBytes(base, "/"+storedProbeName, format, nil))
+			}
+			failures := map[errorfs.OpKind]error{errorfs.OpFileRead: syscall.EIO, errorfs.OpFileSync: syscall.ENOSPC}
+			injector := errorfs.InjectorFunc(func(operation errorfs.Op) error { return failures[operation.Kind] })
+			_, err := ReadBytes(NewDamageReportingFS(errorfs.Wrap(base, injector), "/"), "/file", format)
+			require.ErrorIs(t, err, syscall.EIO)
+			require.NotErrorIs(t, err, ErrCorrupt)
+		})
+	}
+}

@@ -54,9 +54,10 @@ type Config struct {
 	IsLogTooLarge func(byteCount int64) bool
 	// While LacksDiskSpace, which may be nil, returns true for a group, its replica
 	// accepts no new commands and avoids leadership. It must not block.
-	LacksDiskSpace func(membership.GroupID) bool
+	// pendingBytes is the space that accepted entries will still take.
+	LacksDiskSpace func(group membership.GroupID, pendingBytes int64) bool
 	// IsDiskCritical, which may be nil, supplies replica.Environment.IsDiskCritical. It must not block.
-	IsDiskCritical func() bool
+	IsDiskCritical func(pendingBytes int64) bool
 	// While IsMembershipFrozen, which may be nil, returns true for a group, its leader
 	// takes no step toward its target. It must not block.
 	IsMembershipFrozen func(membership.GroupID) bool
@@ -75,7 +76,7 @@ func (c *Config) setDefaults() {
 	c.TickInterval = cmp.Or(c.TickInterval, defaultTickInterval)
 	c.RetainedLogBytes = min(cmp.Or(c.RetainedLogBytes, math.MaxInt64), failpoint.Vary[int64](defaultRetainedLogBytes, 8<<10))
 	if c.LacksDiskSpace == nil {
-		c.LacksDiskSpace = func(membership.GroupID) bool { return false }
+		c.LacksDiskSpace = func(membership.GroupID, int64) bool { return false }
 	}
 	if c.IsMembershipFrozen == nil {
 		c.IsMembershipFrozen = func(membership.GroupID) bool { return false }

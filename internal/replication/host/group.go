@@ -40,6 +40,7 @@ type Group struct {
 	barriers  barrierState
 	transfers transferSet
 	removal   removalCheck
+	unapplied unappliedWrites
 
 	syncMeter, applyMeter slowness.Meter
 }
@@ -47,6 +48,7 @@ type Group struct {
 func newGroup(h *Host, id membership.GroupID, machine StateMachine, state membership.AppliedState) (*Group, error) {
 	g := &Group{host: h, id: id, log: h.log.GetGroup(uint64(id)), logger: h.config.Logger.With("group", uint64(id))}
 	g.applier = applier{group: g, machine: machine, state: state, wakeup: make(chan struct{}, 1)}
+	g.unapplied.totalBytes = &h.pendingDiskBytes
 	g.transfers.cancels = map[uint64]context.CancelFunc{}
 	// A response to a request of an earlier process must match no request of this one.
 	g.barriers.lastID = rand.Uint64()
@@ -113,7 +115,12 @@ func (g *Group) computeEffects(event replica.Event) *replica.Effects {
 
 func (g *Group) getEnvironment() replica.Environment {
 	h := g.host
-	lacksDiskSpace := h.config.LacksDiskSpace(g.id)
+	pendingBytes := h.pendingDiskBytes.Load()
+	lacksDiskSpace := h.config.LacksDiskSpace(g.id, pendingBytes)
+	// unsyncedQuota includes the append that is being stepped. It must not count for lacksDiskSpace, or a
+	// replica could refuse it forever while the disk stays above the level at which replicas are given up.
+	isDiskCritical := lacksDiskSpace && h.config.IsDiskCritical != nil &&
+		h.config.IsDiskCritical(pendingBytes+2*h.unsyncedQuota.used.Load())
 	return replica.Environment{
 		Now:                h.readClock(),
 		Tick:               h.tick.Load(),
@@ -125,7 +132,7 @@ func (g *Group) getEnvironment() replica.Environment {
 		IsUnreachable:      h.isUnreachable(),
 		IsSlow:             h.GetSlowCause() != slowness.NotSlow || lacksDiskSpace,
 		LacksDiskSpace:     lacksDiskSpace,
-		IsDiskCritical:     lacksDiskSpace && h.config.IsDiskCritical != nil && h.config.IsDiskCritical(),
+		IsDiskCritical:     isDiskCritical,
 		LongestSyncTicks:   h.slowness.longestSyncTicks.Load(),
 		IsLogNew:           h.startup.isLogNew,
 		IsLogCopy:          h.startup.isUnconfirmedCopy.Load(),
@@ -165,6 +172,10 @@ func (g *Group) performEffects(effects *replica.Effects, reservedBytes int64) {
 		g.confirmBarrier(read)
 	}
 	g.barriers.releaseThrough(g.status.AppliedIndex)
+	g.unapplied.releaseThrough(g.status.AppliedIndex)
+	if g.stopErr != nil {
+		g.unapplied.releaseThrough(membership.MaxRaftValue)
+	}
 	if read := effects.Read; read != nil {
 		g.host.tasks.Start(func(context.Context) { g.readLog(*read) })
 	}
@@ -193,11 +204,14 @@ func (g *Group) appendWrites(writes []replica.Write, reservedBytes int64) {
 		if len(write.Entries) > 0 {
 			heldBytes, reservedBytes = reservedBytes, 0
 		}
+		logBytes := g.unapplied.addEntries(write.Entries)
+		g.host.pendingDiskBytes.Add(logBytes)
 		g.host.isIdle.Store(false)
 		start := g.host.readClock()
 		g.syncMeter.Begin(start)
 		g.host.log.Append(wal.Write{Group: g.log, State: write.State, Entries: write.Entries, Done: func() {
 			unsynced.release(heldBytes)
+			g.host.pendingDiskBytes.Add(-logBytes)
 			g.mutex.Lock()
 			defer g.mutex.Unlock()
 			g.syncMeter.Finish(start, g.host.readClock())

@@ -54,6 +54,9 @@ type Host struct {
 	// unreachableTick is when a peer last flagged its calls to this node as unanswered.
 	unreachableTick atomic.Int64
 
+	// pendingDiskBytes is what the accepted entries have yet to write: once to the log, and once to a state machine.
+	pendingDiskBytes atomic.Int64
+
 	cacheQuota, unsyncedQuota, sendQuota quota
 	// inboundFrames is shared by the large frames of all peers, while they are read.
 	inboundFrames *memory.Budget
