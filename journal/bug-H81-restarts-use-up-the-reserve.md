@@ -14,3 +14,6 @@ no member needs. In the original case all 20,000 records were then deleted, also
 **Tests.** `TestStartOnAFullDiskPreallocatesNoWholeSegment`, `TestOnlyFramesArePreallocatedOnALowDisk`, `TestLowDiskExpiresTheRetainedSegments`.
 
 **Cost.** One `fallocate` per commit on such a disk. Its time was not measured.
+
+**Check.** Another model tester of full disks ran writes, deletes and reads on nearly full ext4 and XFS disks, with 64 power losses and 23 outages of one node.
+None of 258,823 acknowledged operations was found lost, and no node set data aside. Disks of 64 to 500 MiB took as many records as before, within 4%.

@@ -12,3 +12,6 @@ The reserve grew with a quarter of the store, and deletes could use half of it, 
 **Tests.** `TestSpaceForDeletesRaisesNoThreshold`, and `TestReserveFollowsUsedBytes`, which has the new sizes.
 
 **Cost.** Up to 128 MiB more is preallocated, within the same 5% of the disk. It counts as available, so the capacity is unchanged.
+
+**Check.** Another model tester of full disks found `TestReserveFollowsUsedBytes` less strict after the change: it passed with a third of the store instead of a quarter,
+because its step of 64 MiB now reached the limit of 5%. No test noticed another limit than 128 MiB. `TestReserveFollowsUsedBytesOnALargeDisk` fails for both.
