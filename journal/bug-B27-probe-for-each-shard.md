@@ -28,4 +28,5 @@ On a machine with four runnable threads per core, the restore took 71 s with a p
 **Tests.** `TestRestoreIntoManySlowShards` and `TestReportOfManyNewLeadersCopiesTheTableOnce` fail without the fix. `TestManyReplicasBorrowOnlyTheMemoryThatRecordsDoNotUse` bounds the loan.
 
 **Cost.** A node with 1,024 replicas and room for records has a higher RSS: 103 instead of 93 MiB under writes, and 111 MiB at two thirds of its capacity.
-A full node has nothing to lend, and was not measured. A reservation still ends after 10 s, but `BeginRestore` may take longer.
+A node that is nearly full has little to lend, and is slow: one took 63 s to restore 24,000 records of 768 dimensions, 95% of its capacity, with a peak of 109 MiB.
+A reservation still ends after 10 s, but `BeginRestore` may take longer.
