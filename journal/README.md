@@ -353,6 +353,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H85: emptied lost nodes refused the invitation of a moved survivor, and never joined](bug-H85-emptied-node-refuses-survivor.md)
 - [H86: `verify` failed while an index lagged by over a minute](bug-H86-verify-under-a-long-lag.md)
 - [H89: after `recover`, an interrupted restore waited for the lost nodes](bug-H89-restore-awaits-lost-nodes.md)
+- [H90: after `recover`, a node sent a child's writes to its lost leader](bug-H90-routes-keep-a-lost-term.md)
+- [H91: a node that caught up on a full disk used up its reserve](bug-H91-catch-up-uses-up-the-reserve.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
@@ -402,10 +404,12 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R49: `export` failed on records with many short list elements](bug-R49-export-short-lists.md)
 - [R50: a `--join` that named two clusters was accepted if one seed was slow](bug-R50-join-ignores-a-slow-cluster.md)
 - [R51: without a metadata majority, `backup` took the metadata of an isolated endpoint](bug-R51-backup-takes-isolated-metadata.md)
+- [R52: `record_capacity` overstated the room of a node with many list fields](bug-R52-capacity-of-many-lists.md)
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)
 - [K13: lost nodes that return alone acknowledge writes that are discarded (open)](bug-K13-lost-majority-returns-alone.md)
+- [K13: `recover` refused survivors that had missed a split](bug-K13-recover-after-a-missed-split.md)
 - [K14: a move after a split copied a divergence, and replaced an intact replica](bug-K14-divergence-copied-after-split.md)
 - [K15: the order of syncs in a snapshot install had no assertion](bug-K15-snapshot-install-order.md)
 - [K18: replicas that differ without a majority kept answering](bug-K18-disputed-replicas-answer.md)
