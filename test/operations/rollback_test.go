@@ -3,6 +3,7 @@ package operations
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -61,6 +62,34 @@ func TestReturnToCopiesExpiresOnlyTheCursorsOfUndoneChanges(t *testing.T) {
 				c.Kill()
 			}
 		})
+	}
+}
+
+func TestQueryCursorOfUndoneChangesContinuesOnCopies(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	c.putRecords("a", 50)
+	copied := c.copyCluster()
+	require.NoError(t, c.StartNodes())
+	require.NoError(t, c.WaitUntilReady(newContext(t)))
+	c.putRecords("a", 50)
+	query := &lagboundv1.QueryRequest{Limit: new(uint32(30)), Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG}
+	firstPage, err := c.client.Query(newContext(t), query)
+	require.NoError(t, err)
+	c.Kill()
+
+	require.NoError(t, copied.StartNodes())
+	require.NoError(t, copied.WaitUntilReady(newContext(t)))
+	query.Cursor = firstPage.NextCursor
+	for _, query.Consistency = range []lagboundv1.Consistency{query.Consistency, lagboundv1.Consistency_CONSISTENCY_BOUNDED} {
+		secondPage, err := copied.client.Query(newContext(t), query)
+		require.NoError(t, err)
+		ids := map[string]bool{}
+		for _, record := range slices.Concat(firstPage.Records, secondPage.Records) {
+			ids[record.Id] = true
+		}
+		require.Len(t, secondPage.Records, 20)
+		require.Len(t, ids, 50)
 	}
 }
 

@@ -143,6 +143,14 @@ func waitForParts(ctx context.Context, parts []scopePart, strong bool, unindexed
 // waitForIndex returns once the index is within the lag bound, and holds the changes up
 // to minSequence that unindexed does not.
 func (p *scopePart) waitForIndex(ctx context.Context, unindexed *builder.UnindexedChanges) error {
+	// A cursor's watermark that is still ahead after a barrier counts changes that a return to copies has undone.
+	if p.minSequence > p.replica.GetState().Sequence {
+		committed, err := p.replica.ReadBarrier(ctx)
+		if err != nil {
+			return err
+		}
+		p.minSequence = min(p.minSequence, committed)
+	}
 	awaited := p.minSequence
 	if unindexed != nil {
 		if isIncluded, err := unindexed.Include(p.replica.GetFeed(), awaited); err != nil {
