@@ -10,5 +10,6 @@
 grpc-go has no such call for one connection, so the node writes the frame itself, after a write that ends at a frame boundary.
 
 **Test.** `TestPurgeIsRetriedAtANodeThatStallsRepeatedly`, which also keeps a stream open on that connection.
+`TestGoAwayNeverDividesAFrameOfALargeResponse` checks the boundary with and without TLS, so it fails if grpc-go changes how it flushes.
 
 **Cost.** For 2 s after a pause, an administrative gRPC call without a key that is `UNAVAILABLE` makes its client reconnect.

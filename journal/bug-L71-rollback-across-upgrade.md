@@ -18,6 +18,11 @@ and an earlier entry consumed the raised term. The need for a branch was also lo
 `TestCopiesWithoutTheirUnconfirmedMarkersRepeatNoVersion`, and the three in `dataservice/entry_version_test.go`. `TestConfirmedCopyKeepsItsBranchMarkerUntilItHasALeader` covers the restart.
 The six cases of the symptom repeated no version afterwards, and their cursors expired. Four tests that counted versions across a shard's seed now begin its branch explicitly.
 
+**Independent check.** A model tester who did not write the change found those four tests as strict as before. No assertion changed, and each fails when its subject is
+broken: either deadline check, the error of a deferred operation, or the seed's new generation.
+Four rolling upgrades from 0.3.0 and 0.4.0, two with splits, acknowledged 28,898 conditional writes. The feed had each once, query pages were complete, `verify` passed,
+and no writer waited over 0.3 s. Eight backups from those runs restored, and restores that an upgrade had interrupted could be finished or aborted.
+
 **Cost.** Versions skip once at the upgrade. While a node has recorded no upgrade, writes are `UNAVAILABLE` for 10 s after a start on copies or a recovery.
 
 **Open remainder.** Writes that were undone, and new ones, can share numbers if *both* precede their history's upgrade. `l71_mixed_releases_repeat_versions.py` shows it.

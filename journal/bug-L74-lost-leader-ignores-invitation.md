@@ -14,3 +14,4 @@ An invitation must therefore prove the survivor's `--join`, so a survivor no lon
 
 **Cost.** A recovered copy of n0 whose `--join` names the originals has the same disks and messages, if the original n0 has been down since the copy.
 The originals then set their data aside, as in 0.4.0, and as they did before this fix once they had no leader. If n0 had run since, they kept it in 6 of 6 runs.
+[L75](bug-L75-recovered-copy-invites-originals.md) narrows that to originals that have restarted.

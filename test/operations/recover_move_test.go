@@ -120,3 +120,27 @@ func TestOriginalKeepsItsWritesIfOnlyItsJoinNamesARecoveredCopy(t *testing.T) {
 		waitForLog(t, node, "is set aside")
 	}
 }
+
+func TestOriginalsThatRanThroughTheRecoveryOfACopyIgnoreItsInvitation(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	c.putRecords("a", 10)
+	c.requireHealthy(10)
+	require.NoError(t, c.nodes[0].Stop(newContext(t)))
+	copied, originals := newCluster(t, localcluster.Config{NodeCount: 1}).nodes[0], c.nodes[1:]
+	copied.DataDirectory, copied.Arguments = copyDataDirectory(t, c.nodes[0]), []string{"--join", copied.PeerAddress}
+	c.putRecords("b", 10)
+	require.NoError(t, copied.Start())
+	c.recoverWithout(copied, originals...)
+	waitForLog(t, copied, "has a new incarnation")
+
+	copied.Kill()
+	copied.Arguments = []string{"--join", originals[0].PeerAddress + "," + originals[1].PeerAddress}
+	require.NoError(t, copied.Start())
+	for _, node := range originals {
+		waitForLog(t, node, "is set aside|has run since before its recovery")
+		require.Empty(t, listRetired(t, node, "store"))
+		require.NoError(t, node.WaitUntilReady(newContext(t)))
+	}
+	require.Len(t, c.readVersions("b", 10), 10)
+}

@@ -255,7 +255,9 @@ func (m *Manager) runDiscoveryLoop() {
 			}
 		default:
 			if inviter := m.addresses.inviter.Swap(nil); inviter != nil {
-				m.inspectMovedSurvivors([]string{*inviter})
+				if err := m.inspectMovedSurvivors([]string{*inviter}); err != nil {
+					m.config.Logger.Log(m.lifetime, m.getDiscoveryLogLevel(), "ignoring an invitation", "error", err)
+				}
 			}
 			m.discoverNodes(m.lifetime, sampleAddresses(m.listOverriddenAddresses()))
 		}

@@ -58,11 +58,13 @@ func (m *Manager) seekMovedSurvivors() {
 	m.resolveSeeds()
 	known := append(m.listMemberAddresses(), m.config.Self.PeerAddress)
 	seeds := slices.DeleteFunc(slices.Clone(m.listSeeds()), func(address string) bool { return slices.Contains(known, address) })
-	m.inspectMovedSurvivors(sampleAddresses(seeds))
+	if err := m.inspectMovedSurvivors(sampleAddresses(seeds)); err != nil {
+		m.config.Logger.Debug("an address of --join leads to no survivor", "error", err)
+	}
 }
 
 // inspectMovedSurvivors contacts only those of addresses whose node was recovered without this one, in another incarnation.
-func (m *Manager) inspectMovedSurvivors(addresses []string) {
+func (m *Manager) inspectMovedSurvivors(addresses []string) error {
 	current := m.localCopy.current.Load()
 	self := inspection{node: m.config.Self, state: current}
 	inspect := func(ctx context.Context, address string) (inspection, error) {
@@ -73,9 +75,8 @@ func (m *Manager) inspectMovedSurvivors(addresses []string) {
 		}
 		return peer, err
 	}
-	if _, err := callInParallel(m.lifetime, 4*callTimeout, addresses, inspect); err != nil {
-		m.config.Logger.Debug("an address leads to no survivor", "error", err)
-	}
+	_, err := callInParallel(m.lifetime, 4*callTimeout, addresses, inspect)
+	return err
 }
 
 // isLostTo reports whether survivor, a member in the state of i, has continued without i in a recovery. Both have a state.
@@ -146,6 +147,10 @@ func (m *Manager) checkMayFollow(ctx context.Context, state *State, peer inspect
 			m.config.Self.Name)
 	case m.isDetached() && !hasDeparted || next.hasRecordedAddress(m.config.Self):
 		return nil
+	// A recovery requires the lost nodes to be down, so an invitation cannot be meant for a process that precedes it.
+	case isLost && !isSurvivorExpected && !isSeed && m.host.HasAcceptedStream(peer.node.ID):
+		return fmt.Errorf("node %s has run since before its recovery: "+
+			"if the recovery was meant for this cluster, restart this node", m.config.Self.Name)
 	// Lost nodes may have elected a leader among themselves.
 	case m.hasLeaderContact() && !isSurvivorExpected && (!isLost || !isSeed && !m.isInvitedBy(next) || !hasStamp),
 		isDescendant && state.Version >= next.Incarnations[len(state.Incarnations)].FirstVersion:
