@@ -30,6 +30,9 @@ type Controller struct {
 	laggards  laggardSet
 	ledger    ledger
 	readDelay readDelayLimit
+	// sharedFreeWeight is what the shard has added to sharedWindow, which may be nil.
+	sharedWindow     *SharedWindow
+	sharedFreeWeight int64
 	// pacer spaces all writes, and bulkDeletes only those.
 	pacer, bulkDeletes pacer
 
@@ -52,8 +55,9 @@ func (c *Controller) Update(now time.Time, leader LeaderState, reports []Report,
 	}
 	c.laggards.update(now, leader.getAdmittedWeight(), reports, c.policy.DrainRate)
 	c.ledger.update(leader, c.policy.serving)
-	if leader.exceedsApplyBacklog(maxApplyBacklog/2) ||
-		c.isWindowHalfUsed(c.policy.Limit, c.getEffectiveWeight(leader.getAdmittedWeight())) {
+	effectiveWeight := c.getEffectiveWeight(leader.getAdmittedWeight(), Work{})
+	c.updateSharedWindow(effectiveWeight, leader.IsFollower)
+	if leader.exceedsApplyBacklog(maxApplyBacklog/2) || c.isWindowHalfUsed(c.policy.Limit, effectiveWeight) {
 		c.RecordOverload(now)
 	}
 	c.readDelay.update(now, &c.policy)
@@ -66,17 +70,25 @@ func (c *Controller) RecordOverload(now time.Time) { c.readDelay.overloadedAt = 
 func (c *Controller) GetPolicy() *Policy { return &c.policy }
 
 // Decide returns what to do with request, and charges it if it is admitted. A request may
-// overshoot a limit on work by its own weight, so that large ones are not starved. The
-// limits on memory and disk are exact instead.
+// overshoot a limit on work by its own weight, so that large ones are not starved, unless the
+// SharedWindow is full. The limits on memory and disk are exact instead.
 func (c *Controller) Decide(now time.Time, leader LeaderState, request Request) Decision {
-	decision := c.applyRules(now, leader, request)
+	resultingWeight := c.getEffectiveWeight(leader.getAdmittedWeight()+request.Weight, request.Work)
+	needsSharedWindow := c.sharedWindow != nil && resultingWeight > c.policy.Limit
+	if needsSharedWindow {
+		c.sharedWindow.mutex.Lock()
+		defer c.sharedWindow.mutex.Unlock()
+		c.updateSharedWindow(c.getEffectiveWeight(leader.getAdmittedWeight(), Work{}), false)
+	}
+	decision := c.applyRules(now, leader, request, needsSharedWindow)
 	if decision.Action == Admit {
 		c.ledger.charge(leader, request, c.policy.serving)
+		c.updateSharedWindow(resultingWeight, false)
 	}
 	return decision
 }
 
-func (c *Controller) applyRules(now time.Time, leader LeaderState, request Request) Decision {
+func (c *Controller) applyRules(now time.Time, leader LeaderState, request Request, needsSharedWindow bool) Decision {
 	policy := &c.policy
 	admitted := Decision{Shortage: Shortage{KeywordsFull: !policy.allowsKeywords(request), DiskFull: request.getDiskBytes() > policy.DiskWindow}}
 	switch {
@@ -101,8 +113,13 @@ func (c *Controller) applyRules(now time.Time, leader LeaderState, request Reque
 	if decision := c.checkSpace(now, admittedWeight, request); decision.Action != Admit {
 		return decision
 	}
-	if decision := c.checkWindow(now, c.getEffectiveWeight(admittedWeight), request); decision.Action != Admit {
+	if decision := c.checkWindow(now, c.getEffectiveWeight(admittedWeight, Work{}), request); decision.Action != Admit {
 		return decision
+	}
+	if needsSharedWindow {
+		if decision := c.checkSharedWindow(request); decision.Action != Admit {
+			return decision
+		}
 	}
 	paced := c.chargeRate(now, admittedWeight, request)
 	if paced.Action != Admit {

@@ -37,6 +37,8 @@ type LeaderState struct {
 	ApplyRate float64
 	// LastRead is when the node last served a read.
 	LastRead time.Time
+	// IsFollower means that another node admits the shard's writes.
+	IsFollower bool
 }
 
 func (s LeaderState) getAdmittedWeight() uint64 { return s.AppliedWeight + s.PendingWeight }

@@ -42,7 +42,7 @@ func (c *Controller) getRateLimit(admittedWeight uint64) (rate float64, reason R
 			rate, reason = limit, cause
 		}
 	}
-	applyLimit(c.getWindowRate(c.policy.Limit, c.getEffectiveWeight(admittedWeight)), IndexLag)
+	applyLimit(c.getWindowRate(c.policy.Limit, c.getEffectiveWeight(admittedWeight, Work{})), IndexLag)
 	applyLimit(max(c.getWindowRate(c.laggards.limit, admittedWeight), c.policy.getFloorRate()), CatchUp)
 	applyLimit(c.laggards.catchUpRate, CatchUp)
 	applyLimit(c.readDelay.rate, ReadDelay)

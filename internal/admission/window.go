@@ -14,6 +14,8 @@ const (
 	entryWindowFraction = 0.5
 	// minWindow keeps writes moving when the rate estimate is very low.
 	minWindow = 500
+	// maxTotalMinWindow bounds the sum of that minimum over a node's replicas, which share one index.
+	maxTotalMinWindow = 64 * minWindow
 	// indexBytesPerWeight is the index memory allowed for each unit of weight. A create
 	// with an embedding and a new 256-byte keyword takes about 40 bytes per unit.
 	indexBytesPerWeight = 4 * FieldBytesPerWeight
@@ -30,6 +32,8 @@ type Load struct {
 	WorkRates WorkRates
 	// CompactionDebt rises from 0 to 1 as the base store approaches a stall.
 	CompactionDebt float64
+	// ReplicaCount is the number of replicas on the node.
+	ReplicaCount int
 }
 
 // getBacklogSeconds returns the time that the replica's backlog may take to drain.
@@ -63,7 +67,7 @@ func ComputeWindow(load Load) uint64 {
 	// shrinks to the weight admitted between two reports.
 	headroom := 1 - load.CompactionDebt
 	window := load.DrainRate * backlogSeconds * headroom * headroom * headroom
-	return max(uint64(window), minWindow)
+	return max(uint64(window), uint64(min(minWindow, maxTotalMinWindow/max(load.ReplicaCount, 1))))
 }
 
 // ComputeKeywordWindow returns the weight that fits in freeBytes of index memory,

@@ -101,8 +101,8 @@ func (w Work) computeUsage(window Work) (usage float64) {
 }
 
 // getEffectiveWeight raises admittedWeight until it fills the same fraction of the majority's window
-// as the unindexed work fills of the majority's work windows.
-func (c *Controller) getEffectiveWeight(admittedWeight uint64) uint64 {
+// as the unindexed work and addedWork fill of the majority's work windows.
+func (c *Controller) getEffectiveWeight(admittedWeight uint64, addedWork Work) uint64 {
 	policy := &c.policy
 	if !policy.HasServingReplica {
 		return admittedWeight
@@ -110,7 +110,8 @@ func (c *Controller) getEffectiveWeight(admittedWeight uint64) uint64 {
 	usages := make([]float64, 0, 8)
 	for i := range policy.serving {
 		report := &policy.serving[i]
-		usages = append(usages, c.ledger.getUnreported(report.IndexedWeight).work.computeUsage(report.WorkWindow))
+		unindexed := c.ledger.getUnreported(report.IndexedWeight).Add(Charge{work: addedWork})
+		usages = append(usages, unindexed.work.computeUsage(report.WorkWindow))
 	}
 	slices.Sort(usages)
 	return max(admittedWeight, policy.IndexedWeight+uint64(usages[policy.requiredCount-1]*float64(policy.Window)))

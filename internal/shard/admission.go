@@ -35,10 +35,18 @@ func (r *Replica) SetReports(reports Reports) {
 	} else if p.upgradeDeadline.IsZero() {
 		p.upgradeDeadline = time.Now().Add(upgradeTimeout)
 	}
-	p.controller.Update(time.Now(), r.getLeaderStateLocked(), reports.Replicas, reports.VoterCount)
+	leader := r.getLeaderStateLocked()
+	leader.IsFollower = !r.GetRaftStatus().IsLeader
+	p.controller.Update(time.Now(), leader, reports.Replicas, reports.VoterCount)
 	if len(p.waiting) > 0 {
 		r.scheduleDecisionLocked(time.Now())
 	}
+}
+
+func (r *Replica) setSharedWindow(window *admission.SharedWindow) {
+	r.proposer.mutex.Lock()
+	defer r.proposer.mutex.Unlock()
+	r.proposer.controller.SetSharedWindow(window)
 }
 
 // HasServingReport reports whether the latest reports name a replica that serves.

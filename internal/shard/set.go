@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/diskspace"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -68,6 +69,8 @@ type Set struct {
 	digestScanStartedAt atomic.Pointer[time.Time]
 	// lastRead is about the time of the latest RecordRead.
 	lastRead atomic.Pointer[time.Time]
+	// sharedWindow is that of every replica in replicas.
+	sharedWindow admission.SharedWindow
 }
 
 // Open attaches the stored replicas to the builder and starts their Raft groups.
@@ -179,6 +182,7 @@ func (s *Set) addReplica(state *store.ShardState, feed *builder.Feed) *Replica {
 }
 
 func (s *Set) insertReplica(replica *Replica) *Replica {
+	replica.setSharedWindow(&s.sharedWindow)
 	replicas := append(slices.Clone(s.List()), replica)
 	slices.SortFunc(replicas, func(a, b *Replica) int { return cmp.Compare(a.GetState().Range.First, b.GetState().Range.First) })
 	s.replicas.Store(&replicas)
@@ -192,6 +196,7 @@ func (s *Set) destroyReplica(replica *Replica) error {
 	defer s.mutex.Unlock()
 	// Readers must learn that the replica is gone before its records are.
 	replica.cancel()
+	replica.setSharedWindow(nil)
 	replicas := slices.DeleteFunc(slices.Clone(s.List()), func(other *Replica) bool { return other == replica })
 	s.replicas.Store(&replicas)
 	replica.feed.Reset(replica.GetState())

@@ -96,7 +96,7 @@ func (s *Service) newReport() *peerpb.NodeReport {
 		state, status := replica.GetState(), statuses[i]
 		share := state.Range.Fraction() / totalFraction
 		load := admission.Load{
-			LagBound: data.LagBound, Lag: status.Lag, CompactionDebt: sample.load.CompactionDebt,
+			LagBound: data.LagBound, Lag: status.Lag, CompactionDebt: sample.load.CompactionDebt, ReplicaCount: len(replicas),
 			DrainRate: min(share*data.Builder.GetDrainRate(), replica.GetApplyRate()), WorkRates: workRates.Scale(share),
 		}
 		workWindow := admission.ComputeWorkWindow(load)

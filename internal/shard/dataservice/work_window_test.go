@@ -2,10 +2,12 @@ package dataservice
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -32,4 +34,34 @@ func TestLeaderRefusesEmbeddingsBeyondTheReportedWorkWindow(t *testing.T) {
 	_, failure := f.replica.Propose(machinetest.NewWrite(t, "", put), false).Wait(t.Context())
 	require.NotNil(t, failure)
 	require.ErrorContains(t, failure, string(admission.IndexLag))
+}
+
+func TestShardsOfALeaderShareTheExcessOverTheirWindows(t *testing.T) {
+	const unlimited = 1 << 30
+	f := startSplitFixture(t)
+	f.executeCommand(f.newSplit(localNode))
+	replicas := f.service.data.Load().Replicas
+	require.Eventually(t, func() bool {
+		return replicas.Get(childID) != nil && replicas.Get(childID).GetRaftStatus().IsLeader
+	}, waitTimeout, time.Millisecond)
+	for _, replica := range replicas.List() {
+		replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{{
+			Serving: true, Window: unlimited, KeywordWindow: unlimited, RecordLimit: unlimited, DiskWindow: unlimited,
+			WorkWindow: admission.Work{admission.GraphWork: 1},
+		}}})
+	}
+	var failures []*apierror.Error
+	for _, replica := range replicas.List() {
+		id := "a"
+		for !replica.Owns(record.NewKey(id).Hash()) {
+			id += "a"
+		}
+		put := machinetest.NewOperation(record.Put, id)
+		put.Embedding = encodeEmbedding(1, 2)
+		_, failure := replica.Propose(machinetest.NewWrite(t, "", put), false).Wait(t.Context())
+		failures = append(failures, failure)
+	}
+	require.Nil(t, failures[0])
+	require.NotNil(t, failures[1])
+	require.ErrorContains(t, failures[1], string(admission.IndexLag))
 }
