@@ -68,12 +68,12 @@ type rowSieve [sieveBits / 64]uint64
 var sieves = sync.Pool{New: func() any { return new(rowSieve) }}
 
 func (r *reader) fillSieve(walk *fieldindex.Walk) (err error) {
-	sieve := r.sieve
+	sieve, sliceRowCount := r.sieve, r.limitSliceRows(sieveCostDivisor*walkRowsPerSlice)
 	clear(sieve[:])
 	for err == nil && !walk.IsDone() {
 		err = r.runSlice(func() {
-			for length := 0; length < sieveCostDivisor*walkRowsPerSlice && !walk.IsDone(); {
-				rows, readCount := walk.AppendLeaf((*r.rows)[:0])
+			for length := 0; length < sliceRowCount && !walk.IsDone(); {
+				rows, readCount := walk.AppendLeaf((*r.rows)[:0], sliceRowCount)
 				for _, row := range rows {
 					sieve[row%sieveBits/64] |= 1 << (row % 64)
 				}

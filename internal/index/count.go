@@ -8,8 +8,8 @@ import (
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
 )
 
-// maxCountWalkLength bounds a walk that counts within one slice.
-const maxCountWalkLength = 64 << 10
+// A walk that counts within one slice has at most maxCountWalkLength rows, and the cost of maxCountSlices.
+const maxCountWalkLength, maxCountSlices = 64 << 10, 4
 
 // Count returns the number of keys in scope. A key that is created or deleted meanwhile counts at most once.
 func (x *Index) Count(ctx context.Context, scope Scope) (int, error) {
@@ -88,11 +88,11 @@ func (r *reader) countDistinctRows(plan collectionPlan) (count int, err error) {
 
 // countByWalk runs within one slice, so that no edit can move a row. It returns 0 and false if walk is nil or too long.
 func (r *reader) countByWalk(matcher *fieldindex.Matcher, walk *fieldindex.Walk) (count int, complete bool) {
-	if walk == nil || walk.Length > maxCountWalkLength {
+	if walk == nil || walk.Length > min(maxCountWalkLength, maxCountSlices*r.limitSliceRows(maxCountWalkLength)) {
 		return 0, false
 	}
 	for !walk.IsDone() {
-		*r.rows, _ = walk.AppendLeaf((*r.rows)[:0])
+		*r.rows, _ = walk.AppendLeaf((*r.rows)[:0], maxCountWalkLength)
 		count += len(matcher.FilterLeaf(walk, *r.rows))
 	}
 	return count, true

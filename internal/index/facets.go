@@ -99,6 +99,7 @@ func (s *facetScan) createCounters() error {
 			return err
 		}
 		s.counters = append(s.counters, counter)
+		s.addRowCost(s.index.table.EstimateFacetNanoseconds(&s.facets[i]))
 	}
 	return nil
 }

@@ -61,9 +61,12 @@ type Index struct {
 	// isInconsistent is true during a change, and stays true if the change panics.
 	isInconsistent bool
 
+	priority writerPriority
 	// lifetime is held for the whole of each read, so that Close can wait for it.
 	lifetime sync.RWMutex
 	isClosed atomic.Bool
+	// largeScratch limits the part of Config.ScanBudget that large reads hold.
+	largeScratch *memory.Budget
 	// scanHelperCount counts the goroutines that searches have added for their scans.
 	scanHelperCount atomic.Int64
 	// skippedRows has a set for each running count.
@@ -106,7 +109,7 @@ func newWithoutGraph(config Config) (*Index, error) {
 		return nil, errors.New("index config needs a Schema and a Budget")
 	}
 	config.ScanBudget = cmp.Or(config.ScanBudget, memory.NewBudget("scan memory", defaultScanBudgetBytes))
-	x := &Index{config: config, rowMoves: &moveLog{}}
+	x := &Index{config: config, rowMoves: &moveLog{}, largeScratch: newLargeScratchBudget(config.ScanBudget)}
 	var err error
 	if x.table, err = fieldindex.NewTable(config.Budget, x.getMaxRows()); err != nil {
 		return nil, err
@@ -147,7 +150,9 @@ func (x *Index) Close() {
 
 // runExclusive runs change while no reader is in a slice.
 func (x *Index) runExclusive(change func() error) error {
+	x.priority.isWriterWaiting.Store(true)
 	x.mutex.Lock()
+	x.priority.isWriterWaiting.Store(false)
 	defer x.mutex.Unlock()
 	if x.isInconsistent || x.isClosed.Load() {
 		return ErrClosed

@@ -39,7 +39,7 @@ func (s *search) scanInParallel() error {
 			part = newSearch(x.newUnlockedReader(s.ctx), s.request)
 			defer part.releaseRows()
 			errs[i] = part.makePlans()
-			part.rowMoves = s.rowMoves
+			part.rowMoves, part.rowNanoseconds, part.isCostly = s.rowMoves, s.rowNanoseconds, s.isCostly
 		}
 		for parts[i] = part; errs[i] == nil; {
 			end := int(nextRow.Add(scanRowsPerTask))
@@ -66,7 +66,8 @@ func (s *search) scanInParallel() error {
 // reserves helperBytes for each without waiting. All scans together add at most as many
 // as the writer has workers.
 func (x *Index) acquireScanHelpers(requestedCount int, helperBytes int64) (count int) {
-	if requestedCount <= 0 {
+	// The helpers of a large read would take the memory that is left to small ones.
+	if requestedCount <= 0 || helperBytes > maxSmallScratchBytes {
 		return 0
 	}
 	x.mutex.RLock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
@@ -13,10 +14,19 @@ const (
 	// A slice of a read tests at most this many rows, in about 50 us.
 	walkRowsPerSlice = 4096
 	scanRowsPerSlice = 32768
+	// A read is costly if a row takes more than maxCheapRowNanoseconds, or if its filter takes as long to compile
+	// as more than maxCheapFilterValues. Its slices are shortened to about costlySliceNanoseconds.
+	maxCheapRowNanoseconds, maxCheapFilterValues, costlySliceNanoseconds = 12, 512, 500_000
+	// A scan whose slices have fewer than minBatchedSliceRows tests single rows instead of batches.
+	minBatchedSliceRows = fieldindex.ScanBatchSize / 4
+	// A step that cannot be divided may take as long as this many slices. Otherwise the read uses another plan.
+	maxSlicesPerStep = 64
 	// walkRowNanoseconds converts the cost of a scan to rows of a walk, which are scattered in memory.
 	walkRowNanoseconds = 6
 	// A read becomes long at this slice. Unlike its duration, the count does not depend on the load.
 	longReadSlice = 128
+	// The slices of a costly read vary too much for that, so it also becomes long once they total longReadDuration.
+	longReadDuration = 10 * time.Millisecond
 	// maxRetainedRows bounds a pooled row buffer.
 	maxRetainedRows = 2 * walkRowsPerSlice
 )
@@ -48,12 +58,17 @@ type reader struct {
 	// maxMatchesPerSlice bounds the work of a consumer in one slice.
 	maxMatchesPerSlice int
 	rows               *[]uint32
-	// reservedBytes is what close releases to Config.ScanBudget.
-	reservedBytes              int64
+	// scratch is what close releases.
+	scratch                    scratchReservation
 	conditionCount, sliceCount int
 	// sieve, if not nil, contains every match that has not been edited since the read began.
 	sieve      *rowSieve
 	onLongRead func() error
+	// rowNanoseconds is the estimated cost of testing and consuming one row.
+	rowNanoseconds int
+	isCostly       bool
+	// costlyDuration sums the slices of a costly read.
+	costlyDuration time.Duration
 }
 
 // rowConsumer receives matching rows under the lock. It may overwrite them.
@@ -61,13 +76,13 @@ type rowConsumer func(rows []uint32)
 
 // openReader returns a reader that holds scratchBytes, and delays Close, until it is closed.
 func (x *Index) openReader(ctx context.Context, scratchBytes int) (*reader, error) {
-	reservedBytes, err := x.reserveScratch(ctx, scratchBytes)
+	scratch, err := x.reserveScratch(ctx, scratchBytes)
 	if err != nil {
 		return nil, err
 	}
 	x.lifetime.RLock()
 	r := x.newUnlockedReader(ctx)
-	r.reservedBytes = reservedBytes
+	r.scratch = scratch
 	return r, nil
 }
 
@@ -82,7 +97,7 @@ func (r *reader) close() {
 		r.index.skippedRows.closeSet(r.skippedRows)
 	}
 	r.index.lifetime.RUnlock()
-	r.index.config.ScanBudget.Release(r.reservedBytes)
+	r.index.releaseScratch(r.scratch)
 	r.releaseRows()
 }
 
@@ -99,13 +114,48 @@ func (r *reader) begin(scope Scope, plan func() error) error {
 	}
 	x := r.index
 	r.onLongRead, r.conditionCount = scope.OnLongRead, len(scope.Filter)
-	return x.runShared(func() (err error) {
+	r.isCostly = scope.hasLargeFilter()
+	return r.runShared(func() (err error) {
 		r.rowLimit, r.editPosition, r.rowMoves = x.table.GetRowLimit(), x.edits.position, x.rowMoves
 		if r.matcher, err = x.table.NewMatcher(scope.Ranges, scope.Filter); err != nil {
 			return err
 		}
+		r.addRowCost(r.matcher.EstimateRowNanoseconds())
 		return plan()
 	})
+}
+
+func (s *Scope) hasLargeFilter() bool {
+	// A condition is also tested on a sample of the rows.
+	const valuesPerCondition = 64
+	valueCount := 0
+	s.Filter.VisitConditions(func(condition *record.Condition) { valueCount += valuesPerCondition + condition.CountValues() })
+	return valueCount > maxCheapFilterValues
+}
+
+// addRowCost shortens the following slices. It must not be called during a scan.
+func (r *reader) addRowCost(nanoseconds int) {
+	r.rowNanoseconds += nanoseconds
+	r.isCostly = r.isCostly || r.rowNanoseconds > maxCheapRowNanoseconds
+}
+
+// limitSliceRows lowers rowCount to the rows that fit one slice, which is at least 1.
+func (r *reader) limitSliceRows(rowCount int) int {
+	return min(rowCount, costlySliceNanoseconds/max(r.rowNanoseconds, 1)+1)
+}
+
+// limitStepRows lowers rowCount to the rows that a step may test without releasing the lock.
+func (r *reader) limitStepRows(rowCount int) int {
+	return min(rowCount, maxSlicesPerStep*r.limitSliceRows(rowCount))
+}
+
+func (r *reader) runShared(read func() error) error {
+	if !r.isCostly {
+		return r.index.runShared(read)
+	}
+	duration, err := r.index.runCostlySlice(r.ctx, read)
+	r.costlyDuration += duration
+	return err
 }
 
 // runSlice runs step under the lock, with the matcher up to date.
@@ -114,12 +164,13 @@ func (r *reader) runSlice(step func()) error {
 		return err
 	}
 	r.sliceCount++
-	if r.sliceCount == longReadSlice && r.onLongRead != nil {
+	if r.onLongRead != nil && (r.sliceCount >= longReadSlice || r.costlyDuration >= longReadDuration) {
 		if err := r.onLongRead(); err != nil {
 			return err
 		}
+		r.onLongRead = nil
 	}
-	return r.index.runShared(func() error {
+	return r.runShared(func() error {
 		err := r.matcher.Refresh()
 		if err == nil {
 			step()
@@ -129,14 +180,14 @@ func (r *reader) runSlice(step func()) error {
 }
 
 // consumeEdits passes on the matching rows that were edited since the last call.
-// It reports false if the edit log no longer has them all.
+// It reports false if the edit log no longer has them all, or if they are too many for one step.
 func (r *reader) consumeEdits(consume rowConsumer) bool {
 	return r.consumeLog(&r.index.edits, &r.editPosition, consume)
 }
 
 func (r *reader) consumeLog(log *editLog, position *uint64, consume rowConsumer) bool {
 	rows, ok := log.appendSince((*r.rows)[:0], *position)
-	if !ok {
+	if !ok || len(rows) > r.limitStepRows(len(rows)) {
 		return false
 	}
 	*r.rows, *position = rows, log.position
@@ -159,11 +210,17 @@ func (r *reader) scanRows(consume rowConsumer) error { return r.scanRowRange(0, 
 // scanRowRange is scanRows from row next up to rowLimit. Both are multiples of
 // fieldindex.ScanBatchSize, unless rowLimit is the reader's. Scans of two ranges may both pass on a moved row.
 func (r *reader) scanRowRange(next, rowLimit int, consume rowConsumer) error {
+	sliceRowCount := r.limitSliceRows(scanRowsPerSlice)
 	for moves := r.rowMoves; next < rowLimit; {
 		err := r.runSlice(func() {
 			rows := r.filterLiveRows(moves.appendMovedBelow((*r.rows)[:0], uint32(next), uint32(rowLimit)))
 			moves = r.index.rowMoves
-			for end := min(rowLimit, next+scanRowsPerSlice); next < end && len(rows) < r.maxMatchesPerSlice; next += fieldindex.ScanBatchSize {
+			end := min(rowLimit, next+sliceRowCount)
+			if first := len(rows); sliceRowCount < minBatchedSliceRows {
+				rows = r.index.table.AppendLiveRows(rows, next, end)
+				rows, next = rows[:first+len(r.matcher.Filter(rows[first:]))], end
+			}
+			for ; next < end && len(rows) < r.maxMatchesPerSlice; next += fieldindex.ScanBatchSize {
 				rows = r.matcher.AppendMatches(rows, next)
 			}
 			*r.rows = rows
@@ -181,13 +238,14 @@ func (r *reader) scanRowRange(next, rowLimit int, consume rowConsumer) error {
 // gives up, with complete false, after maxLength rows or if it misses edits.
 func (r *reader) walkRows(walk *fieldindex.Walk, maxLength, matchesPerCall int, consume rowConsumer) (complete bool, err error) {
 	matchesPerCall = min(matchesPerCall, r.maxMatchesPerSlice)
+	sliceRowCount := r.limitSliceRows(walkRowsPerSlice)
 	for length, hasAllEdits := 0, true; err == nil && hasAllEdits && length < maxLength && !complete; {
 		err = r.runSlice(func() {
 			hasAllEdits = r.consumeEdits(consume)
 			rows := (*r.rows)[:0]
-			for end := length + walkRowsPerSlice; length < end && len(rows) < matchesPerCall && !walk.IsDone(); {
+			for end := length + sliceRowCount; length < end && len(rows) < matchesPerCall && !walk.IsDone(); {
 				first, readCount := len(rows), 0
-				rows, readCount = walk.AppendLeaf(rows)
+				rows, readCount = walk.AppendLeaf(rows, sliceRowCount)
 				rows = rows[:first+len(r.matcher.FilterLeaf(walk, r.sieve.filterRows(rows[first:])))]
 				length += readCount
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -11,6 +12,8 @@ const (
 	defaultScanBudgetBytes = 32 << 20
 	// scratchTimeout is how long a read waits for room in Config.ScanBudget.
 	scratchTimeout = 500 * time.Millisecond
+	// Reads of up to maxSmallScratchBytes have one in smallScratchDivisor bytes of that budget to themselves.
+	maxSmallScratchBytes, smallScratchDivisor = 2 << 20, 4
 )
 
 // These are upper estimates of the Go heap that one goroutine of a read holds.
@@ -69,14 +72,41 @@ func (r *QueryRequest) estimateScratchBytes() int {
 	return r.Scope.estimateScratchBytes() + r.Limit*resultBytes
 }
 
-// reserveScratch returns the bytes that the caller must release to Config.ScanBudget.
-// A read whose size exceeds that budget reserves all of it, and so runs alone.
-func (x *Index) reserveScratch(ctx context.Context, size int) (int64, error) {
-	budget := x.config.ScanBudget
-	reservedBytes := min(int64(size), budget.Limit())
+// newLargeScratchBudget returns the part of scans that reads above maxSmallScratchBytes may hold. They may be long,
+// so the rest is left to small reads.
+func newLargeScratchBudget(scans *memory.Budget) *memory.Budget {
+	smallReadCount := scans.Limit() / smallScratchDivisor / readerBytes
+	return memory.NewBudget(scans.Name()+" (large reads)", scans.Limit()-smallReadCount*readerBytes)
+}
+
+// scratchReservation is what a read holds of Config.ScanBudget, and of Index.largeScratch.
+type scratchReservation struct{ totalBytes, largeBytes int64 }
+
+// reserveScratch returns what the caller must pass to releaseScratch.
+// A read whose size exceeds a budget reserves all of it, and so runs without another of its kind.
+func (x *Index) reserveScratch(ctx context.Context, size int) (reserved scratchReservation, err error) {
 	// Even an empty reservation would wait behind earlier ones.
 	if size == 0 {
-		return 0, nil
+		return reserved, nil
 	}
-	return reservedBytes, budget.Reserve(ctx, reservedBytes, scratchTimeout)
+	reserved.totalBytes = min(int64(size), x.config.ScanBudget.Limit())
+	if size > maxSmallScratchBytes {
+		reserved.largeBytes = min(int64(size), x.largeScratch.Limit())
+		reserved.totalBytes = reserved.largeBytes
+		if err := x.largeScratch.Reserve(ctx, reserved.largeBytes, scratchTimeout); err != nil {
+			return scratchReservation{}, err
+		}
+	}
+	if err := x.config.ScanBudget.Reserve(ctx, reserved.totalBytes, scratchTimeout); err != nil {
+		x.largeScratch.Release(reserved.largeBytes)
+		return scratchReservation{}, err
+	}
+	return reserved, nil
+}
+
+func (x *Index) releaseScratch(reserved scratchReservation) {
+	x.config.ScanBudget.Release(reserved.totalBytes)
+	if reserved.largeBytes > 0 {
+		x.largeScratch.Release(reserved.largeBytes)
+	}
 }

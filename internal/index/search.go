@@ -13,8 +13,12 @@ import (
 	"github.com/lagbound/lagbound/internal/index/planner"
 )
 
-// scanBytesPerSlice bounds the codes that one slice of a scan reads.
-const scanBytesPerSlice = 256 << 10
+const (
+	// scanBytesPerSlice bounds the codes that one slice of a scan reads, apart from its last batch.
+	scanBytesPerSlice = 256 << 10
+	// dimensionsPerNanosecond is the rate at which a scan measures codes.
+	dimensionsPerNanosecond = 8
+)
 
 // SearchRequest asks for the Limit rows of a scope that are nearest to Embedding.
 type SearchRequest struct {
@@ -91,6 +95,7 @@ func (x *Index) Search(ctx context.Context, request SearchRequest) ([]Candidate,
 	if step := s.plan.PlanFirstStep(); err == nil && !request.Exact && step.Method != planner.Collect {
 		complete, err = s.searchApproximately(step)
 	}
+	s.addRowCost(len(request.Embedding) / dimensionsPerNanosecond)
 	if err == nil && !complete && s.collection.walk == nil {
 		err = s.scanInParallel()
 	} else if err == nil && !complete {

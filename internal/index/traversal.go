@@ -53,7 +53,7 @@ func (s *search) offerCoarseRows(searcher *hnsw.Searcher) (complete bool, err er
 		err = s.runSlice(func() {
 			coarse := searcher.ScanCoarseSlots()
 			isPending, complete = coarse.IsPending, !coarse.IsPending && !coarse.HasOverflowed
-			rows, remainingRows := (*s.rows)[:0], maxSharedRows
+			rows, remainingRows := (*s.rows)[:0], s.limitStepRows(maxSharedRows)
 			for _, slot := range coarse.Slots {
 				complete = complete && s.visitSharedRows(s.index.links.getFirstRow(slot), &remainingRows, func(row uint32) bool {
 					rows = append(rows, row)
@@ -156,7 +156,7 @@ func (s *search) filterSlots(slots []uint32) []uint32 {
 		s.slots = append(s.slots, links.getNextRow(row))
 	}
 	*s.rows = rows
-	matches, accepted, remainingRows := s.matcher.Filter(rows), slots[:0], maxSharedRows
+	matches, accepted, remainingRows := s.matcher.Filter(rows), slots[:0], s.limitStepRows(maxSharedRows)
 	nextRows := s.slots
 	for _, slot := range slots {
 		row := links.getFirstRow(slot)
@@ -206,7 +206,7 @@ func (s *search) visitSharedRows(row uint32, remainingRows *int, visit func(row 
 // edited since the search began, which may have left a slot that the traversal
 // found for one that it had passed. It reports whether the results are complete.
 func (s *search) offerNeighbors(neighbors []hnsw.Neighbor) bool {
-	limit, matchCount, remainingRows := s.request.Limit, 0, maxSharedRows+s.request.Limit
+	limit, matchCount, remainingRows := s.request.Limit, 0, s.limitStepRows(maxSharedRows)+s.request.Limit
 	s.index.table.PrefetchKeys(s.listFirstRows(neighbors[:min(limit, len(neighbors))]))
 	for i, neighbor := range neighbors {
 		if matchCount >= limit && neighbor.Distance > neighbors[i-1].Distance {

@@ -151,8 +151,8 @@ func (w *Walk) SetEnd(end record.Position) {
 func (w *Walk) IsDone() bool { return len(w.segments) == 0 }
 
 // AppendLeaf appends the rows of the next leaf, or of several unless the walk is ordered, in no particular order.
-// It returns the number of entries that it read. The walk must not be done.
-func (w *Walk) AppendLeaf(rows []uint32) (_ []uint32, readCount int) {
+// It returns the number of entries that it read, which exceeds maxCount by at most a leaf. The walk must not be done.
+func (w *Walk) AppendLeaf(rows []uint32, maxCount int) (_ []uint32, readCount int) {
 	s := &w.segments[0]
 	if len(s.keys) > 0 {
 		w.segments = w.segments[1:]
@@ -176,7 +176,7 @@ func (w *Walk) AppendLeaf(rows []uint32) (_ []uint32, readCount int) {
 	readCount = len(s.index.getEntries(at)) + 1
 	if !w.isOrdered {
 		readCount -= len(rows)
-		rows, at = s.appendFollowingLeaves(rows, at)
+		rows, at = s.appendFollowingLeaves(rows, at, maxCount/leafCapacity)
 		readCount += len(rows)
 	}
 	if w.isDescending {
@@ -201,13 +201,13 @@ func (s *source) selectRows(items []uint32, first int) []uint32 {
 	return items[:first+len(rows)]
 }
 
-// appendFollowingLeaves appends some leaves after at that lie wholly in the segment, with overlapping
+// appendFollowingLeaves appends up to maxCount leaves after at that lie wholly in the segment, with overlapping
 // cache misses. It returns the location of the last leaf that has been read.
-func (s *segment) appendFollowingLeaves(rows []uint32, at location) ([]uint32, location) {
+func (s *segment) appendFollowingLeaves(rows []uint32, at location, maxCount int) ([]uint32, location) {
 	x, p := s.index, s.index.getPage(at.pageIndex)
 	var buffer [16]uint32
 	leaves := buffer[:0]
-	for next := at.leafIndex + 1; len(leaves) < len(buffer) && next+1 < x.root[at.pageIndex].leafCount; next++ {
+	for next := at.leafIndex + 1; len(leaves) < min(len(buffer), maxCount) && next+1 < x.root[at.pageIndex].leafCount; next++ {
 		if x.compareToBound(&p.separators[next+1], &s.upper) > 0 {
 			break
 		}
