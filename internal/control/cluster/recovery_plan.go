@@ -61,7 +61,7 @@ func newRecoveryPlan(
 	for _, id := range slices.Sorted(maps.Keys(plan.replicas)) {
 		plan.selectSources(id)
 		switch {
-		case len(plan.replicas[id]) == 0 || !plan.hasLostMajority(plan.replicas[id], responses):
+		case len(plan.replicas[id]) == 0 || !plan.hasLostMajority(id, responses):
 		case id == uint64(MetadataGroup):
 			plan.isMetadataLost = true
 		default:
@@ -141,26 +141,42 @@ func findNewestInfo(replicas []survivingReplica) *peerpb.ShardInfo {
 	}).Shard
 }
 
-// hasLostMajority reports whether a group has lost a voter, and its usable replicas are no majority.
-// An unconfirmed copy does not count, because it would await the lost voter for ever. Until the repair
-// after an earlier recovery, it would await any lost node.
-func (p *recoveryPlan) hasLostMajority(
-	replicas []survivingReplica, responses map[transport.NodeID]*peerpb.InspectSurvivorResponse,
-) bool {
-	voterCount, usableCount, hasLostVoter := 0, 0, false
+// listVoters returns the voters according to the one of replicas that has applied the most.
+func listVoters(replicas []survivingReplica) (voters []transport.NodeID) {
 	for _, member := range findNewestInfo(replicas).GetMembers() {
-		if member.Learner {
-			continue
+		if !member.Learner {
+			voters = append(voters, transport.NodeID(member.Node))
 		}
-		node := transport.NodeID(member.Node)
-		voterCount, hasLostVoter = voterCount+1, hasLostVoter || responses[node] == nil
-		canVote := func(replica survivingReplica) bool { return replica.node == node && !replica.UnconfirmedCopy }
-		if slices.ContainsFunc(replicas, canVote) {
+	}
+	return voters
+}
+
+// hasUsableMajority reports whether replicas are a majority of their voters.
+// An unconfirmed copy does not count, because it would await a lost voter for ever.
+func hasUsableMajority(replicas []survivingReplica) bool {
+	voters, usableCount := listVoters(replicas), 0
+	for _, replica := range replicas {
+		if slices.Contains(voters, replica.node) && !replica.UnconfirmedCopy {
 			usableCount++
 		}
 	}
-	awaitsAllNodes := 2*voterCount <= p.state.ReplicaCount && slices.ContainsFunc(replicas, survivingReplica.GetUnconfirmedCopy)
-	return (hasLostVoter || awaitsAllNodes) && 2*usableCount <= voterCount
+	return 2*usableCount > len(voters)
+}
+
+// hasLostMajority reports whether group id has lost a voter, and its usable replicas are no majority.
+// Until the repair after an earlier recovery, an unconfirmed copy would await any lost node.
+func (p *recoveryPlan) hasLostMajority(id uint64, responses map[transport.NodeID]*peerpb.InspectSurvivorResponse) bool {
+	replicas := p.replicas[id]
+	voters := listVoters(replicas)
+	awaitsAllNodes := 2*len(voters) <= p.state.ReplicaCount && slices.ContainsFunc(replicas, survivingReplica.GetUnconfirmedCopy)
+	// Replicas that missed a move to the lost nodes list only the earlier voters.
+	for _, group := range p.state.listGroups() {
+		if group.ID == id && group.ObservedIndex > findNewestInfo(replicas).GetAppliedIndex() {
+			voters = append(voters, group.Members...)
+		}
+	}
+	hasLostVoter := slices.ContainsFunc(voters, func(node transport.NodeID) bool { return responses[node] == nil })
+	return (hasLostVoter || awaitsAllNodes) && !hasUsableMajority(replicas)
 }
 
 // checkCoverage returns an error unless every key will have exactly one shard.

@@ -85,6 +85,33 @@ func TestRecoveryRepeatsMissedSplitsFromTheWidestRange(t *testing.T) {
 	require.ErrorContains(t, err, "a split of shard 1 was lost")
 }
 
+// An interrupted recovery has made node 1 the parent's only voter. It has not banned a node that was lost since.
+func TestRecoveryRepeatsTheMissedSplitOfARecoveredParent(t *testing.T) {
+	halves, recovered := record.FullRange.Divide(2), newSurvivingReplica(1, record.FullRange)
+	recovered.Shard.Members = recovered.Shard.Members[:1]
+	plan, err := planRecovery(t, []Shard{{ID: 1, Range: halves[0]}, {ID: 2, Range: halves[1]}},
+		[]*peerpb.SurvivingReplica{newSurvivingReplica(0, record.Range{}), recovered})
+	require.NoError(t, err)
+	require.Empty(t, plan.shardIDs)
+	require.Equal(t, []missedSplit{{1, 2, record.FullRange}}, plan.missedSplits)
+}
+
+// Node 1 was down while the shard moved from nodes 1 to 3, which all survive, to the lost nodes 4 to 6.
+func TestRecoveryContinuesAReplicaThatMissedAMove(t *testing.T) {
+	outdated := newSurvivingReplica(1, record.FullRange)
+	outdated.Shard.Members, outdated.Shard.AppliedIndex = outdated.Shard.Members[:3], 50
+	listLostShards := func(shards ...Shard) []uint64 {
+		shards[0].Members = []transport.NodeID{4, 5, 6}
+		plan, err := planRecovery(t, shards, []*peerpb.SurvivingReplica{newSurvivingReplica(0, record.Range{}), outdated}, nil, nil)
+		require.NoError(t, err)
+		return plan.shardIDs
+	}
+	halves := record.FullRange.Divide(2)
+	require.Equal(t, []uint64{1}, listLostShards(Shard{ID: 1, Range: record.FullRange, ObservedIndex: 90}))
+	require.Equal(t, []uint64{1}, listLostShards(Shard{ID: 1, Range: halves[0], ObservedIndex: 90}, Shard{ID: 2, Range: halves[1]}))
+	require.Empty(t, listLostShards(Shard{ID: 1, Range: record.FullRange, ObservedIndex: 40}), "the metadata's voters are the older ones")
+}
+
 func TestRecoveryUsesOnlyTheLogOfADivergedReplica(t *testing.T) {
 	halves, metadata := record.FullRange.Divide(2), newSurvivingReplica(0, record.Range{})
 	intact := newSurvivingReplica(1, record.FullRange)

@@ -25,12 +25,13 @@ type missedSplit struct {
 func (p *recoveryPlan) findMissedSplits(responses map[transport.NodeID]*peerpb.InspectSurvivorResponse) (splits []missedSplit) {
 	isOutdated := func(replica survivingReplica) bool { return !responses[replica.node].ListsFields }
 	for _, parent := range p.state.Shards {
-		if len(p.replicas[parent.ID]) == 0 || !p.isResumed && !slices.Contains(p.shardIDs, parent.ID) {
+		// A parent has a majority if an interrupted recovery has continued it, possibly with fewer lost nodes.
+		replicas := p.replicas[parent.ID]
+		if len(replicas) == 0 || !slices.Contains(p.shardIDs, parent.ID) && !hasUsableMajority(replicas) {
 			continue
 		}
 		keyRange := p.logSources[parent.ID].Shard.GetRange().ToRange()
-		if keyRange.Last <= parent.Range.Last || p.hasOtherReplicaIn(keyRange, parent.ID) ||
-			slices.ContainsFunc(p.replicas[parent.ID], isOutdated) {
+		if keyRange.Last <= parent.Range.Last || p.hasOtherReplicaIn(keyRange, parent.ID) || slices.ContainsFunc(replicas, isOutdated) {
 			continue
 		}
 		childFirst := keyRange.Divide(2)[1].First
