@@ -16,6 +16,8 @@ It still refuses in three cases:
 - The parent's survivor runs 0.4.0, which would destroy a new child that the metadata places elsewhere.
 - The missed split is one of a child that the survivor has yet to create from its log.
 
+`test/knownbugs/scripts/k13_recover_refuses_missed_split.py` shows the first case, as an expected failure. The other two were not run on processes.
+
 **Tests.** `TestRecoveryRepeatsASplitThatTheSurvivorMissed` failed before the fix. `TestRecoveryRepeatsMissedSplitsFromTheWidestRange` covers the plan.
 In three runs on processes, a survivor had missed three splits and its own removal. All 3,000 records returned, new versions exceeded the lost ones, and `verify` passed.
 
