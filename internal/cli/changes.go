@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,10 +12,12 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
 	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
@@ -158,9 +159,11 @@ func (c *changesCommand) formatChanges(changes []*lagboundv1.Change) []byte {
 		changed := change.GetRecord()
 		switch {
 		case c.JSON:
-			// JSON has line breaks only as whitespace, which a payload may contain.
-			line := jsonapi.AppendChange(nil, change)
-			lines = append(lines, bytes.ReplaceAll(bytes.ReplaceAll(line, []byte("\n"), []byte(" ")), []byte("\r"), []byte(" "))...)
+			if payload, isEscaped := rowformat.EscapePayload(changed.GetPayload()); isEscaped {
+				change = proto.CloneOf(change)
+				change.Record.Payload = payload
+			}
+			lines = jsonapi.AppendChange(lines, change)
 		case change.GetDeleted():
 			lines = fmt.Appendf(lines, "delete %s version %d", escapeText(changed.GetId()), changed.GetVersion())
 		default:

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"io"
 	"os"
 	"path/filepath"
@@ -79,4 +80,12 @@ func TestCursorFileReceivesACursorThatDidNotAdvance(t *testing.T) {
 		require.Equal(t, "start\n", string(saved), fileState)
 		require.NoError(t, os.WriteFile(cursorPath, []byte("expired\n"), 0o600))
 	}
+}
+
+func TestChangesEscapesTheLineBreaksOfAPayload(t *testing.T) {
+	changes := []*lagboundv1.Change{{Record: &lagboundv1.Record{Id: "a", Payload: "{\n\"a\":\t1\r\n}"}}}
+	line := (&changesCommand{clientFlags: clientFlags{JSON: true}}).formatChanges(changes)
+	require.True(t, json.Valid(line))
+	require.Equal(t, 1, strings.Count(string(line), "\n"))
+	require.Contains(t, string(line), `"payload":`+" \t\t \t  \t{\t \"a\":\t\t\t1\t\t \t }")
 }

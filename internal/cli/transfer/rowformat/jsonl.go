@@ -246,10 +246,9 @@ func NewJSONLinesWriter(output io.Writer) Writer { return &jsonLinesWriter{outpu
 func (w *jsonLinesWriter) WriteRecords(records []*lagboundv1.Record) error {
 	w.buffer = w.buffer[:0]
 	for _, source := range records {
-		payload := source.GetPayload()
-		if strings.ContainsAny(payload, "\r\n") || payload != strings.TrimSpace(payload) {
+		if payload, isEscaped := EscapePayload(source.GetPayload()); isEscaped {
 			source = proto.CloneOf(source)
-			source.Payload = escapePayload(source.Payload)
+			source.Payload = payload
 		}
 		w.buffer = append(jsonapi.AppendRecord(w.buffer, source), '\n')
 	}

@@ -16,8 +16,12 @@ var (
 	payloadUnescaper = strings.NewReplacer("\t ", "\n", "\t\t ", "\r", "\t\t\t", "\t")
 )
 
-func escapePayload(payload string) string {
-	return escapedPayloadMarker + payloadEscaper.Replace(payload)
+// EscapePayload returns the text of payload in a row of JSON Lines, and whether that differs from payload.
+func EscapePayload(payload string) (text string, isEscaped bool) {
+	if !strings.ContainsAny(payload, "\r\n") && payload == strings.TrimSpace(payload) {
+		return payload, false
+	}
+	return escapedPayloadMarker + payloadEscaper.Replace(payload), true
 }
 
 // unescapePayload returns the payload whose key and value end at the given offsets in line, if it has the marker.
