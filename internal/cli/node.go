@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
 	"syscall"
 	"time"
 
@@ -52,6 +53,8 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 	if c.ChangeRetention < 0 {
 		return newInvalidArgument("--change-retention is %s, expected a duration that is not negative", c.ChangeRetention)
 	}
+	// Operators send SIGHUP to reload other servers, and systemd does not restart a process that it ends.
+	signal.Ignore(syscall.SIGHUP)
 	logger := c.newLogger(streams.stderr)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

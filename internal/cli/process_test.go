@@ -121,6 +121,13 @@ func TestDevSampleServesCommandsAndSurvivesNodeLoss(t *testing.T) {
 	require.Empty(t, entries)
 }
 
+func TestNodeIgnoresSIGHUP(t *testing.T) {
+	dev := startDev(t, "--nodes", "1")
+	require.NoError(t, syscall.Kill(dev.pids[0], syscall.SIGHUP))
+	requireSuccess(t, `put a -f price=1`)
+	require.Equal(t, "1\n", requireSuccess(t, `count --consistency strong`))
+}
+
 func TestDevKeepsDataDirectoryAndNodesEndWithIt(t *testing.T) {
 	directory := t.TempDir()
 	dev := startDev(t, "--nodes", "1", "--data-dir", directory, "--dimensions", "2")
