@@ -91,6 +91,19 @@ func TestArgumentsBecomeRequests(t *testing.T) {
 			`facets[{key:"a" value{}}, {key:"b" value{}}, {key:"seller" value{limit:3}}, {key:"price" value{boundaries:[-1,5]}}]`,
 		},
 		{`purge --filter {"seller":"s"} --dry-run`, "", `dry_run:true legacy_filter{key:"seller" value{eq{keyword:"s"}}}`},
+		{`purge {"dry_run":true} --filter {"seller":"s"} --dry-run=false`, "", `legacy_filter{key:"seller" value{eq{keyword:"s"}}}`},
+		{`patch a {"upsert":true} --upsert=false --idempotency-key k`, "", `idempotency_key:"k" operations{op:2 id:"a"}`},
+		{`count {"allow_partial":true} --allow-partial=false`, "", ``},
+		{`count {"allow_partial":true}`, "", `allow_partial:true`},
+		{`facets {"allow_partial":true} --allow-partial=false --values a`, "", `facets{key:"a" value{}}`},
+		{
+			`query - --descending=false --allow-partial=false --with-embedding=false`,
+			`{"order_by": {"field": "price", "descending": true}, "allow_partial": true, "with_embedding": true}`, `order_by{field:"price"}`,
+		},
+		{
+			`search - --exact=false --allow-partial=false --with-embedding=false`,
+			`{"like_id": "a", "exact": true, "allow_partial": true, "with_embedding": true}`, `like_id:"a"`,
+		},
 		{`purge cancel 7`, "", `purge_id:"7"`},
 		{
 			`init --dimensions 8 --metric l2 --lag-bound 2s --shards 6 --expect-nodes 4 --schema ` + schemaPath, "",
@@ -106,6 +119,14 @@ func TestArgumentsBecomeRequests(t *testing.T) {
 		require.NoError(t, prototext.Unmarshal([]byte(test.expected), expected))
 		require.True(t, proto.Equal(expected, actual), "%s: %v", test.commandLine, actual)
 	}
+}
+
+func TestEnvironmentDoesNotDisableTheDryRunOfABody(t *testing.T) {
+	_, requests := startFakeNode(t, &lagboundv1.CreatePurgeResponse{}, nil)
+	t.Setenv("LAGBOUND_DRY_RUN", "false")
+	result := runCommand("", "purge", `{"filter": {"seller": "s"}, "dry_run": true}`)
+	require.Contains(t, result.stderr, "LAGBOUND_DRY_RUN is set")
+	require.Empty(t, requests)
 }
 
 func TestInvalidInputSendsNothing(t *testing.T) {

@@ -19,7 +19,7 @@ func (c *countCommand) Run(ctx context.Context, streams *streams) error {
 		return err
 	}
 	overrideWith(&request.Consistency, c.getConsistency())
-	overrideWith(&request.AllowPartial, c.AllowPartial)
+	request.AllowPartial = getOrDefault(c.AllowPartial, request.AllowPartial)
 	if err := c.overrideFilter(streams, &request.Filter); err != nil {
 		return err
 	}

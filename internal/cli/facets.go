@@ -64,7 +64,7 @@ func (c *facetsCommand) buildRequest(streams *streams) (*lagboundv1.FacetsReques
 		return nil, newInvalidArgument("the request has no facets, expected --values or --ranges")
 	}
 	overrideWith(&request.Consistency, c.getConsistency())
-	overrideWith(&request.AllowPartial, c.AllowPartial)
+	request.AllowPartial = getOrDefault(c.AllowPartial, request.AllowPartial)
 	return request, c.overrideFilter(streams, &request.Filter)
 }
 

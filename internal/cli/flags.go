@@ -150,7 +150,7 @@ func (s *byteSize) UnmarshalText(text []byte) error {
 }
 
 // overrideWith sets *target to value, unless value is zero: a flag that is given
-// takes precedence over the JSON body.
+// takes precedence over the JSON body. A boolean flag is a pointer, and uses getOrDefault.
 func overrideWith[T comparable](target *T, value T) {
 	var zero T
 	if value != zero {

@@ -11,7 +11,7 @@ import (
 type patchCommand struct {
 	changeFlags
 	ClearField []string `placeholder:"NAME" help:"A field to clear. Repeatable. To clear the embedding or the payload, set it to null."`
-	Upsert     bool     `help:"Create the record if it is absent."`
+	Upsert     *bool    `help:"Create the record if it is absent."`
 }
 
 func (c *patchCommand) Run(ctx context.Context, streams *streams) error {
@@ -25,7 +25,7 @@ func (c *patchCommand) Run(ctx context.Context, streams *streams) error {
 	if err := c.overrideChange(ctx, streams, request); err != nil {
 		return err
 	}
-	overrideWith(&request.Upsert, c.Upsert)
+	request.Upsert = getOrDefault(c.Upsert, request.Upsert)
 	for _, name := range c.ClearField {
 		if request.Fields[name].GetKind() != nil {
 			return newInvalidArgument("field %q is both set and cleared", name)

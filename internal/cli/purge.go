@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"os"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -31,8 +32,8 @@ func (*purgeCommand) Help() string {
 type purgeStartCommand struct {
 	Body string `arg:"" optional:"" help:"The request in the JSON form of the HTTP API, or @FILE, or - for standard input. Flags take precedence."`
 	filterFlag
-	DryRun bool `help:"Only count the matching records."`
-	Wait   bool `help:"Return when the purge has ended."`
+	DryRun *bool `help:"Only count the matching records."`
+	Wait   bool  `help:"Return when the purge has ended."`
 }
 
 func (c *purgeStartCommand) Run(ctx context.Context, streams *streams, parent *purgeCommand) error {
@@ -40,7 +41,10 @@ func (c *purgeStartCommand) Run(ctx context.Context, streams *streams, parent *p
 	if err != nil {
 		return err
 	}
-	overrideWith(&request.DryRun, c.DryRun)
+	if request.DryRun && !getOrDefault(c.DryRun, true) && os.Getenv("LAGBOUND_DRY_RUN") != "" {
+		return newInvalidArgument("LAGBOUND_DRY_RUN is set and dry_run is true in the body, expected only one of them")
+	}
+	request.DryRun = getOrDefault(c.DryRun, request.DryRun)
 	hasBodyFilter := len(request.Filter) > 0
 	if err := c.overrideFilter(streams, &request.Filter); err != nil {
 		return err

@@ -13,10 +13,10 @@ type queryCommand struct {
 	queryFlags
 	clientFlags
 	OrderBy       string  `once:"one field" placeholder:"FIELD" help:"Sort by this field."`
-	Descending    bool    `help:"Sort from the highest value."`
+	Descending    *bool   `help:"Sort from the highest value."`
 	Limit         *uint32 `placeholder:"N" help:"Records per page (default 100, at most 1000)."`
 	Cursor        string  `help:"Continue from the previous page of the same query."`
-	WithEmbedding bool    `help:"Return embeddings."`
+	WithEmbedding *bool   `help:"Return embeddings."`
 }
 
 func (c *queryCommand) Run(ctx context.Context, streams *streams) error {
@@ -48,16 +48,15 @@ func (c *queryCommand) buildRequest(streams *streams) (*lagboundv1.QueryRequest,
 	if c.OrderBy != "" {
 		request.OrderBy = &lagboundv1.OrderBy{Field: c.OrderBy}
 	}
-	if c.Descending {
-		if request.OrderBy == nil {
-			return nil, newInvalidArgument("--descending requires --order-by")
-		}
-		request.OrderBy.Descending = true
+	if request.OrderBy != nil {
+		request.OrderBy.Descending = getOrDefault(c.Descending, request.OrderBy.Descending)
+	} else if getOrDefault(c.Descending, false) {
+		return nil, newInvalidArgument("--descending requires --order-by")
 	}
 	overrideWith(&request.Limit, c.Limit)
 	overrideWith(&request.Cursor, c.Cursor)
 	overrideWith(&request.Consistency, c.getConsistency())
-	overrideWith(&request.AllowPartial, c.AllowPartial)
-	overrideWith(&request.WithEmbedding, c.WithEmbedding)
+	request.AllowPartial = getOrDefault(c.AllowPartial, request.AllowPartial)
+	request.WithEmbedding = getOrDefault(c.WithEmbedding, request.WithEmbedding)
 	return request, c.overrideFilter(streams, &request.Filter)
 }

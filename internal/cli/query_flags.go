@@ -37,7 +37,7 @@ type queryFlags struct {
 	Body string `arg:"" optional:"" help:"The request in the JSON form of the HTTP API, or @FILE, or - for standard input. Flags take precedence."`
 	filterFlag
 	Consistency  *string `enum:"bounded,strong" placeholder:"LEVEL" help:"bounded (default) allows the lag bound. strong covers every acknowledged change."`
-	AllowPartial bool    `help:"Answer without the shards that are unavailable."`
+	AllowPartial *bool   `help:"Answer without the shards that are unavailable."`
 }
 
 func (f *queryFlags) getConsistency() lagboundv1.Consistency {

@@ -16,11 +16,11 @@ type searchCommand struct {
 	LikeID        string  `once:"one id" xor:"target" placeholder:"ID" help:"Search near this record's embedding, and leave the record out."`
 	K             *uint32 `short:"k" placeholder:"N" help:"Number of results (default 10, at most 1000)."`
 	EF            *uint32 `name:"ef" placeholder:"N" help:"Effort of the search (default: 64). Larger values raise recall and cost."`
-	Exact         bool    `help:"Return the true nearest records instead of searching the graph."`
+	Exact         *bool   `help:"Return the true nearest records instead of searching the graph."`
 	GroupBy       string  `once:"one field" placeholder:"FIELD" help:"Limit the results that share a value of this field."`
 	GroupLimit    *uint32 `placeholder:"N" help:"Results for each value of --group-by (default 1)."`
 	Cursor        string  `help:"Continue from the previous page of the same search."`
-	WithEmbedding bool    `help:"Return embeddings."`
+	WithEmbedding *bool   `help:"Return embeddings."`
 }
 
 func (c *searchCommand) Run(ctx context.Context, streams *streams) error {
@@ -63,9 +63,9 @@ func (c *searchCommand) buildRequest(streams *streams) (*lagboundv1.SearchReques
 	overrideWith(&request.Cursor, c.Cursor)
 	overrideWith(&request.K, c.K)
 	overrideWith(&request.Ef, c.EF)
-	overrideWith(&request.Exact, c.Exact)
+	request.Exact = getOrDefault(c.Exact, request.Exact)
 	overrideWith(&request.Consistency, c.getConsistency())
-	overrideWith(&request.AllowPartial, c.AllowPartial)
-	overrideWith(&request.WithEmbedding, c.WithEmbedding)
+	request.AllowPartial = getOrDefault(c.AllowPartial, request.AllowPartial)
+	request.WithEmbedding = getOrDefault(c.WithEmbedding, request.WithEmbedding)
 	return request, c.overrideFilter(streams, &request.Filter)
 }
