@@ -142,6 +142,11 @@ func TestBatcherLimitsTheRetriesOfAShard(t *testing.T) {
 }
 
 func TestBatcherSendsNothingNewToABlockedShard(t *testing.T) {
+	t.Run("with routing", func(t *testing.T) { checkBlockedShard(t, false) })
+	t.Run("DisableRouting", func(t *testing.T) { checkBlockedShard(t, true) })
+}
+
+func checkBlockedShard(t *testing.T, disableRouting bool) {
 	store, gate, received := newFakeStore(), make(chan struct{}), make(chan struct{}, 10)
 	idsByShard := map[uint64][]string{}
 	for i := range 20 {
@@ -165,10 +170,13 @@ func TestBatcherSendsNothingNewToABlockedShard(t *testing.T) {
 		return store.applyWrite(request, nil), nil
 	}}).start(t)
 	store.routes = []*lagboundv1.Route{{GrpcAddress: node.address}, {FirstHash: 1 << 63, GrpcAddress: node.address}}
-	client := newTestClient(t, Config{Timeout: MaxWriteTimeout}, node.address)
-	require.Eventually(t, func() bool { return len(client.router.getTable(routeTTL)) == 2 }, time.Minute, time.Millisecond)
+	client := newTestClient(t, Config{Timeout: MaxWriteTimeout, DisableRouting: disableRouting}, node.address)
 	batcher, err := client.NewBatcher(BatcherConfig{MaxConcurrency: 1})
 	require.NoError(t, err)
+	_, err = batcher.Write(t.Context(), newPut(availableID, "0"))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return client.router.table.Load() != nil }, time.Minute, time.Millisecond)
+	require.Equal(t, disableRouting, (*client.router.table.Load())[0].leader == nil)
 	require.NoError(t, batcher.Submit(t.Context(), newPut(retriedID, "1"), func(*lagboundv1.OperationResult) {}))
 	require.Eventually(t, func() bool { return len(received) == 2 }, time.Minute, time.Millisecond)
 	require.NoError(t, batcher.Submit(t.Context(), newPut(queuedID, "1"), func(*lagboundv1.OperationResult) {}))

@@ -29,7 +29,7 @@ type (
 // succeeded or finally failed.
 func (w *writeCall) dispatchGroups(ctx context.Context, key string, groups []*idGroup) {
 	var leaders errgroup.Group
-	table := w.client.router.getTable(routeTTL)
+	table := w.getTable(routeTTL)
 	if w.retrySlots != nil {
 		var shards sync.WaitGroup
 		defer shards.Wait()
@@ -55,6 +55,14 @@ func (w *writeCall) dispatchGroups(ctx context.Context, key string, groups []*id
 		})
 	}
 	_ = leaders.Wait() // Failures are in the operations' states.
+}
+
+// getTable returns the routes. retrySlots needs the shards' ranges even with DisableRouting.
+func (w *writeCall) getTable(maxAge time.Duration) routeTable {
+	if w.retrySlots != nil {
+		return w.client.router.getShards(maxAge)
+	}
+	return w.client.router.getTable(maxAge)
 }
 
 // divertBlockedGroups queues the groups of each shard that has no free retry slot as if they had been refused,
@@ -147,7 +155,7 @@ func (w *writeCall) runAttempts(ctx context.Context, key string, target *endpoin
 		}
 		var table routeTable
 		if !isOnlyOverloaded {
-			table = w.client.router.getTable(minRouteAge)
+			table = w.getTable(minRouteAge)
 			target = w.client.pool.selectEndpoint(mutationCall, target)
 		}
 		groups = remaining

@@ -54,12 +54,17 @@ type router struct {
 	isRefreshing atomic.Bool
 }
 
-// getTable returns the cached routes, and refreshes them in the background if
-// they are older than maxAge.
+// getTable is getShards for a caller that needs only the leaders.
 func (r *router) getTable(maxAge time.Duration) routeTable {
 	if r.client.config.DisableRouting {
 		return nil
 	}
+	return r.getShards(maxAge)
+}
+
+// getShards returns the cached routes, and refreshes them in the background if
+// they are older than maxAge. With DisableRouting they have no leaders.
+func (r *router) getShards(maxAge time.Duration) routeTable {
 	lastRefresh := r.lastRefresh.Load()
 	if (lastRefresh == 0 || readClock()-lastRefresh > int64(maxAge)) && r.isRefreshing.CompareAndSwap(false, true) {
 		go r.refreshTable()
@@ -114,7 +119,10 @@ func (r *router) refreshTable() {
 	}
 	table := make(routeTable, len(response.GetRoutes()))
 	for i, entry := range response.GetRoutes() {
-		table[i] = route{firstHash: entry.GetFirstHash(), leader: r.client.pool.resolveAddress(entry.GetGrpcAddress())}
+		table[i] = route{firstHash: entry.GetFirstHash()}
+		if !r.client.config.DisableRouting {
+			table[i].leader = r.client.pool.resolveAddress(entry.GetGrpcAddress())
+		}
 	}
 	sort.Slice(table, func(i, j int) bool { return table[i].firstHash < table[j].firstHash })
 	r.table.Store(&table)
