@@ -185,6 +185,22 @@ def test_verify_ends_at_a_silent_endpoint(proxy: FaultProxy) -> None:
         proxied.verify()
 
 
+def test_long_poll_ends_at_a_silent_endpoint(proxy: FaultProxy) -> None:
+    proxy.faults = ["silent"]
+    with (
+        Client(proxy.address, timeout=1, attempt_timeout=0.5, connect_timeout=0.1) as proxied,
+        pytest.raises(lagbound.UnavailableError, match="no response to a health check"),
+    ):
+        proxied.read_changes(wait=20)
+
+
+def test_long_polls_reuse_their_connection(proxy: FaultProxy) -> None:
+    with Client(proxy.address, attempt_timeout=30) as proxied:
+        for _ in range(2):
+            proxied.read_changes(wait=1)
+    assert len(set(proxy.client_ports)) == 1
+
+
 def test_verify_outlasts_the_timeout_at_a_responsive_endpoint(proxy: FaultProxy) -> None:
     proxy.faults = ["await_health_checks"]
     with Client(proxy.address, attempt_timeout=0.5) as proxied:

@@ -93,12 +93,16 @@ class Endpoint:
     def _monitor_health(self, request_socket: socket.socket, timeout: float) -> Iterator[None]:
         """Check the node's health every `timeout`, and fail the block if the node is silent."""
         has_ended, is_silent = threading.Event(), threading.Event()
+        # After the block has ended, another request may use request_socket.
+        end_lock = threading.Lock()
 
         def run_health_checks() -> None:
             while not has_ended.wait(timeout):
                 if self._is_silent(timeout):
-                    is_silent.set()
-                    with contextlib.suppress(OSError):
+                    with end_lock, contextlib.suppress(OSError):
+                        if has_ended.is_set():
+                            return
+                        is_silent.set()
                         # SSLSocket.shutdown would discard the TLS state that the reader uses.
                         socket.socket.shutdown(request_socket, socket.SHUT_RDWR)
 
@@ -110,7 +114,8 @@ class Endpoint:
                 raise TimeoutError(f"no response to a health check in {timeout:.3g} s") from error
             raise
         finally:
-            has_ended.set()
+            with end_lock:
+                has_ended.set()
 
     def send_request(
         self,
@@ -141,8 +146,7 @@ class Endpoint:
                 data = response.read()
             if response.getheader("Lagbound-Slow"):
                 self.failed_at = time.monotonic()
-            # A health check in progress may still shut the socket down.
-            is_reusable = is_sent and not response.will_close and monitor is None
+            is_reusable = is_sent and not response.will_close
             return response.status, data, response.getheader(CLUSTER_HEADER)
         finally:
             if is_reusable and not self._is_closed and len(self._idle) < _MAX_IDLE_CONNECTIONS:

@@ -154,8 +154,11 @@ class Transport:
         connection = None
         try:
             connection = endpoint.acquire_connection(timeout)
+            if wait:
+                # A silent node takes one interval and one health check.
+                timeout, monitored_timeout = timeout / 2, timeout + wait
             status, data, cluster_id = endpoint.send_request(
-                connection, request, timeout + wait, monitored_timeout=monitored_timeout
+                connection, request, timeout, monitored_timeout=monitored_timeout
             )
         except (OSError, HTTPException) as error:
             endpoint.failed_at = time.monotonic()
@@ -188,9 +191,9 @@ class Transport:
         """Send a request until it succeeds, fails permanently or times out.
 
         `wait` is the time in seconds for which the node may hold the request, which extends the
-        timeouts. `parse` decodes the body of a successful response. With `awaits_index`, each
-        attempt takes as long as the indexes lag. After one has timed out, the others therefore
-        last for as long as their nodes answer health checks.
+        timeouts while the node answers health checks. `parse` decodes the body of a successful
+        response. With `awaits_index`, each attempt takes as long as the indexes lag. After one has
+        timed out, the others therefore last for as long as their nodes answer health checks.
         """
         schedule = RetrySchedule(self, self.timeouts.total + wait)
         may_be_applied = False
