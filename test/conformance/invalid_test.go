@@ -95,11 +95,22 @@ func TestMalformedJSONAppliesNothing(t *testing.T) {
 	for _, suffix := range []string{``, `]`, `,]}`, `]} x`, `], "unknown": 1}`, ", {\"op\": \"put\", \"id\": \"\xff\"}]}"} {
 		c.requireError("POST /v1/write", valid+suffix, 400)
 	}
-	c.requireError("POST /v1/write", valid+`, {"op": "put", "id": "a", "payload": `+quoteText(3<<20)+`}]}`, 413)
+	c.requireError("POST /v1/write", valid+`, {"op": "put", "id": "a", "payload": `+quoteText(3<<20)+`}]`, 400)
+	c.requireError("POST /v1/write", valid+`, {"op": "put", "id": "a", "payload": `+strings.Repeat("1", 3<<20)+`}]}`, 413)
 	c.requireError("POST /v1/write", valid+"]}"+strings.Repeat(" ", 16<<20), 413, "16")
 	c.requireError("POST /v1/write", `{"operations": `+repeatElement(`{"op": "put", "id": "malformed"}`, 1001)+`}`, 400, "operations", "1000")
 	c.checkError(c.sendWithKey("PUT /v1/records/malformed", "{}", strings.Repeat("k", 257)), 413, "257", "256")
 	c.requireError("GET /v1/records/malformed", "", 404)
+}
+
+func TestLongValueFailsAlone(t *testing.T) {
+	c := connectShared(t)
+	reply := c.requireSuccess("POST /v1/write",
+		`{"operations": [{"op": "put", "payload": `+quoteText(3<<20)+`, "id": "long-value"}, {"op": "put", "id": "after-long-value"}]}`)
+	require.Len(t, reply.Results, 2)
+	require.Contains(t, reply.body, "operations[0].payload is longer than the limit")
+	c.requireError("GET /v1/records/long-value", "", 404)
+	c.requireSuccess("GET /v1/records/after-long-value", "")
 }
 
 func TestInvalidRequestsNameTheParameter(t *testing.T) {

@@ -202,6 +202,7 @@ func (e OperationErrors) Apply(response *lagboundv1.WriteResponse) {
 func DecodeWriteRequest(input Input) (*lagboundv1.WriteRequest, OperationErrors, error) {
 	operationErrors := OperationErrors{}
 	request, err := decode(input, func(d *decoder, request *lagboundv1.WriteRequest) error {
+		d.skipsLongValues = true
 		return d.readObject([]string{"operations", "elastic"}, func(key string) (err error) {
 			if key == "elastic" {
 				request.Elastic, err = d.readBool()

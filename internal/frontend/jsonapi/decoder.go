@@ -29,6 +29,8 @@ type decoder struct {
 	// chargedBytes is the sum that chargeFunc has received.
 	chargedBytes int
 	fatalError   error
+	// skipsLongValues makes a value above maxValueBytes an error after which reading can resume.
+	skipsLongValues bool
 	// text and floats are scratch space.
 	text   []byte
 	floats []float32
@@ -42,7 +44,7 @@ var decoderPool = sync.Pool{New: func() any { return &decoder{names: map[string]
 func decode[T any](input Input, read func(*decoder, *T) error) (*T, error) {
 	d := decoderPool.Get().(*decoder)
 	defer d.release()
-	d.chargeFunc, d.chargedBytes, d.fatalError = input.Charge, 0, nil
+	d.chargeFunc, d.chargedBytes, d.fatalError, d.skipsLongValues = input.Charge, 0, nil, false
 	d.source.reset(d, input.Reader)
 	// The tokenizer's own duplicate check would keep every key of a skipped object.
 	// Its check of UTF-8 would refuse the escape of an unpaired surrogate, which a stored payload may have.
@@ -54,7 +56,7 @@ func decode[T any](input Input, read func(*decoder, *T) error) (*T, error) {
 			return nil, err
 		}
 	}
-	end := d.tokens.InputOffset()
+	end := d.getInputOffset()
 	_, err := d.tokens.ReadToken()
 	switch {
 	case errors.Is(err, io.EOF) && end == 0 && input.isRequired:
@@ -78,15 +80,18 @@ func (d *decoder) release() {
 // abort records an error that ends the document, and returns the first such error.
 func (d *decoder) abort(err error) error {
 	if d.fatalError == nil {
-		d.fatalError = convertError(err)
+		d.fatalError = d.convertError(err)
 	}
 	return d.fatalError
 }
 
-func convertError(err error) error {
+// getInputOffset returns the offset in the document of the end of the last token.
+func (d *decoder) getInputOffset() int64 { return d.tokens.InputOffset() + d.source.discardedBytes }
+
+func (d *decoder) convertError(err error) error {
 	if syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		err = fmt.Errorf("invalid JSON in %s at byte offset %d: %w",
-			formatPath(syntaxError.JSONPointer), syntaxError.ByteOffset, syntaxError.Err)
+			formatPath(syntaxError.JSONPointer), syntaxError.ByteOffset+d.source.discardedBytes, syntaxError.Err)
 	}
 	return apierror.From(err, apierror.InvalidArgument)
 }
@@ -146,13 +151,17 @@ func (d *decoder) newSyntaxError(length int, err error) error {
 	if syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		err = syntaxError.Err
 	}
-	return convertError(&jsontext.SyntacticError{JSONPointer: d.tokens.StackPointer(), ByteOffset: offset, Err: err})
+	return d.convertError(&jsontext.SyntacticError{JSONPointer: d.tokens.StackPointer(), ByteOffset: offset, Err: err})
 }
 
 // readValueText returns the text of the next value, which is UTF-8. It is valid until the next read.
 func (d *decoder) readValueText() ([]byte, error) {
+	d.source.isInterruptible = d.skipsLongValues
 	text, err := d.tokens.ReadValue()
-	if err != nil {
+	d.source.isInterruptible = false
+	if errors.Is(err, errLongValue) {
+		return nil, d.skipLongValue()
+	} else if err != nil {
 		return nil, d.abort(err)
 	}
 	if !utf8.Valid(text) {
@@ -163,8 +172,8 @@ func (d *decoder) readValueText() ([]byte, error) {
 
 func (d *decoder) skipToken() error {
 	if d.tokens.PeekKind() == '"' {
-		_, err := d.readValueText()
-		return err
+		_, _ = d.readValueText() // A long string is skipped, and any other error is d.fatalError.
+		return d.fatalError
 	}
 	if _, err := d.tokens.ReadToken(); err != nil {
 		return d.abort(err)
@@ -217,7 +226,7 @@ func (d *decoder) rejectValue(expected string) error {
 		actual = truncateText(value)
 	}
 	if err != nil {
-		return d.abort(err)
+		return err
 	}
 	return d.newError(" is %s, expected %s", actual, expected)
 }

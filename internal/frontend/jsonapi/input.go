@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 
-	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -16,6 +15,8 @@ const (
 	// maxValueBytes bounds the text of one string, number, embedding or payload,
 	// which the tokenizer buffers whole, together with source.stackBytes. No valid value comes near it.
 	maxValueBytes = 1 << 20
+	// maxReadBytes bounds how far the tokenizer's buffer can exceed maxValueBytes.
+	maxReadBytes = 64 << 10
 	// maxPooledValueBytes bounds the buffer that a pooled decoder keeps.
 	maxPooledValueBytes = 16 << 10
 	// The tokenizer's buffer and its predecessor take up to this multiple of a value.
@@ -54,7 +55,7 @@ func EstimateCharge(length int64) int64 {
 type source struct {
 	decoder *decoder
 	reader  io.Reader
-	// prefix holds the bytes that were read to look for a byte order mark.
+	// prefix holds the bytes that were read to look for a byte order mark, or for the end of a long string.
 	prefix        []byte
 	prefixStorage [len(byteOrderMark)]byte
 	// err is the first error from reader.
@@ -64,6 +65,10 @@ type source struct {
 	whitespaceRunBytes int
 	// stackBytes is what the tokenizer holds for the open containers of a value that is being skipped.
 	stackBytes int64
+	// discardedBytes is the length by which discardString has shortened the document.
+	discardedBytes int64
+	// isInterruptible allows errLongValue, and isTerminating lets stringTerminator exceed maxValueBytes.
+	isInterruptible, isTerminating bool
 }
 
 func (s *source) reset(decoder *decoder, reader io.Reader) {
@@ -86,7 +91,7 @@ func (s *source) Read(buffer []byte) (int, error) {
 	count := copy(buffer, s.prefix)
 	s.prefix = s.prefix[count:]
 	for count == 0 && s.err == nil {
-		count, s.err = s.reader.Read(buffer)
+		count, s.err = s.reader.Read(buffer[:min(len(buffer), maxReadBytes)])
 		switch {
 		case len(bytes.TrimLeft(buffer[:count], whitespace)) > 0:
 			s.whitespaceRunBytes = 0
@@ -109,15 +114,15 @@ func (s *source) Read(buffer []byte) (int, error) {
 // chargeBuffer accounts for the tokenizer's buffer and stack, which grow by doubling.
 func (s *source) chargeBuffer() error {
 	bufferedBytes := s.deliveredBytes - s.decoder.tokens.InputOffset() + s.stackBytes
-	if bufferedBytes <= s.peakBufferedBytes {
+	switch {
+	case bufferedBytes <= s.peakBufferedBytes || s.isTerminating:
 		return nil
+	case bufferedBytes > maxValueBytes && s.isInterruptible && s.stackBytes < maxValueBytes/2:
+		return errLongValue
+	case bufferedBytes > maxValueBytes:
+		return s.decoder.abort(newLongValueError(s.decoder.getInputOffset()))
 	}
 	growth := bufferedBytes - s.peakBufferedBytes
 	s.peakBufferedBytes = bufferedBytes
-	if bufferedBytes > maxValueBytes {
-		return s.decoder.abort(apierror.NewTooLarge(
-			"the JSON value after byte offset %d, with the keys that enclose it, is longer than the limit of %d bytes",
-			s.decoder.tokens.InputOffset(), maxValueBytes))
-	}
 	return s.decoder.charge(bufferGrowthFactor * int(growth))
 }
