@@ -26,6 +26,9 @@ type Findings struct {
 // maxVerifyWorkers bounds the memory of Verify, whose workers may each sort directory entries.
 const maxVerifyWorkers = 6
 
+// maxSuspectCount suspicious hashes share one scan of the unindexed changes, which may be millions.
+const maxSuspectCount = 8192
+
 // hashLimits is enough for the keys of almost any hash.
 var hashLimits = batchLimits{changeCount: 4, byteCount: maxBatchBytes}
 
@@ -82,12 +85,14 @@ func (r *run) checkStructure(findings *Findings) error {
 }
 
 // verifier is one pass over a feed's range. The pass ignores concurrent writes, so
-// it only finds suspicious key hashes, which verifyHash then examines.
+// it only finds suspicious key hashes, which verifySuspects then examines.
 type verifier struct {
-	run         *run
-	feed        *Feed
-	first       position
-	findings    Findings
+	run      *run
+	feed     *Feed
+	first    position
+	findings Findings
+	// suspects holds the suspicious hashes that are not yet examined.
+	suspects    []uint64
 	differences batch
 	yielder     concurrent.Yielder
 }
@@ -114,11 +119,11 @@ func (v *verifier) verifyRecords(ctx context.Context, scanRecords func(store.Rec
 		}
 		outcome, err := v.run.index.Compare(key, stored.Version, stored.Fields, embedding)
 		if err == nil && outcome != index.Equal {
-			err = v.verifyHash(ctx, key.Hash())
+			err = v.addSuspect(ctx, key.Hash())
 		}
 		return cmp.Or(err, ctx.Err())
 	})
-	return cmp.Or(err, v.checkFeed())
+	return v.finishPass(ctx, err)
 }
 
 // verifyRows finds the rows without a record. It reads only the store's directory.
@@ -130,11 +135,11 @@ func (v *verifier) verifyRows(ctx context.Context) error {
 	for {
 		rows, err := v.run.index.Query(ctx, request)
 		if err != nil || len(rows) == 0 {
-			return cmp.Or(err, v.checkFeed())
+			return v.finishPass(ctx, err)
 		}
 		hashes, err := v.listUnmatchedHashes(request.After.Key, rows)
 		for i := 0; err == nil && i < len(hashes); i++ {
-			err = v.verifyHash(ctx, hashes[i])
+			err = v.addSuspect(ctx, hashes[i])
 		}
 		if err != nil {
 			return err
@@ -164,51 +169,78 @@ func (v *verifier) listUnmatchedHashes(previous record.Key, rows []record.Positi
 	return slices.Compact(hashes), err
 }
 
-// verifyHash compares the rows and the current records whose keys have hash.
-func (v *verifier) verifyHash(ctx context.Context, hash uint64) error {
-	r, feed, differences := v.run, v.feed, &v.differences
-	for cursor := (record.Key{}); ; {
-		from := feed.getPosition()
-		differences.reset()
-		result, err := r.compareSlice(ctx, record.Range{First: hash, Last: hash}, cursor, hashLimits, differences)
-		if err := errors.Join(err, ctx.Err()); err != nil {
-			return err
+func (v *verifier) addSuspect(ctx context.Context, hash uint64) error {
+	if v.suspects = append(v.suspects, hash); len(v.suspects) < maxSuspectCount {
+		return nil
+	}
+	return v.verifySuspects(ctx)
+}
+
+// finishPass examines the remaining suspects, unless the pass ended with err.
+func (v *verifier) finishPass(ctx context.Context, err error) error {
+	if err == nil {
+		err = v.verifySuspects(ctx)
+	}
+	v.suspects = nil
+	return cmp.Or(err, v.checkFeed())
+}
+
+// verifySuspects counts the true differences among the keys of the suspects, and empties those.
+func (v *verifier) verifySuspects(ctx context.Context) error {
+	for len(v.suspects) > 0 {
+		from, isMissing := v.feed.getPosition(), map[record.Key]bool{}
+		for _, hash := range v.suspects {
+			if err := v.compareHash(ctx, hash, isMissing); err != nil {
+				return err
+			}
+			v.yielder.YieldIfDue()
 		}
-		unexplained, err := r.removePendingKeys(from, differences)
+		err := v.run.removePendingKeys(from, isMissing)
 		if err := v.checkFeed(); err != nil {
 			return err
 		}
-		if errors.Is(err, store.ErrChangesMissing) && feed.getPosition().watermark > from.watermark {
+		if errors.Is(err, store.ErrChangesMissing) && v.feed.getPosition().watermark > from.watermark {
 			continue // A checkpoint truncated the log during the comparison.
 		}
 		if err != nil {
 			return err
 		}
-		for key := range unexplained {
-			if slices.Contains(result.missing, key) {
+		for _, lacksRow := range isMissing {
+			if lacksRow {
 				v.findings.MissingCount++
 			} else {
 				v.findings.StaleCount++
 			}
 		}
-		cursor = result.last
-		if result.isFinal {
-			return nil
-		}
+		v.suspects = v.suspects[:0]
 	}
+	return nil
 }
 
-// removePendingKeys returns the keys in differences that have no change above
-// the watermark from before the comparison. Only those are true differences.
-func (r *run) removePendingKeys(from position, differences *batch) (map[record.Key]struct{}, error) {
-	if len(differences.changes) == 0 {
-		return nil, nil
+// compareHash compares the rows and the current records whose keys have hash.
+// It adds each key that differs to isMissing, with true if it has no row.
+func (v *verifier) compareHash(ctx context.Context, hash uint64, isMissing map[record.Key]bool) error {
+	for result := (comparison{}); !result.isFinal; {
+		v.differences.reset()
+		var err error
+		result, err = v.run.compareSlice(ctx, record.Range{First: hash, Last: hash}, result.last, hashLimits, &v.differences)
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		for _, change := range v.differences.changes {
+			isMissing[change.Key] = slices.Contains(result.missing, change.Key)
+		}
 	}
-	keys := map[record.Key]struct{}{}
-	for _, change := range differences.changes {
-		keys[change.Key] = struct{}{}
+	return nil
+}
+
+// removePendingKeys deletes the keys that have a change above the watermark from
+// before the comparison. Only the others are true differences.
+func (r *run) removePendingKeys(from position, keys map[record.Key]bool) error {
+	if len(keys) == 0 {
+		return nil
 	}
-	return keys, r.builder.config.Store.WithView(func(view *store.View) error {
+	return r.builder.config.Store.WithView(func(view *store.View) error {
 		state, err := view.GetState(from.state.ID)
 		if err != nil {
 			return err

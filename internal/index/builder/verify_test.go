@@ -2,9 +2,11 @@ package builder_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -47,4 +49,35 @@ func TestVerifyIgnoresRecordsThatASplitHasMoved(t *testing.T) {
 	findings, err := node.builder.Verify(t.Context(), []builder.VerifySource{newVerifySource(node.feeds[0], snapshot)})
 	require.NoError(t, err)
 	require.Zero(t, findings)
+}
+
+func TestVerifyReadsTheUnindexedChangesOnceForManyRecords(t *testing.T) {
+	const recordCount = 1000
+	var readCount atomic.Int64
+	node := startNode(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount.Add(1)
+		}
+		return nil
+	})))
+	defer node.close()
+	node.waitUntilIndexed()
+	// The feed does not learn of these commits, so they stay unindexed.
+	machine := machinetest.NewMachine(node.store, node.state, nil)
+	for i := range recordCount {
+		write := machinetest.NewWrite(t, "", machinetest.NewOperation(record.Put, fmt.Sprint(i)))
+		data := statemachine.EncodeEntry(machinetest.Unlimited, []statemachine.Command{write})
+		_, err := machine.Apply([]statemachine.Entry{{Index: uint64(i + 1), Data: data}}, nil)
+		require.NoError(t, err)
+	}
+	require.NoError(t, node.store.Flush())
+	snapshot, err := node.store.OpenSnapshot(1)
+	require.NoError(t, err)
+	defer snapshot.Close()
+
+	readCount.Store(0)
+	findings, err := node.builder.Verify(t.Context(), []builder.VerifySource{newVerifySource(node.feeds[0], snapshot)})
+	require.NoError(t, err)
+	require.Zero(t, findings)
+	require.Less(t, readCount.Load(), int64(10*recordCount))
 }
