@@ -2,12 +2,11 @@ package dataservice
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -99,49 +98,16 @@ func (p *purgeStep) listPage(ctx context.Context, after record.Key) (keys []reco
 	if status := p.replica.GetIndexStatus(); status.Serving && status.Lag > maxPurgeIndexLag {
 		return p.scanStore(ctx, after)
 	}
-	if keys, refusal = p.listMatches(ctx, after); refusal != nil && p.replica.GetIndexStatus().IndexFull {
+	keys, isLastPage, refusal = p.listMatches(ctx, after)
+	if refusal != nil && p.replica.GetIndexStatus().IndexFull {
 		return p.scanStore(ctx, after)
 	}
-	return keys, len(keys) < purgePageSize, refusal
-}
-
-// listMatches asks the local index, or another replica's while that is recovering.
-// Another replica must pass a barrier for every page.
-func (p *purgeStep) listMatches(ctx context.Context, after record.Key) ([]record.Key, *peerpb.Refusal) {
-	request := &peerpb.QueryRequest{
-		Scope: &peerpb.Scope{Ranges: []*peerpb.Range{p.request.GetRange()}, Filter: p.request.GetFilter(), Strong: !p.hasLocalBarrier},
-		After: record.Position{Key: after}.Append(nil), Limit: purgePageSize,
-	}
-	keys, refusal := p.decodeMatches(p.service.Query(ctx, request))
-	p.hasLocalBarrier = refusal == nil
-	request.Scope.Strong = true
-	peers := p.service.config.Transport
-	for _, member := range p.replica.GetRaftStatus().Members {
-		if refusal != nil && member.Node != peers.NodeID() {
-			callContext, cancel := context.WithTimeout(ctx, p.service.data.Load().LagBound)
-			keys, refusal = p.decodeMatches(peerpb.NewDataClient(peers.GetConnection(member.Node)).Query(callContext, request))
-			cancel()
-		}
-	}
-	return keys, refusal
-}
-
-func (p *purgeStep) decodeMatches(response *peerpb.QueryResponse, err error) (keys []record.Key, refusal *peerpb.Refusal) {
-	decoder := wire.NewDecoder(response.GetPositions())
-	for decoder.HasMore() {
-		keys = append(keys, record.ReadPosition(&decoder).Key)
-	}
-	if err = errors.Join(err, decoder.Err()); err != nil {
-		return nil, p.service.refuse(p.request.GetRange().ToRange(), err)
-	}
-	if refusals := response.GetRefusals(); len(refusals) > 0 {
-		return nil, refusals[0]
-	}
-	return keys, nil
+	return keys, isLastPage, refusal
 }
 
 // scanStore replaces listMatches while the index lags, or is full, which only deletes can end. It reads one page
-// of records. The page's last key is listed even if it does not match, to advance the cursor; apply does not delete it.
+// of records, for at most purgeStepDuration. The page's last key is listed even if it does not match, to advance the
+// cursor; apply does not delete it.
 func (p *purgeStep) scanStore(ctx context.Context, after record.Key) (keys []record.Key, isLastPage bool, _ *peerpb.Refusal) {
 	keyRange := p.request.GetRange().ToRange()
 	if _, err := p.replica.ReadBarrier(ctx); err != nil {
@@ -156,19 +122,22 @@ func (p *purgeStep) scanStore(ctx context.Context, after record.Key) (keys []rec
 	if err != nil {
 		return nil, false, p.service.refuse(keyRange, err)
 	}
-	recordCount := 0
+	recordCount, isPageFull, deadline := 0, false, time.Now().Add(purgeStepDuration)
 	err = p.service.config.Store.WithView(func(view *store.View) error {
 		return view.ScanRecords(keyRange, after, func(key record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
-			if recordCount++; recordCount == purgePageSize || filter.Matches(key, stored.Fields) {
+			failpoint.Reach("purge/after-record")
+			recordCount++
+			isPageFull = recordCount == purgePageSize || time.Now().After(deadline)
+			if isPageFull || filter.Matches(key, stored.Fields) {
 				keys = append(keys, key)
 			}
-			return recordCount < purgePageSize, nil
+			return !isPageFull, nil
 		})
 	})
 	if err != nil {
 		return nil, false, p.service.refuse(keyRange, err)
 	}
-	return keys, recordCount < purgePageSize, nil
+	return keys, !isPageFull, nil
 }
 
 // deleteKeys proposes one page in batches, until the step's deadline. The last page ends the purge.

@@ -70,6 +70,7 @@ type Service struct {
 	filters *memory.Budget
 	// verification admits one Verify at a time.
 	verification *semaphore.Weighted
+	listingSizes listingSizes
 }
 
 // New returns a service that refuses all data requests until Start.
