@@ -38,7 +38,7 @@ func (l *listingSizes) getSize(id listingID) float64 {
 	if size, exists := l.sizes[id]; exists {
 		return size
 	}
-	return initialListingSize
+	return float64(failpoint.Vary(initialListingSize, 8))
 }
 
 func (l *listingSizes) setSize(id listingID, size float64) {
