@@ -12,4 +12,4 @@ A node that still has to backfill a ready field, because it missed the add or co
 
 **Tests.** `TestReadyIndexOfAFullNodeSurvivesACrash` and `TestReadyFieldIsBackfilledWithoutAReserve` fail without the fix.
 
-**Cost.** `index add` also waits for a checkpoint on each node.
+**Cost.** `index add` also waits for a checkpoint, since [H101](bug-H101-blocked-checkpoint-blocks-index-add.md) on a majority of each shard.

@@ -116,3 +116,35 @@ func TestReadyIndexOfAFullNodeSurvivesACrash(t *testing.T) {
 	})
 	c.requireHealthy(recordCount)
 }
+
+func TestWritesLeaveASmallerNodeTheMemoryOfAFieldThatItMissed(t *testing.T) {
+	c := newCluster(t, localcluster.Config{NodeCount: 3, MemoryLimit: 256 << 20})
+	small, endpoints := c.nodes[2], "--endpoints="+c.nodes[0].GRPCAddress
+	small.MemoryLimit = memory.MinLimit
+	initWithLists(c)
+	recordCount := c.putUntilFull("old", "tags")
+	requireSuccess(t, "index", "drop", "tags", endpoints)
+	requireSuccess(t, "index", "add", "labels", "keyword_list", endpoints)
+	labeledCount, deletes := c.putUntilFull("labeled", "labels"), &lagboundv1.WriteRequest{}
+	for i := range labeledCount / 2 {
+		deletes.Operations = append(deletes.Operations,
+			&lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: fmt.Sprint("labeled", i)})
+	}
+	c.writeAll(deletes)
+	c.requireHealthy(recordCount + labeledCount - len(deletes.Operations))
+
+	// The small node has room for half of tags, so its backfill waits, and that room looks free.
+	small.Kill()
+	requireSuccess(t, "index", "add", "tags", "keyword_list", endpoints)
+	require.NoError(t, small.Start())
+	require.NoError(t, c.WaitUntilReady(newContext(t)))
+	waitUntil(t, func(t *assert.CollectT) {
+		_, output := runCommand("status", endpoints)
+		require.Contains(t, output, "the index backfill on node "+small.Name+" is waiting")
+	})
+	time.Sleep(admission.ReportLifetime)
+	require.Zero(t, c.putUntilFull("refused", "labels"))
+
+	requireSuccess(t, "index", "drop", "tags", endpoints)
+	waitUntil(t, func(t *assert.CollectT) { require.Positive(t, c.putUntilFull("admitted", "labels")) })
+}

@@ -52,25 +52,34 @@ func (r reports) removeOutdated(state *cluster.State) {
 	})
 }
 
-// findCompleteFields returns the fields being built that are complete on every
-// node that answered, if those hold a majority of each shard.
-func (r reports) findCompleteFields(state *cluster.State) record.FieldSet {
-	for _, shard := range state.Shards {
-		answerCount := 0
-		for _, member := range shard.Members {
-			if r[member] != nil {
-				answerCount++
-			}
-		}
-		if 2*answerCount <= len(shard.Members) {
-			return 0
-		}
-	}
-	complete := state.Schema.Building
+// findCompleteFields returns the fields being built that are complete on every node that answered,
+// and in the checkpoints of a majority of each shard. The checkpoint of a minority may wait for its disk forever.
+func (r reports) findCompleteFields(state *cluster.State) (complete record.FieldSet) {
+	candidates := state.Schema.Building
 	for _, report := range r {
-		complete &= record.FieldSet(report.CompleteFields)
+		candidates &= record.FieldSet(report.CompleteFields | report.UnsavedFields)
+	}
+	for id := range record.FieldID(record.MaxFieldCount) {
+		if candidates.Contains(id) && r.isSavedByMajorities(state, id) {
+			complete |= record.NewFieldSet(id)
+		}
 	}
 	return complete
+}
+
+func (r reports) isSavedByMajorities(state *cluster.State, id record.FieldID) bool {
+	for _, shard := range state.Shards {
+		savedCount := 0
+		for _, member := range shard.Members {
+			if record.FieldSet(r[member].GetCompleteFields()).Contains(id) {
+				savedCount++
+			}
+		}
+		if 2*savedCount <= len(shard.Members) {
+			return false
+		}
+	}
+	return true
 }
 
 func (m *Manager) superviseBackfills(ctx context.Context) {
@@ -132,7 +141,7 @@ func (m *Manager) DescribeIndexes(ctx context.Context, state *cluster.State) (in
 // computeProgress returns the mean over the nodes.
 func (r reports) computeProgress(id record.FieldID) (progress float64) {
 	for _, report := range r {
-		if record.FieldSet(report.CompleteFields).Contains(id) {
+		if record.FieldSet(report.CompleteFields | report.UnsavedFields).Contains(id) {
 			progress++
 		} else {
 			progress += report.Fraction

@@ -61,12 +61,14 @@ func (*GetProgressRequest) Descriptor() ([]byte, []int) {
 type GetProgressResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SchemaVersion uint64                 `protobuf:"varint,1,opt,name=schema_version,json=schemaVersion,proto3" json:"schema_version,omitempty"`
-	// A record.FieldSet.
+	// The record.FieldSet that is complete, and that a crash would leave complete.
 	CompleteFields uint64 `protobuf:"varint,2,opt,name=complete_fields,json=completeFields,proto3" json:"complete_fields,omitempty"`
 	// The share of keys that the running backfill has passed.
 	Fraction float64 `protobuf:"fixed64,3,opt,name=fraction,proto3" json:"fraction,omitempty"`
 	// Why the backfill is not advancing, or empty.
 	BlockedReason string `protobuf:"bytes,4,opt,name=blocked_reason,json=blockedReason,proto3" json:"blocked_reason,omitempty"`
+	// The record.FieldSet that is complete, but awaits a checkpoint. A release before 0.5.0 treats it as incomplete.
+	UnsavedFields uint64 `protobuf:"varint,5,opt,name=unsaved_fields,json=unsavedFields,proto3" json:"unsaved_fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +129,13 @@ func (x *GetProgressResponse) GetBlockedReason() string {
 		return x.BlockedReason
 	}
 	return ""
+}
+
+func (x *GetProgressResponse) GetUnsavedFields() uint64 {
+	if x != nil {
+		return x.UnsavedFields
+	}
+	return 0
 }
 
 type EstimateFieldRequest struct {
@@ -320,12 +329,13 @@ var File_lagbound_peer_v1_backfill_proto protoreflect.FileDescriptor
 const file_lagbound_peer_v1_backfill_proto_rawDesc = "" +
 	"\n" +
 	"\x1flagbound/peer/v1/backfill.proto\x12\x10lagbound.peer.v1\"\x14\n" +
-	"\x12GetProgressRequest\"\xa8\x01\n" +
+	"\x12GetProgressRequest\"\xcf\x01\n" +
 	"\x13GetProgressResponse\x12%\n" +
 	"\x0eschema_version\x18\x01 \x01(\x04R\rschemaVersion\x12'\n" +
 	"\x0fcomplete_fields\x18\x02 \x01(\x04R\x0ecompleteFields\x12\x1a\n" +
 	"\bfraction\x18\x03 \x01(\x01R\bfraction\x12%\n" +
-	"\x0eblocked_reason\x18\x04 \x01(\tR\rblockedReason\"P\n" +
+	"\x0eblocked_reason\x18\x04 \x01(\tR\rblockedReason\x12%\n" +
+	"\x0eunsaved_fields\x18\x05 \x01(\x04R\runsavedFields\"P\n" +
 	"\x14EstimateFieldRequest\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12\x1d\n" +
 	"\n" +

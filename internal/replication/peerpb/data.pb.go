@@ -2534,6 +2534,8 @@ type NodeReport struct {
 	LacksCells bool `protobuf:"varint,70,opt,name=lacks_cells,json=lacksCells,proto3" json:"lacks_cells,omitempty"`
 	// Why the backfill of a field's index is waiting, or empty.
 	BackfillBlockedReason string `protobuf:"bytes,85,opt,name=backfill_blocked_reason,json=backfillBlockedReason,proto3" json:"backfill_blocked_reason,omitempty"`
+	// The record.FieldSet whose values the index has. Absent until it is loaded, and from releases before 0.5.0.
+	CompleteFields *uint64 `protobuf:"varint,86,opt,name=complete_fields,json=completeFields,proto3,oneof" json:"complete_fields,omitempty"`
 	// The free disk space that new replicas may take.
 	SpareDiskBytes *uint64 `protobuf:"varint,60,opt,name=spare_disk_bytes,json=spareDiskBytes,proto3,oneof" json:"spare_disk_bytes,omitempty"`
 	// The mean size of a record on disk, without garbage.
@@ -2720,6 +2722,13 @@ func (x *NodeReport) GetBackfillBlockedReason() string {
 		return x.BackfillBlockedReason
 	}
 	return ""
+}
+
+func (x *NodeReport) GetCompleteFields() uint64 {
+	if x != nil && x.CompleteFields != nil {
+		return *x.CompleteFields
+	}
+	return 0
 }
 
 func (x *NodeReport) GetSpareDiskBytes() uint64 {
@@ -2973,7 +2982,7 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\fwork_windows\x18\x16 \x03(\x04R\vworkWindows\x12\x1a\n" +
 	"\bdiverged\x18\x14 \x01(\bR\bdiverged\x12\x1a\n" +
 	"\bdisputed\x18\x15 \x01(\bR\bdisputedB\x0e\n" +
-	"\f_disk_window\"\xb8\t\n" +
+	"\f_disk_window\"\xfa\t\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12;\n" +
@@ -2999,8 +3008,9 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\rkeywords_full\x18\v \x01(\bR\fkeywordsFull\x12\x1f\n" +
 	"\vlacks_cells\x18F \x01(\bR\n" +
 	"lacksCells\x126\n" +
-	"\x17backfill_blocked_reason\x18U \x01(\tR\x15backfillBlockedReason\x12-\n" +
-	"\x10spare_disk_bytes\x18< \x01(\x04H\x00R\x0espareDiskBytes\x88\x01\x01\x12!\n" +
+	"\x17backfill_blocked_reason\x18U \x01(\tR\x15backfillBlockedReason\x12,\n" +
+	"\x0fcomplete_fields\x18V \x01(\x04H\x00R\x0ecompleteFields\x88\x01\x01\x12-\n" +
+	"\x10spare_disk_bytes\x18< \x01(\x04H\x01R\x0espareDiskBytes\x88\x01\x01\x12!\n" +
 	"\frecord_bytes\x18= \x01(\x04R\vrecordBytes\x12V\n" +
 	"\x0erefusal_counts\x18\x10 \x03(\v2/.lagbound.peer.v1.NodeReport.RefusalCountsEntryR\rrefusalCounts\x12#\n" +
 	"\rfenced_groups\x18\x11 \x03(\x04R\ffencedGroups\x12%\n" +
@@ -3010,7 +3020,8 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\funix_seconds\x18\x12 \x01(\x03R\vunixSeconds\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x13\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x12\n" +
+	"\x10_complete_fieldsB\x13\n" +
 	"\x11_spare_disk_bytesJ\x04\b\x13\x10\x142\xe3\x06\n" +
 	"\x04Data\x12H\n" +
 	"\x05Write\x12\x1e.lagbound.peer.v1.WriteRequest\x1a\x1f.lagbound.peer.v1.WriteResponse\x12E\n" +

@@ -27,7 +27,7 @@ func (b *BackfillServer) GetProgress(context.Context, *peerpb.GetProgressRequest
 	return &peerpb.GetProgressResponse{
 		SchemaVersion: status.SchemaVersion, Fraction: status.Fraction, BlockedReason: status.BlockedReason,
 		// During a repeated backfill, admission would give the memory of a ready field to other writes.
-		CompleteFields: uint64(status.Complete &^ status.Unsaved),
+		CompleteFields: uint64(status.Complete &^ status.Unsaved), UnsavedFields: uint64(status.Complete & status.Unsaved),
 	}, nil
 }
 

@@ -5,10 +5,12 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -37,6 +39,8 @@ type peerReport struct {
 type reportExchange struct {
 	service *Service
 	polls   sync.WaitGroup
+	// backfillingNodes lists the responsive peers whose index lacks a ready field that this node's has.
+	backfillingNodes atomic.Pointer[[]transport.NodeID]
 	// mutex guards hasRecovered, peers and their fields.
 	mutex sync.Mutex
 	peers map[transport.NodeID]*peerReport
@@ -61,8 +65,9 @@ func skipPoll(transport.NodeID, *peerReport, bool) {}
 func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *peerReport, isActive bool)) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	own := &peerReport{report: peerpb.NewIndexedReport(e.service.newReport()), receivedAt: time.Now()}
 	data := e.service.data.Load()
+	e.updateBackfillingNodes(data.Builder.GetFieldStatus().Complete, data.Builder.GetSchema())
+	own := &peerReport{report: peerpb.NewIndexedReport(e.service.newReport()), receivedAt: time.Now()}
 	entryVersionLimit := data.GetEntryVersionLimit()
 	estimator := newPeerEstimator(data, own.report.NodeReport)
 	for _, replica := range data.Replicas.List() {
@@ -103,6 +108,17 @@ func (e *reportExchange) updatePolicies(poll func(node transport.NodeID, peer *p
 		peer.isUsed = false
 	}
 	e.updateRecovery(own.report.NodeReport)
+}
+
+func (e *reportExchange) updateBackfillingNodes(ownFields record.FieldSet, schema *record.Schema) {
+	var nodes []transport.NodeID
+	for node, peer := range e.peers {
+		if time.Since(peer.receivedAt) < admission.ReportLifetime && peer.report.CompleteFields != nil &&
+			ownFields&^schema.Building&^record.FieldSet(peer.report.GetCompleteFields()) != 0 {
+			nodes = append(nodes, node)
+		}
+	}
+	e.backfillingNodes.Store(&nodes)
 }
 
 // updateRecovery makes a restarted node leave leadership to a peer that serves,

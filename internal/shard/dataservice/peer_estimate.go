@@ -1,8 +1,11 @@
 package dataservice
 
 import (
+	"slices"
+
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -11,7 +14,7 @@ import (
 
 // peerEstimator computes the memory limits of members that are silent or catching up, whose indexes must hold all
 // that is admitted meanwhile. Their reports are outdated, and a restart of this node loses them, so it uses
-// only this node's index and the cluster's metadata. It serves one update of the policies.
+// only this node's index and the cluster's metadata. It serves one update of the policies, or one report.
 type peerEstimator struct {
 	getAssignment func(transport.NodeID) (memoryLimit int64, keyFraction float64)
 	estimateStats func(index.PeerLoad) index.Stats
@@ -45,19 +48,43 @@ func (e *peerEstimator) addMember(limits *memoryLimits, report *admission.Report
 		}
 		return
 	}
+	estimate := e.getEstimate(node)
+	if isSilent && (estimate.hasAsMuchRoom || estimate.stats.RecordCapacity > 0) {
+		report.RecordLimit = 0
+	}
+	limits.lower(e.computeLimits(estimate, state.Range, state.RecordCount))
+}
+
+// restrictOwnReport lowers the limits in this node's report to those of the members on backfillingNodes, whose own
+// reports count the memory of a missing field as free. They are in the report because such a member may be the leader.
+func (e *peerEstimator) restrictOwnReport(backfillingNodes []transport.NodeID) {
+	for _, replica := range e.own.GetReplicas() {
+		limits := memoryLimits{replica.RecordLimit, replica.KeywordWindow, replica.KeywordBytes}
+		for _, member := range replica.GetShard().GetMembers() {
+			if node := transport.NodeID(member.GetNode()); slices.Contains(backfillingNodes, node) {
+				limits.lower(e.computeLimits(e.getEstimate(node), replica.GetShard().GetRange().ToRange(), replica.RecordCount))
+			}
+		}
+		replica.RecordLimit, replica.KeywordWindow, replica.KeywordBytes = limits.recordLimit, limits.keywordWindow, limits.keywordBytes
+	}
+}
+
+// computeLimits returns the peer's limits for a shard that has keyRange and recordCount.
+func (e *peerEstimator) computeLimits(estimate peerEstimate, keyRange record.Range, recordCount uint64) memoryLimits {
+	if estimate.stats.RecordCapacity == 0 {
+		return unlimitedMemory
+	}
+	maxRestoredCount := int(recordCount) + estimate.stats.RecordCapacity - estimate.stats.RowCount
+	return computeMemoryLimits(estimate.stats, keyRange.Fraction()/estimate.keyFraction, e.isRestoring, maxRestoredCount)
+}
+
+func (e *peerEstimator) getEstimate(node transport.NodeID) peerEstimate {
 	estimate, isCached := e.estimates[node]
 	if !isCached {
 		estimate = e.estimatePeer(node)
 		e.estimates[node] = estimate
 	}
-	if isSilent && (estimate.hasAsMuchRoom || estimate.stats.RecordCapacity > 0) {
-		report.RecordLimit = 0
-	}
-	if estimate.stats.RecordCapacity > 0 {
-		maxRestoredCount := int(state.RecordCount) + estimate.stats.RecordCapacity - estimate.stats.RowCount
-		share := state.Range.Fraction() / estimate.keyFraction
-		limits.lower(computeMemoryLimits(estimate.stats, share, e.isRestoring, maxRestoredCount))
-	}
+	return estimate
 }
 
 func (e *peerEstimator) estimatePeer(node transport.NodeID) peerEstimate {

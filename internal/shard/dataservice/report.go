@@ -62,8 +62,8 @@ func (s *Service) newReport() *peerpb.NodeReport {
 		report.DiskFull = s.config.GetDiskWindow() <= 0
 		return report
 	}
-	// The statuses come first, so that the free memory and disk reflect at least their weights.
-	replicas := data.Replicas.List()
+	// The statuses come first, so that the free memory and disk reflect at least their weights and fields.
+	replicas, fieldStatus := data.Replicas.List(), data.Builder.GetFieldStatus()
 	statuses := make([]shard.IndexStatus, len(replicas))
 	for i, replica := range replicas {
 		statuses[i] = replica.GetIndexStatus()
@@ -77,7 +77,10 @@ func (s *Service) newReport() *peerpb.NodeReport {
 	report.ApplyDelayUs = min(data.Replicas.GetApplyDelay(), s.schedulerDelay.GetP99()).Microseconds()
 	report.ScanDelayUs = s.scans.delay.GetDelay(time.Now()).Microseconds()
 	report.LacksCells = stats.LacksCells
-	report.BackfillBlockedReason = data.Builder.GetFieldStatus().BlockedReason
+	report.BackfillBlockedReason = fieldStatus.BlockedReason
+	if stats.RecordCapacity > 0 {
+		report.CompleteFields = new(uint64(fieldStatus.Complete))
+	}
 	report.KeywordsFull = stats.RecordCapacity > 0 && stats.KeywordBytesAvailable < minKeywordBytes
 
 	// During a restore, the replicas' limits apply only to the records of the backup.
@@ -109,6 +112,9 @@ func (s *Service) newReport() *peerpb.NodeReport {
 			RecordLimit: limits.recordLimit, KeywordWindow: limits.keywordWindow, KeywordBytes: limits.keywordBytes,
 			DiskWindow: new(uint64(share * float64(diskWindow))),
 		})
+	}
+	if nodes := s.exchange.backfillingNodes.Load(); nodes != nil && len(*nodes) > 0 {
+		newPeerEstimator(data, report).restrictOwnReport(*nodes)
 	}
 	return report
 }

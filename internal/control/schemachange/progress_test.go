@@ -1,0 +1,34 @@
+package schemachange
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+func TestFieldNeedsTheCheckpointsOfAMajorityOfEachShard(t *testing.T) {
+	const field = 1 << 3
+	state := &cluster.State{
+		Schema: &record.Schema{Building: field},
+		Shards: []cluster.Shard{{Members: []transport.NodeID{1, 2, 3}}, {Members: []transport.NodeID{2, 3, 4}}},
+	}
+	saved, unsaved := &peerpb.GetProgressResponse{CompleteFields: field}, &peerpb.GetProgressResponse{UnsavedFields: field}
+	for name, test := range map[string]struct {
+		collected reports
+		expected  record.FieldSet
+	}{
+		"all checkpoints":            {reports{1: saved, 2: saved, 3: saved, 4: saved}, field},
+		"one blocked checkpoint":     {reports{1: saved, 2: unsaved, 3: saved, 4: saved}, field},
+		"one silent node":            {reports{1: saved, 3: saved, 4: saved}, field},
+		"a minority of one shard":    {reports{1: saved, 2: saved, 3: unsaved, 4: unsaved}, 0},
+		"a silent and a blocked one": {reports{1: saved, 2: saved, 3: unsaved}, 0},
+		"a running backfill":         {reports{1: saved, 2: saved, 3: saved, 4: {}}, 0},
+	} {
+		require.Equal(t, test.expected, test.collected.findCompleteFields(state), name)
+	}
+}
