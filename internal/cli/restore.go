@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -73,6 +74,10 @@ func (c *restoreCommand) Run(ctx context.Context, streams *streams) error {
 	case err != nil:
 		return err
 	case isRestored:
+		for _, field := range manifest.BuildingFields {
+			fmt.Fprintf(streams.stderr, "The index on %q was being built during the backup. "+
+				"If `lagbound status` shows it as dropped, it does not fit: make room, and run `lagbound index add`.\n", field)
+		}
 		fmt.Fprintln(streams.stderr, describeRestoredExpiry(ctx, config.Client))
 		return c.printResult(streams, manifest, "Restored the backup.")
 	default:
@@ -125,7 +130,8 @@ func (c *restoreCommand) initializeCluster(ctx context.Context, streams *streams
 	if err != nil {
 		return err
 	}
-	request.Schema, request.UnindexedFields = manifest.GetSchema(), manifest.UnindexedFields
+	request.Schema, request.ExpectedRecordCounts = manifest.GetSchema(), manifest.HashRangeCounts
+	request.UnindexedFields = slices.Concat(manifest.UnindexedFields, manifest.BuildingFields)
 	if c.LagBound == nil {
 		request.LagBoundMs = manifest.LagBoundMs
 	}
@@ -142,7 +148,7 @@ func (c *restoreCommand) initializeCluster(ctx context.Context, streams *streams
 		return nil
 	}
 	// A node of a release before 0.5.0 ignores request.UnindexedFields.
-	for _, field := range manifest.UnindexedFields {
+	for _, field := range request.UnindexedFields {
 		if _, err := callCluster(ctx, &c.clientFlags, (*client.Client).DropIndex, &lagboundv1.DropIndexRequest{Field: field}); err != nil {
 			return err
 		}

@@ -233,7 +233,7 @@ func (r *changeReader) addPage(position *request.ChangePosition, page *peerpb.Sc
 			Record: message, Deleted: logged.Deleted, EmbeddingChanged: logged.EmbeddingChanged, Superseded: logged.Superseded,
 		})
 		r.byteCount += len(logged.Id) + len(logged.Fields) + len(logged.Embedding) + len(logged.Payload) +
-			base.Fields.MeasureListOverhead()
+			base.Fields.MeasureMessageOverhead()
 		position.Sequence = logged.Sequence
 	}
 	position.Sequence = page.LastSequence

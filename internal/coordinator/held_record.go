@@ -24,18 +24,21 @@ type heldRecord struct {
 	stored *peerpb.StoredRecord
 	// placeholder stands for a record in the request's spill.File.
 	placeholder *lagboundv1.Record
-	// listBytes is the overhead of the lists in stored.
-	listBytes int
+	// fieldBytes is the overhead of the fields in stored.
+	fieldBytes int
 }
 
 func (h heldRecord) measure() int {
-	return recordOverheadBytes + h.listBytes + len(h.stored.GetRecord()) + len(h.stored.GetEmbedding())
+	return recordOverheadBytes + h.fieldBytes + len(h.stored.GetRecord()) + len(h.stored.GetEmbedding())
 }
 
 // holdRecord charges stored, which decodes to base, to the request. A record that cannot be
 // spilled stays in memory, so a full disk fails only the responses that exceed the budget.
 func (s *session) holdRecord(ctx context.Context, base record.Record, stored *peerpb.StoredRecord) (heldRecord, error) {
-	held := heldRecord{stored: stored, listBytes: base.Fields.MeasureListOverhead()}
+	held := heldRecord{stored: stored, fieldBytes: base.Fields.MeasureListOverhead()}
+	if !request.AcceptsEncodedRecords(ctx) {
+		held.fieldBytes = base.Fields.MeasureMessageOverhead()
+	}
 	var spillError error
 	if s.memory.usedBytes > s.memory.budget.Limit()/spillDivisor {
 		if file := spill.GetFile(ctx); file != nil {
@@ -44,7 +47,7 @@ func (s *session) holdRecord(ctx context.Context, base record.Record, stored *pe
 				return held, err
 			}
 			if held.placeholder, spillError = file.Store(message); spillError == nil {
-				held.stored, held.listBytes = nil, 0
+				held.stored, held.fieldBytes = nil, 0
 			}
 		}
 	}

@@ -11,7 +11,9 @@ import (
 )
 
 // readMessages returns the record of each key, or nil.
-func (s *session) readMessages(ctx context.Context, keys []record.Key, withEmbedding bool) ([]*lagboundv1.Record, error) {
+func (s *session) readMessages(
+	ctx context.Context, keys []record.Key, withEmbedding bool, convert request.RecordConverter,
+) ([]*lagboundv1.Record, error) {
 	messages := make([]*lagboundv1.Record, len(keys))
 	err := s.readRecords(ctx, baseRead{keys: keys, withEmbedding: withEmbedding}, func(index int, base record.Record, stored *peerpb.StoredRecord) error {
 		held, err := s.holdRecord(ctx, base, stored)
@@ -19,7 +21,7 @@ func (s *session) readMessages(ctx context.Context, keys []record.Key, withEmbed
 			return err
 		}
 		if messages[index] = held.placeholder; held.placeholder == nil {
-			messages[index], err = request.NewRecordMessage(s.schema, base, stored.Embedding)
+			messages[index], err = convert(s.schema, base, stored.Embedding)
 		}
 		return err
 	})
@@ -31,7 +33,7 @@ func (s *session) getRecord(ctx context.Context, parameter, id string) (*lagboun
 	if err := request.ValidateID(parameter, id); err != nil {
 		return nil, err
 	}
-	messages, err := s.readMessages(ctx, []record.Key{record.NewKey(id)}, true)
+	messages, err := s.readMessages(ctx, []record.Key{record.NewKey(id)}, true, request.NewRecordMessage)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +68,7 @@ func (c *Coordinator) Read(ctx context.Context, message *lagboundv1.ReadRequest)
 	if err != nil {
 		return nil, err
 	}
-	records, err := session.readMessages(ctx, keys, message.WithEmbedding)
+	records, err := session.readMessages(ctx, keys, message.WithEmbedding, request.GetRecordConverter(ctx))
 	if err != nil {
 		return nil, err
 	}

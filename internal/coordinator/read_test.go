@@ -12,6 +12,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -224,4 +225,18 @@ func TestAllowPartialDoesNotHideOverload(t *testing.T) {
 		_, err := f.Count(t.Context(), &lagboundv1.CountRequest{AllowPartial: true})
 		requireCode(t, apierror.Overloaded, err)
 	})
+}
+
+func TestHeldRecordIsChargedForItsFieldMessages(t *testing.T) {
+	t.Parallel()
+	var fields record.Fields
+	for id := range record.FieldID(record.MaxFieldCount) {
+		fields = fields.Append(id, record.Value{Type: record.Int64, Int64: 1})
+	}
+	holder := &session{memory: reservation{budget: memory.NewBudget("requests", 32<<20)}}
+	defer holder.memory.release()
+	_, err := holder.holdRecord(t.Context(), record.Record{Fields: fields}, &peerpb.StoredRecord{})
+	require.NoError(t, err)
+	// A field takes over 100 bytes as a message and a map entry.
+	require.Greater(t, holder.memory.usedBytes, int64(100*record.MaxFieldCount))
 }

@@ -3990,8 +3990,10 @@ type InitRequest struct {
 	ExpectNodes uint32                 `protobuf:"varint,5,opt,name=expect_nodes,json=expectNodes,proto3" json:"expect_nodes,omitempty"`
 	// The fields that a new cluster declares without an index. An existing cluster keeps its indexes.
 	UnindexedFields []string `protobuf:"bytes,6,rep,name=unindexed_fields,json=unindexedFields,proto3" json:"unindexed_fields,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The records that a new cluster will get in each of up to 1,024 equal ranges of key hashes. They only guide its placement.
+	ExpectedRecordCounts []uint64 `protobuf:"varint,7,rep,packed,name=expected_record_counts,json=expectedRecordCounts,proto3" json:"expected_record_counts,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *InitRequest) Reset() {
@@ -4062,6 +4064,13 @@ func (x *InitRequest) GetExpectNodes() uint32 {
 func (x *InitRequest) GetUnindexedFields() []string {
 	if x != nil {
 		return x.UnindexedFields
+	}
+	return nil
+}
+
+func (x *InitRequest) GetExpectedRecordCounts() []uint64 {
+	if x != nil {
+		return x.ExpectedRecordCounts
 	}
 	return nil
 }
@@ -5981,7 +5990,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x11GetRoutesResponse\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.lagbound.v1.RouteR\x06routes\x12\"\n" +
 	"\rquery_turn_us\x18\x02 \x01(\rR\vqueryTurnUs\x12\x17\n" +
-	"\aunix_us\x18\x03 \x01(\x03R\x06unixUs\"\xde\x01\n" +
+	"\aunix_us\x18\x03 \x01(\x03R\x06unixUs\"\x94\x02\n" +
 	"\vInitRequest\x12+\n" +
 	"\x06schema\x18\x01 \x01(\v2\x13.lagbound.v1.SchemaR\x06schema\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +
@@ -5989,7 +5998,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\flag_bound_ms\x18\x04 \x01(\x04R\n" +
 	"lagBoundMs\x12!\n" +
 	"\fexpect_nodes\x18\x05 \x01(\rR\vexpectNodes\x12)\n" +
-	"\x10unindexed_fields\x18\x06 \x03(\tR\x0funindexedFields\"(\n" +
+	"\x10unindexed_fields\x18\x06 \x03(\tR\x0funindexedFields\x124\n" +
+	"\x16expected_record_counts\x18\a \x03(\x04R\x14expectedRecordCounts\"(\n" +
 	"\fInitResponse\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\bR\acreated\")\n" +
 	"\x13DecommissionRequest\x12\x12\n" +

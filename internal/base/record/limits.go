@@ -33,3 +33,6 @@ const MaxFieldsBytes = 30 << 10
 
 // MaxCallsPerConnection limits the concurrent calls of one gRPC connection.
 const MaxCallsPerConnection = 256
+
+// MaxHashRangeCount bounds the expected_record_counts of an InitRequest.
+const MaxHashRangeCount = 1024

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -97,7 +98,8 @@ func (w *writer) confirmMetadata(ctx context.Context) error {
 	case err == nil:
 		current := newManifest(status)
 		manifest.FormatVersion, manifest.Fields = current.FormatVersion, current.Fields
-		manifest.UnindexedFields, manifest.Expiry = current.UnindexedFields, current.Expiry
+		manifest.UnindexedFields, manifest.BuildingFields = current.UnindexedFields, current.BuildingFields
+		manifest.Expiry = current.Expiry
 	case client.GetCode(err) == client.Unavailable && ctx.Err() == nil:
 		manifest.FormatVersion, manifest.IsMetadataUnconfirmed = formatVersion, true
 	default:
@@ -110,8 +112,9 @@ func newManifest(status *lagboundv1.StatusResponse) *Manifest {
 	now, schema := time.Now().UTC(), status.GetSchema()
 	manifest := &Manifest{
 		FormatVersion: 1, BackupID: now.Format("20060102T150405Z-") + strings.ToLower(rand.Text()[:8]), StartedAt: now,
-		Dimensions: schema.GetDimensions(), Metric: schema.GetMetric(), Fields: schema.GetFields(), LagBoundMs: status.GetLagBoundMs(),
+		Dimensions: schema.GetDimensions(), Metric: schema.GetMetric(), Fields: map[string]string{}, LagBoundMs: status.GetLagBoundMs(),
 	}
+	maps.Copy(manifest.Fields, schema.GetFields())
 	if expiry := status.GetExpiry(); expiry != nil {
 		manifest.FormatVersion = expiryFormatVersion
 		manifest.Expiry = &Expiry{
@@ -121,6 +124,8 @@ func newManifest(status *lagboundv1.StatusResponse) *Manifest {
 	for _, index := range status.GetIndexes() {
 		if index.GetState() == lagboundv1.IndexState_INDEX_STATE_DROPPED {
 			manifest.UnindexedFields = append(manifest.UnindexedFields, index.GetField())
+		} else if index.GetState() == lagboundv1.IndexState_INDEX_STATE_BUILDING {
+			manifest.FormatVersion, manifest.BuildingFields = formatVersion, append(manifest.BuildingFields, index.GetField())
 		}
 	}
 	return manifest
@@ -154,9 +159,7 @@ func (w *writer) addSnapshot(copied *snapshotCopy) {
 	manifest.RecordCount += uint64(copied.recordCount)
 	manifest.MaxVersion = max(manifest.MaxVersion, copied.maxVersion)
 	// A field may have been added after the schema was read.
-	for name, typeName := range copied.fields {
-		manifest.Fields[name] = typeName
-	}
+	maps.Copy(manifest.Fields, copied.fields)
 }
 
 // snapshotCopy is one attempt to copy the shard that starts keyRange.

@@ -23,6 +23,7 @@ type snapshotService struct {
 	lagboundv1.UnimplementedLagboundServer
 	snapshotCount atomic.Uint64
 	onPage        func(cursor string) error
+	fields        client.Fields
 }
 
 func (*snapshotService) Status(_ context.Context, request *lagboundv1.StatusRequest) (*lagboundv1.StatusResponse, error) {
@@ -39,7 +40,7 @@ func (s *snapshotService) ReadBackup(_ context.Context, request *lagboundv1.Read
 		s.snapshotCount.Add(1)
 		return page, nil
 	}
-	page.Records = []*lagboundv1.Record{{Id: request.Cursor, Version: s.snapshotCount.Load()}}
+	page.Records = []*lagboundv1.Record{{Id: request.Cursor, Version: s.snapshotCount.Load(), Fields: s.fields}}
 	return page, s.onPage(request.Cursor)
 }
 
@@ -114,4 +115,11 @@ func TestSnapshotIsRenewedDuringASlowWrite(t *testing.T) {
 	manifest, err := Create(t.Context(), config)
 	require.NoError(t, err)
 	require.EqualValues(t, 2, manifest.RecordCount)
+}
+
+func TestFirstFieldMayBeAddedDuringABackup(t *testing.T) {
+	service := &snapshotService{onPage: func(string) error { return nil }, fields: client.Fields{"tag": client.Keyword("a")}}
+	manifest, err := Create(t.Context(), newTestConfig(t, service, func(string, []byte) error { return nil }))
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"tag": "keyword"}, manifest.Fields)
 }

@@ -29,7 +29,7 @@ const (
 	manifestName = "manifest.json"
 	// A manifest is written with the lowest version that has its fields.
 	expiryFormatVersion = 2
-	// formatVersion 3 adds IsMetadataUnconfirmed.
+	// formatVersion 3 adds IsMetadataUnconfirmed and BuildingFields.
 	formatVersion = 3
 	// maxObjectBytes bounds what is read of a part or a manifest.
 	maxObjectBytes = 256 << 20
@@ -51,8 +51,10 @@ type Manifest struct {
 	Fields map[string]string `json:"fields"`
 	// UnindexedFields are those whose index was dropped.
 	UnindexedFields []string `json:"unindexed_fields,omitempty"`
-	LagBoundMs      uint64   `json:"lag_bound_ms"`
-	Expiry          *Expiry  `json:"expiry,omitempty"`
+	// BuildingFields are those whose index was not ready, and so may have had no memory.
+	BuildingFields []string `json:"building_fields,omitempty"`
+	LagBoundMs     uint64   `json:"lag_bound_ms"`
+	Expiry         *Expiry  `json:"expiry,omitempty"`
 	// IsMetadataUnconfirmed means that UnindexedFields and Expiry may be out of date, and Fields may lack unused ones.
 	IsMetadataUnconfirmed bool `json:"metadata_unconfirmed,omitempty"`
 
@@ -62,6 +64,9 @@ type Manifest struct {
 	Parts       []Part `json:"parts"`
 	// SHA256 is the digest of the manifest's compact encoding with an empty SHA256.
 	SHA256 string `json:"sha256"`
+
+	// HashRangeCounts has the record count of each equal range of key hashes. Verify sets it.
+	HashRangeCounts []uint64 `json:"-"`
 }
 
 // Expiry is the expiry schedule of the cluster that was backed up.

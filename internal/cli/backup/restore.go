@@ -85,6 +85,13 @@ func loadBackup(ctx context.Context, config Config, manifest *Manifest) error {
 	if err := restoreExpiry(ctx, config.Client, manifest); err != nil {
 		return fmt.Errorf("restore the expiry schedule: %w", err)
 	}
+	for _, field := range manifest.BuildingFields {
+		_, err := config.Client.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: field, Type: manifest.Fields[field]})
+		// The records matter more than an index that their source did not have either.
+		if err != nil && client.GetCode(err) != client.CapacityExceeded {
+			return fmt.Errorf("start the backfill of %q: %w", field, err)
+		}
+	}
 	return nil
 }
 
@@ -125,6 +132,9 @@ func restoreExpiry(ctx context.Context, connection *client.Client, manifest *Man
 	}
 	// An existing cluster may have dropped the field's index.
 	_, err = connection.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: expiry.Field, Type: manifest.Fields[expiry.Field]})
+	if client.GetCode(err) == client.CapacityExceeded {
+		return fmt.Errorf("%w; or repeat the restore with --no-expiry", err)
+	}
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -16,7 +18,10 @@ import (
 func Verify(ctx context.Context, config Config, manifest *Manifest) error {
 	var mutex sync.Mutex
 	declaredTypes := maps.Clone(manifest.Fields)
-	checkTypes := func(message *lagboundv1.Record) error {
+	manifest.HashRangeCounts = make([]uint64, record.MaxHashRangeCount)
+	checkRecord := func(message *lagboundv1.Record) error {
+		rangeIndex, _ := bits.Mul64(record.NewKey(message.GetId()).Hash(), record.MaxHashRangeCount)
+		atomic.AddUint64(&manifest.HashRangeCounts[rangeIndex], 1)
 		for name, value := range message.GetFields() {
 			actual, declared := value.GetTypeName(), declaredTypes[name]
 			if actual == declared {
@@ -33,7 +38,7 @@ func Verify(ctx context.Context, config Config, manifest *Manifest) error {
 		return nil
 	}
 	return visitParts(ctx, config, manifest, func(_ context.Context, counter *progress, part Part, data []byte) error {
-		if err := decodePart(data, checkTypes); err != nil {
+		if err := decodePart(data, checkRecord); err != nil {
 			return fmt.Errorf("verify %s: %w", part.Name, err)
 		}
 		counter.add(int64(part.RecordCount))

@@ -37,6 +37,8 @@ type initOptions struct {
 	shardCount        int
 	lagBound          time.Duration
 	expectedNodeCount int
+	// expectedRecordCounts divides the key space into equal ranges, or is empty.
+	expectedRecordCounts []uint64
 }
 
 func parseInitRequest(request *lagboundv1.InitRequest) (*initOptions, error) {
@@ -63,12 +65,16 @@ func parseInitRequest(request *lagboundv1.InitRequest) (*initOptions, error) {
 		return nil, apierror.New(apierror.InvalidArgument, "replicas is %d, but expect_nodes is %d, and each replica needs its own node", replicaCount, nodeCount)
 	case request.GetShards() > placement.MaxShardCount:
 		return nil, apierror.New(apierror.InvalidArgument, "shards is %d, expected 1 to %d", request.GetShards(), placement.MaxShardCount)
+	case len(request.GetExpectedRecordCounts()) > record.MaxHashRangeCount:
+		return nil, apierror.New(apierror.InvalidArgument, "expected_record_counts has %d elements, expected at most %d",
+			len(request.GetExpectedRecordCounts()), record.MaxHashRangeCount)
 	case lagBoundMs < uint64(minLagBound.Milliseconds()) || lagBoundMs > uint64(maxLagBound.Milliseconds()):
 		return nil, apierror.New(apierror.InvalidArgument, "lag_bound_ms is %d, expected %d to %d", lagBoundMs, minLagBound.Milliseconds(), maxLagBound.Milliseconds())
 	}
 	return &initOptions{
 		schema: schema, replicaCount: int(replicaCount), shardCount: int(request.GetShards()),
 		lagBound: time.Duration(lagBoundMs) * time.Millisecond, expectedNodeCount: int(nodeCount),
+		expectedRecordCounts: request.GetExpectedRecordCounts(),
 	}, nil
 }
 
@@ -158,6 +164,9 @@ func newInitialState(clusterID uint64, nodes []Node, options *initOptions) *Stat
 		state.Shards = append(state.Shards, Shard{ID: state.allocateShardID(), Range: keyRange})
 	}
 	model := newModel(state, nil, nil)
+	for i := range model.Shards {
+		model.Shards[i].RecordCount = estimateRecordCount(options.expectedRecordCounts, i, len(model.Shards))
+	}
 	model.PlaceInitially()
 	state.applyModel(model)
 	for _, shard := range state.listGroups() {
@@ -169,6 +178,17 @@ func newInitialState(clusterID uint64, nodes []Node, options *initOptions) *Stat
 		shard.Members = slices.Sorted(slices.Values(shard.Target))
 	}
 	return state
+}
+
+// estimateRecordCount returns the part of counts, which are of equal ranges, that falls into one of shardCount equal shards.
+func estimateRecordCount(counts []uint64, shardIndex, shardCount int) uint64 {
+	var sum float64
+	for i, count := range counts {
+		// In these units, a range has the length shardCount, and a shard len(counts).
+		overlap := min((i+1)*shardCount, (shardIndex+1)*len(counts)) - max(i*shardCount, shardIndex*len(counts))
+		sum += float64(count) * float64(max(0, overlap)) / float64(shardCount)
+	}
+	return uint64(min(sum, math.MaxUint32))
 }
 
 func (s *State) allocateShardID() uint64 {

@@ -24,6 +24,7 @@ func (p *planner) moveReplica(shard *Shard, source NodeID, destination *Node) {
 	if !slices.Contains(shard.Voters, destination.ID) {
 		p.usage[destination.ID].addTransfer(shard)
 	}
+	p.addReadiness(shard, destination.ID)
 	p.usage[destination.ID].fraction += shard.Fraction
 	if sourceUsage := p.usage[source]; sourceUsage != nil {
 		sourceUsage.fraction -= shard.Fraction
@@ -56,7 +57,8 @@ func (p *planner) balanceReplicas() {
 			if isAway != phase.isAway || (isAway && insideCount > 0) != phase.isScattered {
 				continue
 			}
-			if source, destination := p.findBalancingMove(shard, isAway); source != nil && p.canStartMove(shard, destination) {
+			if source, destination := p.findBalancingMove(shard, isAway); source != nil && p.canStartMove(shard, destination) &&
+				!p.mustStayReady(destination) {
 				p.moveReplica(shard, source.ID, destination)
 			}
 		}

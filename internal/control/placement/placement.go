@@ -59,6 +59,10 @@ type Node struct {
 
 func (n *Node) isLive() bool { return n != nil && n.Downtime == 0 }
 
+func (n *Node) lacksRoomFor(shard *Shard) bool {
+	return n.Full || n.HasDiskReport && n.SpareDiskBytes < shard.LiveBytes
+}
+
 // Shard is one data shard. Its lists may name nodes that are no longer members.
 type Shard struct {
 	ID uint64
@@ -145,7 +149,7 @@ func (c *Cluster) Plan() {
 }
 
 // PlaceInitially gives a Target to every shard of a new cluster, which must have
-// at least ReplicaCount nodes, all live.
+// at least ReplicaCount nodes, all live. Shard.RecordCount is the expected count, or 0.
 func (c *Cluster) PlaceInitially() {
 	p := newPlanner(c)
 	p.formCopysets()
@@ -161,5 +165,6 @@ func (c *Cluster) PlaceInitially() {
 			p.usage[node.ID].fraction += shard.Fraction
 		}
 	}
+	p.exchangeTargets()
 	p.balanceLeaders()
 }

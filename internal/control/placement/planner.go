@@ -16,6 +16,8 @@ type usage struct {
 	// They will take transferBytes of its disk.
 	transferCount int
 	transferBytes uint64
+	// isUnready means that one of the node's replicas does not vote or serve, and isStalled that waiting will not change that.
+	isUnready, isStalled bool
 }
 
 // addTransfer counts a replica of shard that the node has yet to receive.
@@ -67,6 +69,7 @@ func (p *planner) addUsage(shard *Shard) {
 			continue
 		}
 		nodeUsage.recordCount += shard.RecordCount
+		p.addReadiness(shard, id)
 		if slices.Contains(shard.Target, id) {
 			nodeUsage.fraction += shard.Fraction
 			if !slices.Contains(shard.Voters, id) && p.hasQuorum(shard) {

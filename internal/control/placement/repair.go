@@ -23,7 +23,7 @@ func (p *planner) findLostNode(shard *Shard) NodeID {
 }
 
 // repairShards replaces the target nodes that are gone, or down and no longer eligible. A repair
-// waits for no index and for no other move. It returns the shards that no node has room for.
+// waits for an index only to keep one node ready. It returns the shards that no node has room for.
 func (p *planner) repairShards() (blocked []*Shard) {
 	for i := range p.Shards {
 		shard := &p.Shards[i]
@@ -36,7 +36,7 @@ func (p *planner) repairShards() (blocked []*Shard) {
 			blocked = append(blocked, shard)
 		case shard.Splitting || p.shouldSplitForRepair(shard, source, destination):
 			p.startSplit(shard)
-		case p.usage[destination.ID].transferCount < maxMovesPerNode:
+		case p.usage[destination.ID].transferCount < maxMovesPerNode && !p.mustStayReady(destination):
 			p.moveReplica(shard, source, destination)
 		}
 	}
@@ -87,6 +87,7 @@ func (p *planner) drainNodes() (blocked []*Shard) {
 		switch destination := p.findReplacement(shard, source); {
 		case destination == nil:
 			blocked = append(blocked, shard)
+		case p.mustStayReady(destination):
 		case p.canStartMove(shard, destination),
 			stalled != 0 && !p.hasMoved[shard] && p.usage[destination.ID].transferCount < maxMovesPerNode:
 			p.moveReplica(shard, source, destination)
@@ -103,8 +104,7 @@ func (p *planner) findStalledNode(shard *Shard) NodeID {
 			continue
 		}
 		// One missed poll must not abort a transfer.
-		if node := p.nodesByID[id]; !node.isLive() && p.Stable ||
-			node.isLive() && (node.Full || node.HasDiskReport && node.SpareDiskBytes < shard.LiveBytes) {
+		if node := p.nodesByID[id]; !node.isLive() && p.Stable || node.isLive() && node.lacksRoomFor(shard) {
 			return id
 		}
 	}

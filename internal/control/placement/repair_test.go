@@ -220,3 +220,35 @@ func TestNodeThatMayDiscardASplitBlocksNoRepair(t *testing.T) {
 	full := newSimulation(t, 1, nil, 30, 3).initialize(30, 9_000_000)
 	require.Positive(t, repairAndCountSplits(full), "splits of shards that fit on no node")
 }
+
+func (s *simulation) countReadyNodes() int {
+	return countMatches(s.Nodes, func(node Node) bool {
+		return node.isLive() && !slices.ContainsFunc(s.Shards, func(shard Shard) bool {
+			return slices.Contains(shard.listNonServing(), node.ID)
+		})
+	})
+}
+
+func TestRepairLeavesOneNodeReady(t *testing.T) {
+	for seed := range uint64(60) {
+		nodeCount := 4 + int(seed%3)
+		s := newSimulation(t, seed, nil, nodeCount, 3).initialize(nodeCount*(1+int(seed%4)), 1000)
+		s.Nodes[0].Downtime = time.Hour
+		for s.step() {
+			require.Positive(t, s.countReadyNodes(), "seed %d", seed)
+		}
+		require.Empty(t, s.listShardsOn(s.Nodes[0].ID))
+	}
+}
+
+func TestRepairDoesNotWaitForNodesThatCannotBecomeReady(t *testing.T) {
+	s := newSimulation(t, 1, nil, 4, 3).initialize(4, 1000)
+	s.findNode(1).Downtime = time.Hour
+	for i := range s.Shards {
+		shard := &s.Shards[i]
+		shard.Blocked = listMatches(shard.Voters, func(id NodeID) bool { return id == 2 || id == 3 })
+		shard.Serving = listMatches(shard.Voters, func(id NodeID) bool { return id == 4 })
+	}
+	s.Plan()
+	require.False(t, slices.ContainsFunc(s.Shards, func(shard Shard) bool { return slices.Contains(shard.Target, 1) }))
+}

@@ -35,9 +35,12 @@ func WithEncodedRecords(ctx context.Context) context.Context {
 	return context.WithValue(ctx, encodedRecordsKey{}, true)
 }
 
+// AcceptsEncodedRecords reports whether ctx derives from WithEncodedRecords.
+func AcceptsEncodedRecords(ctx context.Context) bool { return ctx.Value(encodedRecordsKey{}) != nil }
+
 // GetRecordConverter returns the cheapest converter that the caller of ctx accepts.
 func GetRecordConverter(ctx context.Context) RecordConverter {
-	if ctx.Value(encodedRecordsKey{}) != nil {
+	if AcceptsEncodedRecords(ctx) {
 		return NewEncodedRecord
 	}
 	return NewRecordMessage

@@ -8,7 +8,7 @@ import (
 var (
 	purgeKeys  = []string{"filter", "dry_run"}
 	schemaKeys = []string{"dimensions", "metric", "fields"}
-	initKeys   = []string{"schema", "shards", "replicas", "lag_bound_ms", "expect_nodes", "unindexed_fields"}
+	initKeys   = []string{"schema", "shards", "replicas", "lag_bound_ms", "expect_nodes", "unindexed_fields", "expected_record_counts"}
 )
 
 // DecodeCreatePurgeRequest decodes the body that starts a purge.
@@ -68,6 +68,12 @@ func DecodeInitRequest(input Input) (*lagboundv1.InitRequest, error) {
 				request.ExpectNodes, err = readUnsigned[uint32](d)
 			case "unindexed_fields":
 				request.UnindexedFields, err = d.readNames(record.MaxFieldCount)
+			case "expected_record_counts":
+				err = d.readArray(record.MaxHashRangeCount, func() error {
+					count, err := readUnsigned[uint64](d)
+					request.ExpectedRecordCounts = append(request.ExpectedRecordCounts, count)
+					return err
+				})
 			}
 			return err
 		})

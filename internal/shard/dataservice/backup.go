@@ -178,7 +178,7 @@ func (l *lease) readPage(after record.Key) (*peerpb.ReadSnapshotResponse, error)
 			}
 			element := &peerpb.StoredRecord{Record: stored.Append(nil), Embedding: bytes.Clone(embedding)}
 			page.Records = append(page.Records, element)
-			size += len(element.Record) + len(element.Embedding) + stored.Fields.MeasureListOverhead()
+			size += len(element.Record) + len(element.Embedding) + stored.Fields.MeasureMessageOverhead()
 			page.Done = size < peerpb.SnapshotPageBytes && len(page.Records) < record.MaxBatchSize
 			return page.Done, nil
 		})

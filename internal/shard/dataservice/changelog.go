@@ -56,7 +56,8 @@ type changeScan struct {
 }
 
 func measureChange(change *peerpb.LoggedChange) int {
-	return loggedChangeBytes + len(change.Id) + len(change.Fields) + len(change.Embedding) + len(change.Payload)
+	return loggedChangeBytes + len(change.Id) + len(change.Fields) + len(change.Embedding) + len(change.Payload) +
+		record.Fields(change.Fields).MeasureMessageOverhead()
 }
 
 func (c *changeScan) run(view *store.View, shardID uint64) error {

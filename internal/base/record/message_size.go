@@ -1,0 +1,23 @@
+package record
+
+// MeasureListOverhead returns the bytes that the lists in f take as messages, beyond their text.
+func (f Fields) MeasureListOverhead() (size int) {
+	const listBytes, elementBytes = 80, 16
+	for _, value := range f.All() {
+		if value.Type == KeywordList {
+			size += listBytes + elementBytes*value.CountElements()
+		}
+	}
+	return size
+}
+
+// MeasureMessageOverhead returns the bytes that f takes as a map of messages, beyond its encoding
+// and beyond the first includedFieldCount entries, which callers count in a constant for each record.
+func (f Fields) MeasureMessageOverhead() int {
+	const includedFieldCount, fieldBytes = 4, 160
+	fieldCount := 0
+	for range f.All() {
+		fieldCount++
+	}
+	return fieldBytes*max(0, fieldCount-includedFieldCount) + f.MeasureListOverhead()
+}
