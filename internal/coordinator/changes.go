@@ -129,13 +129,16 @@ func (r *changeReader) isFull() bool {
 }
 
 // readShards reads each shard at most once, in waves, until the page is full.
+// It asks the remaining shards only whether they are available.
 func (r *changeReader) readShards(ctx context.Context, table *routing.Table) error {
 	defer r.releasePage()
 	r.splitPositions(table)
 	r.missingRanges, r.failure, r.hasSkipped = nil, nil, false
 	positions, first := r.cursor.Positions, r.cursor.Next
-	for start := 0; start < len(positions) && !r.isFull(); start += changeWaveSize {
-		count := min(changeWaveSize, len(positions)-start)
+	for start, count := 0, 0; start < len(positions); start += count {
+		if count = len(positions) - start; !r.isFull() {
+			count = min(changeWaveSize, count)
+		}
 		getIndex := func(i int) int { return (first + start + i) % len(positions) }
 		pages, failures := make([]*peerpb.ScanChangesResponse, count), make([]*apierror.Error, count)
 		for i := 0; i < count && !r.asksEveryShard; i++ {
@@ -149,7 +152,7 @@ func (r *changeReader) readShards(ctx context.Context, table *routing.Table) err
 				hasChanges[i] = failures[i] == nil && r.request.Cursor != "" && pages[i].LastSequence != position.Sequence
 			}
 		})
-		if slices.Contains(hasChanges, true) {
+		if slices.Contains(hasChanges, true) && !r.isFull() {
 			if err := r.reservePage(ctx); err != nil {
 				return err
 			}
@@ -159,10 +162,14 @@ func (r *changeReader) readShards(ctx context.Context, table *routing.Table) err
 				}
 			})
 		}
-		for i := 0; i < count && !r.isFull(); i++ {
+		for i := range count {
 			position := &positions[getIndex(i)]
 			shardID := table.FindShard(position.Range.First).ID
-			r.cursor.Next = getIndex(i + 1)
+			if !r.isFull() {
+				r.cursor.Next = getIndex(i + 1)
+			} else if failures[i] == nil || isExpired(failures[i]) {
+				continue // A later page reads this shard.
+			}
 			switch {
 			case failures[i] == nil:
 				if err := r.addPage(position, pages[i]); err != nil {

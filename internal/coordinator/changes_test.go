@@ -119,3 +119,24 @@ func TestPagesLeaveHalfOfTheRequestMemory(t *testing.T) {
 		consumers.Wait()
 	})
 }
+
+func TestFullPageListsEveryUnavailableShard(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const shardCount = 2*changeWaveSize + 1
+		f := newFixture(t, shardCount)
+		shards := f.router.GetTable().Shards
+		request := f.openFeed(func(_ context.Context, request *peerpb.ScanChangesRequest) bool {
+			return request.Range.First == shards[1].Range.First || request.Range.First == shards[shardCount-1].Range.First
+		})
+		request.Limit = new(uint32(1))
+		f.changeLog.lastSequence.Add(1)
+		for range shardCount - 2 {
+			page, err := f.ReadChanges(t.Context(), request)
+			require.NoError(t, err)
+			require.Len(t, page.Changes, 1)
+			require.Equal(t, []uint64{shards[1].ID, shards[shardCount-1].ID}, page.MissingShards)
+			request.Cursor = page.Cursor
+		}
+	})
+}
