@@ -9,7 +9,10 @@ import (
 )
 
 // A walk that counts within one slice has at most maxCountWalkLength rows, and the cost of maxCountSlices.
-const maxCountWalkLength, maxCountSlices = 64 << 10, 4
+const (
+	maxCountWalkLength = 64 << 10
+	maxCountSlices     = 4
+)
 
 // Count returns the number of keys in scope. A key that is created or deleted meanwhile counts at most once.
 func (x *Index) Count(ctx context.Context, scope Scope) (int, error) {

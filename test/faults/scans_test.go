@@ -26,7 +26,6 @@ const (
 var shortScanPatches = []patch{
 	{"internal/index/reader.go", "walkRowsPerSlice = 4096", "walkRowsPerSlice = 512"},
 	{"internal/index/reader.go", "scanRowsPerSlice = 32768", "scanRowsPerSlice = fieldindex.ScanBatchSize"},
-	{"internal/index/reader.go", `"sync"`, "\"sync\"\n\"time\""},
 	// A count without a filter outlasts a delete and a put. Only clients' reads have onLongRead.
 	{"internal/index/reader.go", "r.sliceCount++", `r.sliceCount++
 		if r.onLongRead != nil { time.Sleep(time.Millisecond) }
