@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lagbound/lagbound/internal/base/copycheck"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/control/cluster"
@@ -110,10 +112,23 @@ func (d *dataDirectory) writeIdentity() error {
 	return safefile.WriteBytes(d.fs, d.getPath(identityName), identityFormat, content)
 }
 
-// isSoleReplica reports whether the data is of a cluster with one replica. It needs no metadata.
+// isSoleReplica reports whether the data has a shard with no other voter. It needs no metadata.
 func (d *dataDirectory) isSoleReplica() bool {
 	_, err := d.fs.Stat(d.getPath(soleReplicaName))
 	return err == nil
+}
+
+// setSoleReplica stores the result of isSoleReplica through fileSystem.
+func (d *dataDirectory) setSoleReplica(fileSystem vfs.FS, isSole bool) error {
+	path := d.getPath(soleReplicaName)
+	switch {
+	case isSole == d.isSoleReplica():
+		return nil
+	case isSole:
+		return safefile.WriteBytes(fileSystem, path, soleReplicaFormat, nil)
+	default:
+		return fileSystem.Remove(path) // If a crash undoes it, the next start repeats it.
+	}
 }
 
 // retireIdentity makes the next start set the data aside and take a new identity.

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder"
@@ -69,16 +68,15 @@ func (n *node) preloadIndex() {
 // applyClusterState opens the replicas and the index on the first state.
 func (n *node) applyClusterState(state *cluster.State) error {
 	n.appliedState.Store(state)
+	// The marker only decides whether a node that has lost its metadata exits, so an error must not stop the node.
+	isSole := state.ReplicaCount == 1 || n.isSoleVoter(state)
+	if err := n.directory.setSoleReplica(n.disk.NewFailingFS(), isSole); err != nil {
+		n.config.Logger.Warn("could not record whether the data has another replica", "error", err)
+	}
 	if data := n.data.Load(); data != nil {
 		data.Builder.SetSchema(state.Schema)
 		n.pruneRetiredData(state)
 		return nil
-	}
-	if state.ReplicaCount == 1 && !n.directory.isSoleReplica() {
-		// The file only decides whether a node that has lost its metadata exits, so it must not block the start.
-		if err := safefile.WriteBytes(n.disk.NewFailingFS(), n.directory.getPath(soleReplicaName), soleReplicaFormat, nil); err != nil {
-			n.config.Logger.Warn("could not record that the data has no other replica", "error", err)
-		}
 	}
 	data := &dataservice.Data{
 		Metric: state.Schema.Metric, LagBound: state.LagBound, GetRecordedEntryVersion: n.getRecordedEntryVersion,

@@ -158,10 +158,14 @@ func (n *node) hasOnlyCopy(failure error) bool {
 	if state = cmp.Or(state, n.appliedState.Load()); state == nil {
 		return n.directory.isSoleReplica()
 	}
-	// A recovery can leave a shard with one voter. On a stale disk, the recorded voters are outdated.
+	// On a stale disk, the recorded voters are outdated.
+	return state.ReplicaCount == 1 || !errors.Is(failure, replica.ErrStaleDisk) && n.isSoleVoter(state)
+}
+
+// isSoleVoter reports whether state has a shard whose only voter is this node, as a recovery can leave it.
+func (n *node) isSoleVoter(state *cluster.State) bool {
 	self := state.FindNodeByName(n.config.Name)
-	isSoleVoter := func(shard cluster.Shard) bool {
-		return self != nil && len(shard.Members) == 1 && shard.Members[0] == self.ID
-	}
-	return state.ReplicaCount == 1 || !errors.Is(failure, replica.ErrStaleDisk) && slices.ContainsFunc(state.Shards, isSoleVoter)
+	return self != nil && slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool {
+		return len(shard.Members) == 1 && shard.Members[0] == self.ID
+	})
 }

@@ -61,6 +61,42 @@ func TestOnlyCopyIsNeverSetAside(t *testing.T) {
 	require.EqualValues(t, 100, response.GetCount())
 }
 
+func TestOnlyVoterWithoutMetadataIsSetAsideOnlyAfterItsRepair(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	survivor, lost := c.nodes[0], c.nodes[1:]
+	c.putRecords("a", 100)
+	c.requireHealthy(100)
+	for _, node := range lost {
+		node.Kill()
+	}
+	c.recoverWithout(survivor, lost...)
+	metadata := filepath.Join(survivor.DataDirectory, "current", "cluster")
+	moved := filepath.Join(survivor.DataDirectory, "moved")
+	require.NoError(t, survivor.Stop(newContext(t)))
+	require.NoError(t, os.Rename(metadata, moved))
+	require.NoError(t, survivor.Start())
+	waitUntil(t, func(t *assert.CollectT) {
+		require.True(t, !survivor.IsRunning() || len(listRetired(t, survivor, "")) > 0)
+	})
+	require.Empty(t, listRetired(t, survivor, ""))
+	require.Contains(t, readFile(t, survivor.LogPath), "has no other replica")
+
+	require.NoError(t, os.RemoveAll(metadata))
+	require.NoError(t, os.Rename(moved, metadata))
+	require.NoError(t, survivor.Start())
+	c.replaceDisks(lost...)
+	c.requireHealthy(100)
+	waitUntil(t, func(t *assert.CollectT) {
+		require.NoFileExists(t, filepath.Join(survivor.DataDirectory, "current", "sole-replica"))
+	})
+	require.NoError(t, survivor.Stop(newContext(t)))
+	require.NoError(t, os.RemoveAll(metadata))
+	require.NoError(t, survivor.Start())
+	waitForLog(t, survivor, "is set aside")
+	c.requireHealthy(100)
+}
+
 func TestRetiredDataIsDeletedOnlyByItsOwnCluster(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 3})
