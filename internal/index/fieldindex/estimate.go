@@ -14,7 +14,7 @@ func (m *Matcher) Estimate() int {
 	rowCount := m.table.GetRowCount()
 	m.terms = make([]term, 0, len(m.predicates)+1)
 	if m.excludesRows {
-		m.terms = append(m.terms, newIntervalTerm(&m.table.keyIndex, m.getRangeIntervals()))
+		m.terms = append(m.terms, newIntervalTerm(&m.table.keyIndex, m.getRangeIntervals))
 	}
 	m.terms = m.predicates.appendTerms(m.terms)
 	independentCount := estimateIndependentRows(m.terms, rowCount)

@@ -207,7 +207,8 @@ func (p *listPredicate) countMatchingAbsentRows() int {
 
 // buildTerm walks the keywords of In, the rarest keyword of All, or every keyword, whichever has the fewest elements.
 func (p *listPredicate) buildTerm() term {
-	best := source{index: p.lists.index, intervals: []interval{{upper: maxBound}}, length: p.lists.index.entryCount}
+	best := source{index: p.lists.index, intervalCount: 1, length: p.lists.index.entryCount}
+	best.getIntervals = func() []interval { return []interval{{upper: maxBound}} }
 	// A row is taken from the interval of the last of its keywords for which isWalked holds.
 	isWalked := func(uint32) bool { return true }
 	consider := func(values []record.Value) bool {
@@ -217,7 +218,8 @@ func (p *listPredicate) buildTerm() term {
 		}
 		isBetter := !best.isKeyOrdered || length < best.length
 		if isBetter {
-			best.intervals, best.length, best.isKeyOrdered = getValueIntervals(values), length, true
+			best.getIntervals = func() []interval { return getValueIntervals(values) }
+			best.intervalCount, best.length, best.isKeyOrdered = len(values), length, true
 		}
 		return isBetter
 	}
@@ -230,7 +232,7 @@ func (p *listPredicate) buildTerm() term {
 	if p.excludedBitmaps>>presenceBitmap != 0 {
 		consider(nil)
 	}
-	if len(best.intervals) > 1 || !best.isKeyOrdered {
+	if best.intervalCount > 1 || !best.isKeyOrdered {
 		best.acceptsEntry = func(element uint32) bool { return p.lists.isLastElement(element, isWalked) }
 	}
 	if c := p.condition; len(c.NotIn) > 0 || len(c.All)+convertToInt(c.HasIn)+convertToInt(c.HasExists) > 1 {

@@ -16,6 +16,8 @@ type Matcher struct {
 	// requiredColumns must stay indexed while the matcher is in use.
 	requiredColumns []*column
 	namedKeys       []record.Key
+	// memberBitmapCount is at most maxMemberBitmaps.
+	memberBitmapCount int
 
 	ranges []record.Range // sorted and disjoint
 	// excludesRows reports whether a row may be outside ranges, as of insertCount.

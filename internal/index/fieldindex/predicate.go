@@ -59,7 +59,7 @@ func (m *Matcher) compileCondition(condition *record.Condition) (predicate, erro
 	case c.lists != nil:
 		return newListPredicate(c, condition)
 	default:
-		return newValuePredicate(c, condition)
+		return newValuePredicate(c, condition, &m.memberBitmapCount)
 	}
 }
 

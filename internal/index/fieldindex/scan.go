@@ -16,6 +16,8 @@ const (
 	columnReadCost, rowFilterCost = 150, 2000
 	// maxMemberBits bounds the bitmap of keyword IDs, at 64 KiB.
 	maxMemberBits = 1 << 19
+	// maxMemberBitmaps bounds those bitmaps for a whole filter.
+	maxMemberBitmaps = 16
 )
 
 // rowSelection has a bit for each row of a batch.
@@ -76,9 +78,10 @@ func (p *valuePredicate) buildScanPlan() *scanPlan {
 	}
 	plan, costs := &scanPlan{ranges: p.buildCodeRanges()}, getKernelCosts()
 	plan.cost = len(plan.ranges) * costs.rangePass
-	if isKeyword && plan.cost > costs.memberPass {
+	if isKeyword && plan.cost > costs.memberPass && *p.memberBitmapCount < maxMemberBitmaps {
 		if plan.members = buildMemberBitmap(plan.ranges); plan.members != nil {
 			plan.cost = costs.memberPass
+			*p.memberBitmapCount++
 		}
 	}
 	plan.isPerRow = plan.cost > rowFilterCost

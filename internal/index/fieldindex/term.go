@@ -22,8 +22,11 @@ type rowFilter func(rows []uint32) []uint32
 
 // source is a part of one ordered index.
 type source struct {
-	index     *orderedIndex
-	intervals []interval
+	index *orderedIndex
+	// getIntervals returns intervalCount intervals, and may be nil if that is 0. They take three times
+	// the memory of a filter's values, so only a walk retains them.
+	getIntervals  func() []interval
+	intervalCount int
 	// keys are looked up in the key index.
 	keys []record.Key
 	// length is the estimated cost of reading the entries, in rows of a walk.
@@ -35,13 +38,14 @@ type source struct {
 	filters      []rowFilter
 }
 
-func newIntervalTerm(index *orderedIndex, intervals []interval) term {
-	rowCount := 0
+func newIntervalTerm(index *orderedIndex, getIntervals func() []interval) term {
+	rowCount, intervals := 0, getIntervals()
 	for i := range intervals {
 		rowCount += index.estimateRows(&intervals[i])
 	}
 	rowCount = min(rowCount, index.entryCount)
-	return term{sources: []source{{index: index, intervals: intervals, length: rowCount}}, rowCount: rowCount}
+	s := source{index: index, getIntervals: getIntervals, intervalCount: len(intervals), length: rowCount}
+	return term{sources: []source{s}, rowCount: rowCount}
 }
 
 // getWalkLength returns the rows that a walk of the given share of each of the term's intervals reads.
@@ -50,7 +54,7 @@ func (t *term) getWalkLength(share float64) (length int) {
 		if s := &t.sources[i]; len(s.keys) > 0 {
 			length += s.length
 		} else {
-			length += int(share*float64(s.length)) + len(s.intervals)*leafCapacity
+			length += int(share*float64(s.length)) + s.intervalCount*leafCapacity
 		}
 	}
 	return length

@@ -3,6 +3,7 @@ package fieldindex
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 )
@@ -14,7 +15,7 @@ const filterBatchSize = 256
 type valuePredicate struct {
 	column *column
 	// members are the values that match if listsMatches, and otherwise the
-	// values within the bounds that do not.
+	// values within the bounds that do not. They may alias the condition.
 	members      []record.Value
 	listsMatches bool
 	// memberCodes holds the nonzero codes of members as of dictionaryEpoch.
@@ -22,6 +23,8 @@ type valuePredicate struct {
 	dictionaryEpoch uint64
 	// scanPlan caches the result of buildScanPlan.
 	scanPlan *scanPlan
+	// memberBitmapCount points to the matcher's number of scan plans with a bitmap.
+	memberBitmapCount *int
 	// bounds contains the values that the condition's Lower and Upper admit.
 	bounds    interval
 	hasBounds bool
@@ -29,7 +32,7 @@ type valuePredicate struct {
 	matchesAbsent, matchesMinimum bool
 }
 
-func newValuePredicate(c *column, condition *record.Condition) (*valuePredicate, error) {
+func newValuePredicate(c *column, condition *record.Condition, memberBitmapCount *int) (*valuePredicate, error) {
 	if len(condition.All) > 0 {
 		return nil, fmt.Errorf("a condition on field %q has All, which requires a list", c.field.Name)
 	}
@@ -40,7 +43,7 @@ func newValuePredicate(c *column, condition *record.Condition) (*valuePredicate,
 			}
 		}
 	}
-	p := &valuePredicate{column: c, bounds: interval{upper: maxBound}}
+	p := &valuePredicate{column: c, memberBitmapCount: memberBitmapCount, bounds: interval{upper: maxBound}}
 	p.listsMatches = condition.HasIn || condition.HasExists && !condition.Exists
 	p.matchesAbsent = condition.Matches(record.Value{})
 	p.matchesMinimum = c.dictionary == nil && condition.Matches(record.NewInt64(math.MinInt64))
@@ -54,10 +57,9 @@ func newValuePredicate(c *column, condition *record.Condition) (*valuePredicate,
 	if !p.listsMatches {
 		listed, membership = condition.NotIn, &record.Condition{Lower: condition.Lower, Upper: condition.Upper}
 	}
-	for _, value := range listed {
-		if value.Type != record.Null && membership.Matches(value) {
-			p.members = append(p.members, value)
-		}
+	isNoMember := func(value record.Value) bool { return value.Type == record.Null || !membership.Matches(value) }
+	if p.members = listed; slices.ContainsFunc(listed, isNoMember) {
+		p.members = slices.DeleteFunc(slices.Clone(listed), isNoMember)
 	}
 	p.encodeMembers()
 	return p, nil
@@ -66,6 +68,9 @@ func newValuePredicate(c *column, condition *record.Condition) (*valuePredicate,
 func (p *valuePredicate) encodeMembers() {
 	d := p.column.dictionary
 	p.memberCodes.reset(len(p.members))
+	if p.scanPlan != nil && p.scanPlan.members != nil {
+		*p.memberBitmapCount--
+	}
 	p.scanPlan = nil
 	for _, value := range p.members {
 		if d == nil {
@@ -114,7 +119,7 @@ func (p *valuePredicate) countMatchingAbsentRows() int {
 }
 
 func (p *valuePredicate) buildTerm() term {
-	t, absentCount := newIntervalTerm(&p.column.index, p.getIntervals()), p.countMatchingAbsentRows()
+	t, absentCount := newIntervalTerm(&p.column.index, p.getIntervals), p.countMatchingAbsentRows()
 	t.predicate, t.rowCount, t.isPartial = p, t.rowCount+absentCount, absentCount > 0
 	t.sources[0].isKeyOrdered = p.listsMatches
 	return t

@@ -37,9 +37,11 @@ func (w *Walk) addSegments(sources []source, absentColumn *column) {
 	first := len(w.segments)
 	for i := range sources {
 		s := &sources[i]
-		w.segments = slices.Grow(w.segments, len(s.intervals))
-		for _, v := range s.intervals {
-			w.segments = append(w.segments, segment{interval: v, source: s, absentColumn: absentColumn})
+		if s.intervalCount > 0 {
+			w.segments = slices.Grow(w.segments, s.intervalCount)
+			for _, v := range s.getIntervals() {
+				w.segments = append(w.segments, segment{interval: v, source: s, absentColumn: absentColumn})
+			}
 		}
 		if len(s.keys) > 0 {
 			w.segments = append(w.segments, segment{source: s})
@@ -88,7 +90,7 @@ func (m *Matcher) addFieldSegments(w *Walk, c *column, share float64) {
 	if p := m.predicates.findValuePredicate(c); p != nil {
 		intervals, matchesAbsent, w.satisfied = p.getIntervals(), matchesAbsent && p.matchesAbsent, p
 	}
-	t := newIntervalTerm(&c.index, intervals)
+	t := newIntervalTerm(&c.index, func() []interval { return intervals })
 	w.addSegments(t.sources, nil)
 	length := t.getWalkLength(1)
 	if matchesAbsent {
@@ -99,7 +101,9 @@ func (m *Matcher) addFieldSegments(w *Walk, c *column, share float64) {
 }
 
 func (m *Matcher) getRangeSources() []source {
-	return []source{{index: &m.table.keyIndex, intervals: m.getRangeIntervals(), isKeyOrdered: true}}
+	return []source{{
+		index: &m.table.keyIndex, getIntervals: m.getRangeIntervals, intervalCount: len(m.ranges), isKeyOrdered: true,
+	}}
 }
 
 // addKeySegments uses the key index, or the indexes of a condition that lists
@@ -116,7 +120,7 @@ func (m *Matcher) addKeySegments(w *Walk, share float64) {
 	for _, t := range m.terms {
 		intervalCount, isUsable := 0, !t.isPartial && len(m.ranges) > 0
 		for i := range t.sources {
-			intervalCount, isUsable = intervalCount+len(t.sources[i].intervals), isUsable && t.sources[i].isKeyOrdered
+			intervalCount, isUsable = intervalCount+t.sources[i].intervalCount, isUsable && t.sources[i].isKeyOrdered
 		}
 		// Each later value is read up to an end that the earlier ones tightened.
 		repeatFactor := 1 + math.Log(float64(max(1, intervalCount)))
@@ -132,9 +136,13 @@ func (m *Matcher) clipToRanges(sources []source) []source {
 	first, last := m.ranges[0].First, m.ranges[len(m.ranges)-1].Last
 	sources = slices.Clone(sources)
 	for i := range sources {
-		sources[i].intervals = slices.Clone(sources[i].intervals)
-		for j, v := range sources[i].intervals {
-			sources[i].intervals[j] = interval{v.lower.withHash(first, false), v.lower.withHash(last, true)}
+		getUnclipped := sources[i].getIntervals
+		sources[i].getIntervals = func() []interval {
+			intervals := slices.Clone(getUnclipped())
+			for j, v := range intervals {
+				intervals[j] = interval{v.lower.withHash(first, false), v.lower.withHash(last, true)}
+			}
+			return intervals
 		}
 	}
 	return sources

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
 )
@@ -96,4 +97,17 @@ func TestWriteThatIsLoggedInALaterTermIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, map[int]apierror.Code{0: apierror.Unavailable}, listErrorCodes(results[0][0]))
 	require.Zero(t, s.state.Version)
+}
+
+// The files of 0.3.0 hold no stamps, so only a replayed write reveals saved results that are newer than the records.
+func TestSavedResultAboveTheShardsVersionIsMixedFiles(t *testing.T) {
+	s := newTestShard(t)
+	earlierState, operation := s.state.Clone(), newPriceOperation(record.Put, "a", 1)
+	require.Empty(t, s.write("key", operation).Errors)
+
+	s = openTestShard(t, s.store, earlierState)
+	commands := []statemachine.Command{machinetest.NewWrite(t, "key", operation)}
+	entry := statemachine.Entry{Index: earlierState.AppliedIndex + 1, Data: statemachine.EncodeEntry(s.header, commands)}
+	_, err := s.machine.Apply([]statemachine.Entry{entry}, nil)
+	require.ErrorIs(t, err, safefile.ErrMixedFiles)
 }

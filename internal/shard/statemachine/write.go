@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/base/wire"
 )
 
@@ -197,6 +198,11 @@ func (w *Write) applyTo(t *transaction) (Result, error) {
 			return Result{}, err
 		}
 		applied, failure := history.applyOnce(t, i)
+		// Stamps reveal this when the store opens, unless 0.3.0 wrote its files.
+		if applied.version > t.state.Version {
+			return Result{}, fmt.Errorf("%w: a saved result has version %d, and shard %d is at version %d",
+				safefile.ErrMixedFiles, applied.version, t.state.ID, t.state.Version)
+		}
 		if failure != nil {
 			result.Errors = append(result.Errors, OperationError{Index: i, Error: failure})
 		}
