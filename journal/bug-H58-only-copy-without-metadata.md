@@ -8,8 +8,7 @@
 
 **Fix.** A node of such a cluster writes the file `sole-replica`, which decides if no metadata is readable.
 
-**The rest of K12** stays. Files of 0.3.0 hold no stamp to compare. A stamp that is older than the 1,024 stored epochs is accepted, because a node that
-was down for that many starts of a peer holds such a stamp legitimately.
+[K12](bug-K12-mixed-files-and-only-voters.md) has the rest of that suspicion.
 
 **Test.** `TestOnlyCopyIsNeverSetAside` failed without the file. `TestNodeRefusesEveryMixOfItsParts` expected the data to be set aside, and now expects the exit.
 

@@ -5,15 +5,9 @@ Model testers collected these from the documents, the journal and the code of 0.
 
 | id | fault | evidence |
 |---|---|---|
-| K12 | Files from different times are not detected if only 0.3.0 wrote them, or if a stamp is over 1,024 starts old. The only voter after a recovery is set aside if it also loses all its metadata. | stated |
 | K13 | `recover` still refuses survivors that missed a split in [three cases](bug-K13-recover-after-a-missed-split.md). [Its other part](bug-K13-lost-majority-returns-alone.md) has a script. | stated |
 | K16 | A discarded 60-node run reported stale versions. The driver was blamed, without proof. It did not repeat on 15 to 20 nodes. | observed once |
 | K28 | Two destinations of a repair vanished in a run with 20,000,000 records per node. Memory exhaustion is not excluded: see B8 and H3. | observed once |
-| K35 | An append that is slower than the election timeout costs an election, which discards it, so a large entry may never commit. | seen in tests |
-| K39 | A flood of connections or calls makes other clients' reads fail. | stated; [observed](bug-K42-memory-without-a-budget.md) for calls |
-| K40 | The goal is every change in all of a shard's indexes within 5 s. A slow replica's index lags without limit and may never catch up, while it refuses queries. | stated |
-| K41 | A 3x burst makes reads fail: 0.7% in 1 of 15 runs, and 2.8% of searches and 4.1% of sorted queries on 58 machines. | stated |
-| K42 | A scan above its whole budget runs alone, and may exceed the memory limit. [Other parts](bug-K42-memory-without-a-budget.md) have an outcome. | suspected |
 
 ## Documents that disagree
 
@@ -21,10 +15,10 @@ These remain of K48. [The others](bug-K48-documents-disagree.md) are resolved.
 
 | id | one statement | what differs | evidence |
 |---|---|---|---|
-| CON-1, CON-4 | Every index has a change within 5 s, and a lagging replica catches up. | K40. | stated |
+| CON-1, CON-4 | Every index has a change within 5 s, and a lagging replica catches up. | [K40](bug-K40-slow-replica-lags.md). | its script |
 | CON-2, CON-6 | Writes survive any minority failure, and a replica that lost data never votes under its old ID. | L25 in the [known issues](../README.md#known-issues). | its script |
 | CON-3 | Deletes work on a full disk. | They get `UNAVAILABLE` while another program keeps a majority below half of its reserve. | stated |
-| CON-5 | Indexing slows no writes, and a burst starves no queries. | Admission delays writes, and K41. | stated |
+| CON-5 | Indexing slows no writes, and a burst starves no queries. | Admission delays writes, and [K41](bug-K41-reads-in-a-burst.md). | stated |
 | CON-7 | Answers are right with a damaged minority. | A replica that diverges answers until the next comparison of digests, which is made every second. | stated |
 | CON-8 | A copy exits if its original is running. | H17. | its script |
 | CON-11 | `Update` replaces the fields. | L14, for other gRPC clients than the project's. | its script |

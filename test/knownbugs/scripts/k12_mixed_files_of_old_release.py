@@ -31,7 +31,9 @@ if __name__ == "__main__":
         cluster.start_node(0)
         assert wait_until(lambda: put_price(cluster, 1), 60), "the put of price 1 failed for 60 s"
         assert wait_until(lambda: put_price(cluster, 2), 60), "the put of price 2 failed for 60 s"
-        write_all(cluster, [{"op": "put", "id": f"a{i}"} for i in range(20_000)])
+        # These 150 MB cause a directory checkpoint, so the next start does not replay the two puts.
+        payload = {"text": "x" * 60_000}
+        write_all(cluster, [{"op": "put", "id": f"a{i}", "payload": payload} for i in range(2500)], batch_size=10)
         cluster.stop_node(0)
         if "--control" not in sys.argv:
             shutil.rmtree(results_directory)
