@@ -155,6 +155,14 @@ func TestValidHistoriesPass(t *testing.T) {
 			s.finishPurge(purge)
 			s.addRead(Record{ID: "b", Version: 2, Content: Content{Price: 10, ExpiresAt: 2}})
 		},
+		"many purges never end": func(s *script) {
+			s.addCreate("b", expiring)
+			for range 40 {
+				s.addPurge().Code = NoResponse
+			}
+			s.addRead(Record{ID: "b", Version: 1, Content: expiring})
+			s.addRead(Record{ID: "b"})
+		},
 		"purge deletes a record twice": func(s *script) {
 			s.addCreate("b", expiring)
 			purge := s.addPurge()

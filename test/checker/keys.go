@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -99,6 +100,9 @@ func (k *keyHistory) listMutations() []*step {
 		}
 	}
 	for _, purge := range k.purges {
+		if slices.ContainsFunc(k.purges, purge.isSubsumedBy) {
+			continue
+		}
 		// A purge evaluates the record at least once, and may delete it again after each put or upsert.
 		evaluation := &step{start: purge.Start, end: purge.getEnd(), purge: &purge.Filter, id: k.id}
 		steps = append(steps, evaluation)
@@ -110,6 +114,13 @@ func (k *keyHistory) listMutations() []*step {
 		}
 	}
 	return steps
+}
+
+// isSubsumedBy reports whether other permits every delete that p does, while p need not delete anything.
+// Each such purge would double the orders that a linearization has to try.
+func (p *Purge) isSubsumedBy(other *Purge) bool {
+	return p.getEnd() == never && other.getEnd() == never && other.Start < p.Start &&
+		reflect.DeepEqual(p.Filter, other.Filter)
 }
 
 // checkKey checks P1, and then P3: a record in the result of an index query was
