@@ -205,6 +205,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L72: a write that waited through a suspend of its coordinator had no deadline](bug-L72-write-after-a-suspend.md)
 - [L73: `restore --abort` left the backup's expiry schedule](bug-L73-abort-keeps-schedule.md)
 - [L74: lost nodes that had elected a leader ignored a moved survivor, and kept serving](bug-L74-lost-leader-ignores-invitation.md)
+- [L75: the invitation of a recovered copy made its originals set their data aside](bug-L75-recovered-copy-invites-originals.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
@@ -240,6 +241,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W33: a part of a pipe's last value stayed in its record](bug-W33-truncated-value-stays.md)
 - [W34: import stored a list of joined floats as keywords](bug-W34-joined-floats-become-keywords.md)
 - [W35: Python sent a `timedelta64` without its unit](bug-W35-python-duration-without-unit.md)
+- [W36: a full feed page omitted unavailable shards](bug-W36-full-page-omits-missing-shard.md)
+- [W37: `changes --json` lost a payload's line breaks](bug-W37-changes-json-loses-line-breaks.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
 - [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)
@@ -267,6 +270,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B24: gRPC calls take memory before their admission (open)](bug-B24-grpc-calls-before-admission.md)
 - [B27: a restore into 1,024 shards exceeded the memory limit, and stored nothing](bug-B27-probe-for-each-shard.md)
 - [B28: leaders admitted keywords that a smaller voter that was down could not hold](bug-B28-keywords-beyond-a-down-voter.md)
+- [B29: batches in key order exceeded the lag bound on a node with many shards](bug-B29-key-ordered-batches.md)
+- [B30: queries with a wide filter on a list blocked the builder and the cheap queries](bug-B30-wide-filter-blocks-builder.md)
+- [B31: a backup of records with many fields exceeded the memory limit](bug-B31-backup-pages-exceed-memory.md)
 - [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
 - [S2: an invalid tokens file made a revoked token valid again](bug-S2-deleted-token-valid-again.md)
 - [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)
@@ -352,9 +358,22 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H84: with one node down and another full and far behind, reads stop](bug-H84-full-lagging-node-stops-reads.md)
 - [H85: emptied lost nodes refused the invitation of a moved survivor, and never joined](bug-H85-emptied-node-refuses-survivor.md)
 - [H86: `verify` failed while an index lagged by over a minute](bug-H86-verify-under-a-long-lag.md)
+- [H87: after all nodes returned to copies, a query cursor and `export --resume` stayed `UNAVAILABLE`](bug-H87-query-cursor-after-copies.md)
+- [H88: a repair made every survivor fail `/readyz` at once](bug-H88-repair-makes-every-node-unready.md)
 - [H89: after `recover`, an interrupted restore waited for the lost nodes](bug-H89-restore-awaits-lost-nodes.md)
 - [H90: after `recover`, a node sent a child's writes to its lost leader](bug-H90-routes-keep-a-lost-term.md)
 - [H91: a node that caught up on a full disk used up its reserve](bug-H91-catch-up-uses-up-the-reserve.md)
+- [H92: the backup of a cluster whose backfill waited for memory did not fit in an identical one](bug-H92-backup-with-waiting-backfill.md)
+- [H93: a purge whose listing outlasted the timeout of a step deleted nothing](bug-H93-slow-listing-stops-purge.md)
+- [H94: the backup of a full cluster that had grown did not fit in an identical one](bug-H94-backup-of-a-grown-cluster.md)
+- [H95: beside a long lag, `verify` gave no result](bug-H95-verify-rescans-unindexed-changes.md)
+- [H96: `recover` reported success, and left shards without a majority](bug-H96-recover-skips-a-moved-shard.md)
+- [H97: an interrupted `recover` could not be resumed after the loss of a further node](bug-H97-recover-cannot-resume-with-more-nodes.md)
+- [H98: a Python long poll waited for a paused node](bug-H98-python-long-poll-at-paused-node.md)
+- [H99: with `DisableRouting`, unavailable shards throttled a Go `Batcher`](bug-H99-batcher-without-routing-is-throttled.md)
+- [H100: SIGHUP ended a node, which systemd would not restart](bug-H100-sighup-ends-node.md)
+- [H101: one node's blocked checkpoint kept an index from becoming ready](bug-H101-blocked-checkpoint-blocks-index-add.md)
+- [H102: writes took the memory of a field that a smaller node had missed](bug-H102-writes-take-the-memory-of-a-missed-field.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
@@ -405,9 +424,12 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R50: a `--join` that named two clusters was accepted if one seed was slow](bug-R50-join-ignores-a-slow-cluster.md)
 - [R51: without a metadata majority, `backup` took the metadata of an isolated endpoint](bug-R51-backup-takes-isolated-metadata.md)
 - [R52: `record_capacity` overstated the room of a node with many list fields](bug-R52-capacity-of-many-lists.md)
+- [R53: a flag that was false did not override the body](bug-R53-false-flag-ignored.md)
+- [R54: one long or misencoded value failed a whole batch (open in part)](bug-R54-one-value-fails-batch.md)
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)
+- [K12: mixed files of 0.3.0 opened, and a shard's only voter was set aside (partly open)](bug-K12-mixed-files-and-only-voters.md)
 - [K13: lost nodes that return alone acknowledge writes that are discarded (open)](bug-K13-lost-majority-returns-alone.md)
 - [K13: `recover` refused survivors that had missed a split](bug-K13-recover-after-a-missed-split.md)
 - [K14: a move after a split copied a divergence, and replaced an intact replica](bug-K14-divergence-copied-after-split.md)
@@ -419,7 +441,11 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [K24: the reported lag could not show a breach](bug-K24-lag-breach.md)
 - [K25: a suspend hid the age of a replica's index](bug-K25-suspend-stops-the-clock.md)
 - [K32: a purge waited for a full index, and failing checkpoints retained the change log](bug-K32-full-index-purge-and-change-log.md)
+- [K35: a large entry does not commit over slow peer links (open)](bug-K35-large-entry-on-a-slow-link.md)
 - [K37: a killed Parquet export blocked the next one](bug-K37-killed-parquet-export-blocks-next.md)
+- [K39: one client's calls make another's reads fail (open)](bug-K39-calls-crowd-out-reads.md)
+- [K40: a slow replica's index lags without limit (open)](bug-K40-slow-replica-lags.md)
+- [K41: reads that fail in a 3x burst (not reproduced)](bug-K41-reads-in-a-burst.md)
 - [K42: memory without a budget](bug-K42-memory-without-a-budget.md)
 - [K44: a batch of existing keywords was refused as if they were new](bug-K44-existing-keywords-refused-as-new.md)
 - [K45: the backup of a full 0.3.0 cluster did not fit in the same memory](bug-K45-backup-of-a-full-older-cluster.md)
@@ -435,6 +461,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [T3: the simulation did not detect the reverts of the split data-loss fix](bug-T3-undetected-reverts.md)
 - [T4: the runs with bulk records were lightened, and three had no verdict](bug-T4-lightened-bulk-runs.md)
 - [T5: the checker and two tests accepted too much](bug-T5-checker-gaps.md)
+- [T6: the history checker timed out on a valid history](bug-T6-checker-times-out-on-purges.md)
 - [Lead: an empty or null feed cursor silently started at the present](bug-lead-empty-feed-cursor.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](bug-lead-slow-commit.md)
