@@ -80,7 +80,7 @@ func (c limitingCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 	}
 	connection := &connection{
 		Conn: securedSocket, AuthInfo: authInfo, socket: socket,
-		slot: slot, limiter: c.limiter, endHandshake: endHandshake,
+		slot: slot, limiter: c.limiter, endHandshake: endHandshake, serverContext: c.ctx,
 	}
 	connection.ctx, connection.cancel = context.WithCancel(context.Background())
 	return connection, connection, nil
@@ -97,6 +97,8 @@ type connection struct {
 	// ctx ends when the connection is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// serverContext ends when the server begins to stop, before grpc-go sends a GOAWAY of its own.
+	serverContext context.Context
 	// endHandshake is called when readBytes reaches prefaceBytes, or at Close.
 	endHandshake func()
 	readBytes    int

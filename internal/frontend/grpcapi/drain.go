@@ -24,9 +24,10 @@ func (c *connection) drainIfPaused(ctx context.Context, err error) {
 }
 
 // Write appends a pending goAwayFrame at a frame boundary. grpc-go divides a frame only when its buffer is full.
+// A stopping server omits it, because a GOAWAY must not raise the last stream ID of an earlier one.
 func (c *connection) Write(buffer []byte) (int, error) {
 	count, err := c.Conn.Write(buffer)
-	if err == nil && count < writeBufferBytes && c.needsGoAway.Load() && !c.hasSentGoAway {
+	if err == nil && count < writeBufferBytes && c.needsGoAway.Load() && !c.hasSentGoAway && c.serverContext.Err() == nil {
 		c.hasSentGoAway = true
 		_, err = c.Conn.Write([]byte(goAwayFrame))
 	}

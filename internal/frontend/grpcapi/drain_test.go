@@ -161,3 +161,53 @@ func TestGoAwayNeverDividesAFrameOfALargeResponse(t *testing.T) {
 		}
 	}
 }
+
+// stoppingService sets needsGoAway once socket has received both GOAWAY frames of a graceful stop.
+type stoppingService struct {
+	lagboundv1.UnimplementedLagboundServer
+	server *grpc.Server
+	socket *recordingSocket
+}
+
+func (s *stoppingService) Query(ctx context.Context, _ *lagboundv1.QueryRequest) (*lagboundv1.QueryResponse, error) {
+	go s.server.GracefulStop()
+	// The final GOAWAY has the ID of this call's stream, which is 1. Its length includes debug data.
+	finalFrame := goAwayFrame[3:frameHeaderBytes] + "\x00\x00\x00\x01"
+	for !s.socket.containsText(finalFrame) && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	getConnection(ctx).needsGoAway.Store(true)
+	return &lagboundv1.QueryResponse{Records: []*lagboundv1.Record{{Payload: strings.Repeat("0", drainPayloadBytes)}}}, nil
+}
+
+func (s *recordingSocket) containsText(text string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return bytes.Contains(s.content, []byte(text))
+}
+
+func TestNoGoAwayFollowsTheFinalOneOfAGracefulStop(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	service := &stoppingService{socket: &recordingSocket{}}
+	service.server = NewServer(Config{
+		Service: service, Logger: slog.New(slog.DiscardHandler), Budget: memory.NewBudget("requests", 64<<20),
+	})
+	go service.server.Serve(listener) //nolint:errcheck // A failure fails the test's call.
+	defer service.server.Stop()
+
+	service.socket.Conn, err = net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	channel, err := grpc.NewClient("passthrough:///node", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return service.socket, nil }),
+		grpc.WithStaticStreamWindowSize(streamWindowBytes))
+	require.NoError(t, err)
+	defer channel.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err = lagboundv1.NewLagboundClient(channel).Query(ctx, &lagboundv1.QueryRequest{})
+	require.NoError(t, err)
+	_, totalCount := service.socket.countGoAwayFrames()
+	require.Zero(t, totalCount, "occurrences of goAwayFrame")
+}
