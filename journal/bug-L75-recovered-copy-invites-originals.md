@@ -12,7 +12,7 @@ is older. It ignores the invitation, and logs a warning.
 
 **Test.** `TestOriginalsThatRanThroughTheRecoveryOfACopyIgnoreItsInvitation` failed before the fix. The scripts of L4, L5, L6 and H17 still pass.
 
-**Cost.** A lost node that was only cut off or paused, and whose `--join` omits a moved survivor, sets its data aside only after a restart.
+**Cost.** A lost node that was only cut off or paused, and whose `--join` omits a moved survivor, sets its data aside only after a restart. [W38](bug-W38-paused-lost-nodes-ignore-survivor.md) exempts those that the recovery called.
 
 **Open remainder.** `l75_recovered_copy_retires_originals.py` restarts n1 and n2 after the copy. If they were down during the recovery, all disks, flags
 and messages equal those of L74, so one of the two must fail. L74 follows the documented recovery, whereas the documents tell operators to keep the cluster

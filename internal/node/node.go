@@ -116,7 +116,7 @@ func (n *node) start(ctx context.Context, sockets listeners) error {
 		},
 		Transport: n.transport, LocalData: n.service, Logger: n.config.Logger, LookupHost: n.config.LookupHost,
 		OnState: n.applyClusterState, BootstrapShard: n.bootstrapShard, OnFailure: n.fail,
-		WasMemberOf: n.directory.hasRetiredDataOf,
+		WasMemberOf: n.directory.hasRetiredDataOf, WasGivenUp: n.directory.wasGivenUp,
 	})
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 // inspection describes the node at an address.
@@ -20,6 +21,8 @@ type inspection struct {
 	// address is where the node was reached, and seeds are the addresses of its --join.
 	address string
 	seeds   []string
+	// silentIDs is the content of the node's silentNodes.
+	silentIDs []transport.NodeID
 }
 
 // isAtRecordedAddress reports whether the node's own state lists it at its address.
@@ -39,6 +42,7 @@ func (m *Manager) inspectAddressSince(ctx context.Context, address string, state
 	response, err := m.getAnonymousClient(address).Discover(ctx, &peerpb.DiscoverRequest{StateVersion: stateVersion})
 	result := inspection{
 		node: newNode(response.GetNode()), clusterID: response.GetClusterId(), address: address, seeds: response.GetPeerAddresses(),
+		silentIDs: convertIDs[transport.NodeID](response.GetSilentNodes()),
 	}
 	if len(response.GetState()) > 0 {
 		result.state, err = decodeState(response.State)

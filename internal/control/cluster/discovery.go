@@ -96,6 +96,7 @@ func (m *Manager) serveDiscover(_ context.Context, request *peerpb.DiscoverReque
 	if request.Node == nil {
 		// An inspection tells whom this node seeks. Any caller can add to the learned addresses.
 		response.PeerAddresses = m.listSeeds()
+		response.SilentNodes = convertIDs[uint64](m.silentNodes.listIDs())
 	}
 	callerAddress := request.Node.GetPeerAddress()
 	switch current := m.localCopy.current.Load(); {

@@ -147,8 +147,9 @@ func (m *Manager) checkMayFollow(ctx context.Context, state *State, peer inspect
 			m.config.Self.Name)
 	case m.isDetached() && !hasDeparted || next.hasRecordedAddress(m.config.Self):
 		return nil
-	// A recovery requires the lost nodes to be down, so an invitation cannot be meant for a process that precedes it.
-	case isLost && !isSurvivorExpected && !isSeed && m.host.HasAcceptedStream(peer.node.ID):
+	// A recovery requires the lost nodes to be down, so it was meant for an older process only if it found that one silent.
+	case isLost && !isSurvivorExpected && !isSeed && m.host.HasAcceptedStream(peer.node.ID) &&
+		!slices.Contains(peer.silentIDs, m.config.Self.ID):
 		return fmt.Errorf("node %s has run since before its recovery: "+
 			"if the recovery was meant for this cluster, restart this node", m.config.Self.Name)
 	// Lost nodes may have elected a leader among themselves.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"slices"
+
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 // noInvitedName is a DiscoverRequest.InvitedName that no command line can give a node.
@@ -54,13 +56,23 @@ func (m *Manager) acceptsInvitation(inviter string) bool {
 	// A copy of the cluster has the same node IDs, but not this node's address.
 	// A survivor that has moved has no address for a lost node, and invites those of its --join.
 	isExpected := state != nil &&
-		(state.isVacantName(m.config.Self.Name) || m.isMemberAddress(state.State, m.config.Self.PeerAddress, m.config.Self))
+		(m.isLostNodeOf(member) || m.isMemberAddress(state.State, m.config.Self.PeerAddress, m.config.Self))
 	if isExpected && m.config.WasMemberOf != nil && m.config.WasMemberOf(state.State) {
 		return true
 	}
 	return !slices.ContainsFunc(seeds, func(seed string) bool {
 		node := inspections[seed].node
 		return node.ID != m.config.Self.ID && (state == nil || !m.isMemberAddress(state.State, seed, node))
+	})
+}
+
+// isLostNodeOf reports whether the recovery of survivor was meant for an earlier identity of this node, which has
+// no replacement yet. A recovered copy has the same lost nodes, but their originals have stayed in their own cluster.
+func (m *Manager) isLostNodeOf(survivor inspection) bool {
+	vacant := survivor.state.FindNodeByName(m.config.Self.Name)
+	return vacant != nil && slices.ContainsFunc(survivor.state.LostNodes, func(id transport.NodeID) bool {
+		return computeVacantID(id) == vacant.ID &&
+			(slices.Contains(survivor.silentIDs, id) || m.config.WasGivenUp != nil && m.config.WasGivenUp(id))
 	})
 }
 

@@ -90,6 +90,9 @@ func ReadStoredState(fileSystem vfs.FS, directory string) (*State, error) {
 func (m *Manager) loadLocalCopy() (err error) {
 	local := &m.localCopy
 	local.changed.Store(new(make(chan struct{})))
+	if err := m.loadSilentNodes(); err != nil {
+		return err
+	}
 	local.file, local.loaded, err = readLocalCopy(m.config.FS, m.config.Directory)
 	if local.loaded == nil {
 		return err

@@ -58,6 +58,8 @@ type Config struct {
 	Join []string
 	// WasMemberOf, if not nil, reports whether this node has retired data of the cluster with the given state.
 	WasMemberOf func(*State) bool
+	// WasGivenUp, if not nil, reports whether the metadata in retired data of this node lists the given ID as its own, and as lost.
+	WasGivenUp func(transport.NodeID) bool
 	// LookupHost resolves the names in Join. If it is nil, each name is one node.
 	LookupHost func(ctx context.Context, name string) ([]string, error)
 	Transport  *transport.Transport
@@ -100,6 +102,7 @@ type Manager struct {
 	registerChanged chan struct{}
 	addresses       addressBook
 	publisher       publisher
+	silentNodes     silentNodes
 	// resolvedSeeds holds the addresses of the names in Config.Join, or nil.
 	resolvedSeeds atomic.Pointer[[]string]
 	// formerAddresses is nil if this node never changed its peer address.

@@ -35,12 +35,6 @@ func computeVacantID(lost transport.NodeID) transport.NodeID {
 	return transport.NodeID(record.NewKey(fmt.Sprintf("vacant-%d", uint64(lost))).Hash() | 1)
 }
 
-// isVacantName reports whether name is that of a lost node which has no replacement yet.
-func (s *State) isVacantName(name string) bool {
-	node := s.FindNodeByName(name)
-	return node != nil && s.isVacant(node.ID)
-}
-
 // isVacant reports whether id is the result of computeVacantID for a lost node.
 func (s *State) isVacant(id transport.NodeID) bool {
 	return slices.ContainsFunc(s.LostNodes, func(lost transport.NodeID) bool { return computeVacantID(lost) == id })

@@ -127,8 +127,12 @@ func (m *Manager) inspectGroup(id membership.GroupID, visit func(command []byte)
 	return survivor, nil
 }
 
-func (m *Manager) serveBanNodes(_ context.Context, request *peerpb.BanNodesRequest) (*peerpb.BanNodesResponse, error) {
-	err := m.host.BanNodes(convertIDs[transport.NodeID](request.LostNodes))
+func (m *Manager) serveBanNodes(ctx context.Context, request *peerpb.BanNodesRequest) (*peerpb.BanNodesResponse, error) {
+	lost := convertIDs[transport.NodeID](request.LostNodes)
+	if err := m.recordSilentNodes(ctx, lost); err != nil {
+		return nil, err
+	}
+	err := m.host.BanNodes(lost)
 	failpoint.Reach("recover/after-ban")
 	return &peerpb.BanNodesResponse{}, err
 }
