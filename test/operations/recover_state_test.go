@@ -46,6 +46,21 @@ func TestRestoreFinishesAfterARecoveryWithoutReplacements(t *testing.T) {
 	c.requireHealthy(1000)
 }
 
+func TestIndexIsAddedAfterARecoveryWithoutReplacements(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	survivor, lost := c.nodes[0], c.nodes[1:]
+	c.putRecords("a", 100)
+	c.requireHealthy(100)
+	for _, node := range lost {
+		node.Kill()
+	}
+	c.recoverWithout(survivor, lost...)
+	requireSuccess(t, "index", "add", "color", "keyword", "--endpoints", survivor.GRPCAddress)
+	c.replaceDisks(lost...)
+	c.requireHealthy(100)
+}
+
 func TestRestoreLoadsTheMissingRecordsAfterARecovery(t *testing.T) {
 	t.Parallel()
 	c, directory := startInterruptedRestore(t)

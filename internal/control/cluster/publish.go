@@ -106,7 +106,7 @@ func (m *Manager) logPublishFailure(state *encodedState, err error) {
 // no process has one, and a successor joins with a later state.
 func (m *Manager) PublishAndWait(ctx context.Context, timeout time.Duration) (unconfirmed []Node) {
 	state := m.localCopy.current.Load()
-	nodes := slices.DeleteFunc(slices.Clone(state.Nodes), func(node Node) bool { return state.isVacant(node.ID) })
+	nodes := state.ListNonVacantNodes()
 	responses, err := callInParallel(ctx, timeout, listNodeIDs(nodes), func(ctx context.Context, id transport.NodeID) (*peerpb.PublishResponse, error) {
 		if id == m.config.Self.ID {
 			return &peerpb.PublishResponse{}, nil
@@ -115,6 +115,11 @@ func (m *Manager) PublishAndWait(ctx context.Context, timeout time.Duration) (un
 	})
 	m.logPublishFailure(state, err)
 	return slices.DeleteFunc(nodes, func(node Node) bool { return responses[node.ID] != nil })
+}
+
+// ListNonVacantNodes returns Nodes without the lost nodes that a recovery has left for replacement.
+func (s *State) ListNonVacantNodes() []Node {
+	return slices.DeleteFunc(slices.Clone(s.Nodes), func(node Node) bool { return s.isVacant(node.ID) })
 }
 
 func newPublishRequest(state *encodedState) *peerpb.PublishRequest {

@@ -86,10 +86,10 @@ func (m *Manager) awaitSlowSeeds(
 		return nil
 	}
 	member, _ := m.inspectAddress(m.lifetime, candidate) // Without a state, no seed is known as a member.
-	seeds = slices.DeleteFunc(seeds, func(seed string) bool {
-		return member.state != nil && slices.ContainsFunc(member.state.Nodes, func(node Node) bool { return node.PeerAddress == seed })
-	})
 	awaitSeed := func(ctx context.Context, seed string) (*peerpb.DiscoverResponse, error) {
+		if member.state != nil && m.isMemberAddress(member.state.State, seed, Node{}) {
+			return nil, nil
+		}
 		for ctx.Err() == nil {
 			if m.config.Transport.ProbeAddress(ctx, 0, seed) != transport.Silent {
 				break

@@ -101,9 +101,10 @@ func (m *Manager) AddIndex(ctx context.Context, name, typeName string) error {
 func (m *Manager) checkMemory(ctx context.Context, state *cluster.State, field record.Field) error {
 	ctx, cancel := context.WithTimeout(ctx, estimateTimeout)
 	defer cancel()
-	estimates, errs := make([]*peerpb.EstimateFieldResponse, len(state.Nodes)), make([]error, len(state.Nodes))
-	concurrent.RunParallel(len(state.Nodes), func(i int) {
-		client := peerpb.NewBackfillClient(m.router.GetConnection(state.Nodes[i].ID))
+	nodes := state.ListNonVacantNodes()
+	estimates, errs := make([]*peerpb.EstimateFieldResponse, len(nodes)), make([]error, len(nodes))
+	concurrent.RunParallel(len(nodes), func(i int) {
+		client := peerpb.NewBackfillClient(m.router.GetConnection(nodes[i].ID))
 		estimates[i], errs[i] = client.EstimateField(ctx, &peerpb.EstimateFieldRequest{FieldId: uint32(field.ID), FieldType: uint32(field.Type)})
 	})
 	var failure error
@@ -113,11 +114,11 @@ func (m *Manager) checkMemory(ctx context.Context, state *cluster.State, field r
 			failure, failureCount = errs[i], failureCount+1
 		} else if estimate.RequiredBytes > estimate.AvailableBytes {
 			return apierror.New(apierror.CapacityExceeded, "an index on %q needs about %d bytes on node %s, and --memory-limit leaves %d; drop an index, delete records or add nodes",
-				field.Name, estimate.RequiredBytes, state.Nodes[i].Name, estimate.AvailableBytes)
+				field.Name, estimate.RequiredBytes, nodes[i].Name, estimate.AvailableBytes)
 		}
 	}
-	if 2*failureCount >= len(state.Nodes) {
-		return apierror.New(apierror.Unavailable, "%d of %d nodes did not report their free memory: %s", failureCount, len(state.Nodes), apierror.From(failure, apierror.Unavailable).Message)
+	if 2*failureCount >= len(nodes) {
+		return apierror.New(apierror.Unavailable, "%d of %d nodes did not report their free memory: %s", failureCount, len(nodes), apierror.From(failure, apierror.Unavailable).Message)
 	}
 	return nil
 }
