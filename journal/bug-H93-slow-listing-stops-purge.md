@@ -10,7 +10,7 @@ Only deletes advanced the cursor, so each step repeated it.
 
 **Fix.** A listing covers a key range, and the cursor advances to its end. The first has about 65,536 records, and each later one is scaled to take 200 ms, down to 2,048 records.
 The leader keeps that size between steps, also after a timeout. A page that is read from the base store ends after 700 ms. No format changes.
-The case now ends after 29 s, and 1 of 143 cheap queries is refused (one run on a very busy machine).
+In two runs on a busy machine, the case now ended after 29 and 10 s, and 1 of 238 cheap queries was refused.
 
 **Elsewhere,** from reading only. Backup pages are bounded in size and resume at a key. `verify` waits for as long as a node responds.
 The expiry check counts one integer range, which is the cheapest scan. A dry run is a count: beyond the lag bound plus 3 s it fails with an error.

@@ -82,7 +82,7 @@ type changeReader struct {
 // without changes is returned only if every shard answered.
 func (r *changeReader) pollShards(ctx context.Context, deadline time.Time) error {
 	c, isWaiting := r.coordinator, false
-	r.memory.budget = c.budget
+	r.memory.budget, r.asksEveryShard = c.budget, r.request.Cursor == ""
 	for delay := minChangePollDelay; ; delay = min(2*delay, maxChangePollDelay) {
 		table := c.router.GetTable()
 		if err := r.readShards(ctx, table); err != nil || len(r.changes) > 0 {
@@ -135,23 +135,29 @@ func (r *changeReader) readShards(ctx context.Context, table *routing.Table) err
 	r.splitPositions(table)
 	r.missingRanges, r.failure, r.hasSkipped = nil, nil, false
 	positions, first := r.cursor.Positions, r.cursor.Next
+	// pages and failures hold the results of the probes from the current wave on.
+	var pages []*peerpb.ScanChangesResponse
+	var failures []*apierror.Error
 	for start, count := 0, 0; start < len(positions); start += count {
 		if count = len(positions) - start; !r.isFull() {
 			count = min(changeWaveSize, count)
 		}
 		getIndex := func(i int) int { return (first + start + i) % len(positions) }
-		pages, failures := make([]*peerpb.ScanChangesResponse, count), make([]*apierror.Error, count)
-		for i := 0; i < count && !r.asksEveryShard; i++ {
-			failures[i] = r.coordinator.outages.findFailure(table.FindShard(positions[getIndex(i)].Range.First).ID)
-			r.hasSkipped = r.hasSkipped || failures[i] != nil
+		if len(pages) < count {
+			// A page may be full after any wave, so the probes run ahead only in proportion to the shards read.
+			extraCount := 3 * start
+			if r.request.Cursor == "" {
+				extraCount = len(positions)
+			}
+			minCount := count - len(pages)
+			maxCount := min(minCount+extraCount, len(positions)-start-len(pages))
+			newPages, newFailures := r.probeShards(ctx, table, getIndex(len(pages)), minCount, maxCount)
+			pages, failures = append(pages, newPages...), append(failures, newFailures...)
 		}
 		hasChanges := make([]bool, count)
-		concurrent.RunParallel(count, func(i int) {
-			if position := positions[getIndex(i)]; failures[i] == nil {
-				pages[i], failures[i] = r.coordinator.readLastSequence(ctx, table, position.Range)
-				hasChanges[i] = failures[i] == nil && r.request.Cursor != "" && pages[i].LastSequence != position.Sequence
-			}
-		})
+		for i := range count {
+			hasChanges[i] = failures[i] == nil && r.request.Cursor != "" && pages[i].LastSequence != positions[getIndex(i)].Sequence
+		}
 		if slices.Contains(hasChanges, true) && !r.isFull() {
 			if err := r.reservePage(ctx); err != nil {
 				return err
@@ -181,6 +187,11 @@ func (r *changeReader) readShards(ctx context.Context, table *routing.Table) err
 				r.missingRanges, r.failure = append(r.missingRanges, position.Range), routing.NewShardError(shardID, failures[i])
 			}
 		}
+		if r.request.Cursor == "" && r.failure != nil {
+			break // A first cursor needs every shard.
+		}
+		clear(pages[:count])
+		pages, failures = pages[count:], failures[count:]
 	}
 	return nil
 }

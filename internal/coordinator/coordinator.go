@@ -71,7 +71,9 @@ type Coordinator struct {
 	longPollCount atomic.Int32
 	// changePageSlots limits the pages of the change feed to half of budget.
 	changePageSlots *semaphore.Weighted
-	outages         outageTracker
+	// changeProbeSlots has maxExtraChangeProbes slots.
+	changeProbeSlots *semaphore.Weighted
+	outages          outageTracker
 	// lastRouteRefresh is when GetRoutes last collected reports.
 	lastRouteRefresh atomic.Pointer[time.Time]
 	shedder          admission.Shedder
@@ -84,9 +86,10 @@ func New(config Config) *Coordinator {
 	c := &Coordinator{
 		fanOut:  fanOutLimiters{newFanOutLimiter(), newFanOutLimiter()},
 		cluster: config.Cluster, budget: config.Budget, router: router, retryTimeout: retryTimeout,
-		schemaChanges:   schemachange.NewManager(config.Cluster, router, config.Logger),
-		changePageSlots: semaphore.NewWeighted(max(1, config.Budget.Limit()/2/changePageMemory)),
-		outages:         outageTracker{probes: concurrent.NewGroup()},
+		schemaChanges:    schemachange.NewManager(config.Cluster, router, config.Logger),
+		changePageSlots:  semaphore.NewWeighted(max(1, config.Budget.Limit()/2/changePageMemory)),
+		changeProbeSlots: semaphore.NewWeighted(maxExtraChangeProbes),
+		outages:          outageTracker{probes: concurrent.NewGroup()},
 	}
 	c.purges = purge.NewManager(config.Cluster, router, c.countByFilter, config.Logger)
 	return c

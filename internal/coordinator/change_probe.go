@@ -1,0 +1,37 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+)
+
+// maxExtraChangeProbes bounds the goroutines that all calls of a node together run beyond one wave each.
+const maxExtraChangeProbes = 256
+
+// probeShards reads the last sequences of minCount to maxCount shards, from position index first on.
+// Each probe waits for a read barrier, and concurrent ones share that wait, so it takes as many as changeProbeSlots allows.
+func (r *changeReader) probeShards(
+	ctx context.Context, table *routing.Table, first, minCount, maxCount int,
+) ([]*peerpb.ScanChangesResponse, []*apierror.Error) {
+	c, count := r.coordinator, minCount
+	for count < maxCount && c.changeProbeSlots.TryAcquire(1) {
+		count++
+	}
+	defer c.changeProbeSlots.Release(int64(count - minCount))
+	pages, failures := make([]*peerpb.ScanChangesResponse, count), make([]*apierror.Error, count)
+	positions := r.cursor.Positions
+	for i := 0; i < count && !r.asksEveryShard; i++ {
+		failures[i] = c.outages.findFailure(table.FindShard(positions[(first+i)%len(positions)].Range.First).ID)
+		r.hasSkipped = r.hasSkipped || failures[i] != nil
+	}
+	concurrent.RunParallel(count, func(i int) {
+		if failures[i] == nil {
+			pages[i], failures[i] = c.readLastSequence(ctx, table, positions[(first+i)%len(positions)].Range)
+		}
+	})
+	return pages, failures
+}
