@@ -22,7 +22,6 @@ These remain of K48. [The others](bug-K48-documents-disagree.md) are resolved.
 | CON-7 | Answers are right with a damaged minority. | A replica that diverges answers until the next comparison of digests, which is made every second. | stated |
 | CON-8 | A copy exits if its original is running. | H17. | its script |
 | CON-11 | `Update` replaces the fields. | L14, for other gRPC clients than the project's. | its script |
-| CON-13 | An invalid operation of a batch fails alone. | Bytes that are not UTF-8 give HTTP 400 for the whole request, and a value of 3 MB gives HTTP 413. One of 1.1 MB fails alone. Nothing is written. | observed |
 | CON-14 | A scan above the whole budget runs alone. | Such a facet is `INVALID_ARGUMENT`. | stated |
 | CON-15 | An HTTP response has no size limit. | One above the gRPC limit gets a retryable error while the disk or the space for temporary files is full. | stated |
 | CON-18 | A node that returns within `--replace-after` fetches only the missed log. | It needs a snapshot if that log has exceeded its share of the disk or of memory. | stated |
