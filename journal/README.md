@@ -243,6 +243,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W35: Python sent a `timedelta64` without its unit](bug-W35-python-duration-without-unit.md)
 - [W36: a full feed page omitted unavailable shards](bug-W36-full-page-omits-missing-shard.md)
 - [W37: `changes --json` lost a payload's line breaks](bug-W37-changes-json-loses-line-breaks.md)
+- [W38: paused lost nodes ignored a moved survivor, and served stale reads](bug-W38-paused-lost-nodes-ignore-survivor.md)
+- [W39: an original that had set damaged data aside joined a recovered copy](bug-W39-emptied-original-joins-copy.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
 - [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)
@@ -374,6 +376,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H100: SIGHUP ended a node, which systemd would not restart](bug-H100-sighup-ends-node.md)
 - [H101: one node's blocked checkpoint kept an index from becoming ready](bug-H101-blocked-checkpoint-blocks-index-add.md)
 - [H102: writes took the memory of a field that a smaller node had missed](bug-H102-writes-take-the-memory-of-a-missed-field.md)
+- [H103: on 1,024 shards under load, a feed call without a cursor took over 30 s](bug-H103-feed-on-many-shards.md)
+- [H104: after `recover`, `index add` failed until the lost nodes were replaced](bug-H104-index-add-after-recovery.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
@@ -426,6 +430,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R52: `record_capacity` overstated the room of a node with many list fields](bug-R52-capacity-of-many-lists.md)
 - [R53: a flag that was false did not override the body](bug-R53-false-flag-ignored.md)
 - [R54: one long or misencoded value failed a whole batch (open in part)](bug-R54-one-value-fails-batch.md)
+- [R55: a stopping node sent a `GOAWAY` that raised the last stream ID](bug-R55-goaway-after-final-goaway.md)
+- [R56: a join waited for a hung member that `--join` named by a host name](bug-R56-join-waits-for-a-members-host-name.md)
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)
