@@ -36,15 +36,16 @@ func TestMemoryLimitsOfAMemberFollowTheCurrentKeywords(t *testing.T) {
 		"less memory after keywords":  {silent, 128, 1, 1000, 0, 5, false},
 		"no loaded index":             {silent, 128, 0, 0, reportedLimit, unlimited, true},
 	} {
-		own := &peerpb.NodeReport{MemoryLimitBytes: 512 << 20, RecordCapacity: uint64(test.ownCapacity)}
+		own := &peerpb.NodeReport{MemoryLimitBytes: 512 << 20, RecordCapacity: uint64(test.ownCapacity), IndexedRecordCount: 800}
 		for _, keyRange := range ranges {
-			own.Replicas = append(own.Replicas, &peerpb.ReplicaReport{Shard: &peerpb.ShardInfo{Range: peerpb.NewRange(keyRange)}})
+			info := &peerpb.ShardInfo{Range: peerpb.NewRange(keyRange)}
+			own.Replicas = append(own.Replicas, &peerpb.ReplicaReport{Shard: info, RecordCount: 300})
 		}
 		estimator := &peerEstimator{
 			own: own, estimates: map[transport.NodeID]peerEstimate{},
 			getAssignment: func(transport.NodeID) (int64, float64) { return test.peerMebibytes << 20, 1 },
 			estimateStats: func(peer index.PeerLoad) index.Stats {
-				require.Equal(t, smallBudgetBytes, peer.BudgetBytes, name)
+				require.Equal(t, index.PeerLoad{BudgetBytes: smallBudgetBytes, RecordCount: 600, RowRatio: 0.75}, peer, name)
 				return index.Stats{
 					RecordCapacity: int(test.freeBytes / rowBytes), KeywordBytesAvailable: test.freeBytes, KeywordReserveBytes: 1 << 20,
 				}
