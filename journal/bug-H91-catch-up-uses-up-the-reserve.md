@@ -16,3 +16,5 @@ A follower that catches up has megabytes of them in flight for each shard, and m
 **Cost.** 16 bytes of memory for each unapplied write, and four atomic additions. Their time was not measured.
 
 **Limit.** Entries that were unapplied at a restart are not counted. Another program can still take each released reserve file.
+
+**Review.** A model tester logged the count in a patched build of four nodes. It returned to 0 after three runs that cut off a leader with uncommitted entries, a kill, a replacement and a decommission.

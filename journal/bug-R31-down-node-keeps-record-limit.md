@@ -11,3 +11,6 @@
 **Tests.** `TestMemoryLimitsOfAMemberFollowTheCurrentKeywords`, since [B28](bug-B28-keywords-beyond-a-down-voter.md) replaced this estimate.
 
 **Cost.** None. A smaller silent node gains nothing from the columns of a dropped index, or if it runs an earlier release.
+
+**Review.** A model tester who did not write the replacement found it as strict. It has each of the five former cases, and fails under each of six mutations of the estimate,
+one of which restores this bug. Its stub did not check the record count and row ratio that it received, and now does.

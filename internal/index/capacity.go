@@ -49,20 +49,23 @@ type Stats struct {
 func GetValueCost(value record.Value) int { return fieldindex.GetValueCost(value) }
 
 // GetStats returns the current statistics, which are zero for a closed index.
-func (x *Index) GetStats() Stats {
+func (x *Index) GetStats() Stats { return x.GetStatsLeaving(0) }
+
+// GetStatsLeaving is GetStats with a RecordCapacity and KeywordBytesAvailable that leave withheldBytes of the budget unused.
+func (x *Index) GetStatsLeaving(withheldBytes int64) Stats {
 	var stats Stats
 	err := x.runShortRead(func() error {
 		graph := x.graph.GetStats()
 		stats = Stats{
 			RowCount:       x.table.GetRowCount(),
-			RecordCapacity: max(1, x.computeRecordCapacity(graph, !x.areCellsOptional(), x.getKeywordReserveBytes())),
+			RecordCapacity: max(1, x.computeRecordCapacity(graph, !x.areCellsOptional(), x.getKeywordReserveBytes()+withheldBytes)),
 			TombstoneCount: graph.TombstoneCount, SweepInProgress: graph.SweepInProgress, KeywordReserveBytes: x.getKeywordReserveBytes(),
 		}
 		_, freeBytes := x.table.GetKeywordBytes()
 		stats.LacksCells = !x.cells.isComplete && graph.LiveCount >= minCellEmbeddings
 		stats.UsedKeywordBytes, stats.RowBytes = x.table.GetUsedKeywordBytes(), x.estimateRowBytes()
 		stats.SpareSlotCount = x.countSpareSlots(graph)
-		stats.KeywordBytesAvailable = freeBytes + max(0, x.computeUnassignedBytes(graph, !x.areCellsOptional()))
+		stats.KeywordBytesAvailable = freeBytes + max(0, x.computeUnassignedBytes(graph, !x.areCellsOptional())-withheldBytes)
 		if freeCount := int64(stats.RecordCapacity - stats.RowCount); freeCount > 0 {
 			// Arrays grow in steps, so the remaining rows may take much less than their mean size.
 			stats.RowBytes = max(1, min(stats.RowBytes, (stats.KeywordBytesAvailable-stats.KeywordReserveBytes)/freeCount))

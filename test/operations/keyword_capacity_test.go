@@ -148,3 +148,21 @@ func TestWritesLeaveASmallerNodeTheMemoryOfAFieldThatItMissed(t *testing.T) {
 	requireSuccess(t, "index", "drop", "tags", endpoints)
 	waitUntil(t, func(t *assert.CollectT) { require.Positive(t, c.putUntilFull("admitted", "labels")) })
 }
+
+func TestRecordCapacityLeavesMemoryToManyReplicas(t *testing.T) {
+	measureCapacity := func(shardCount uint32) (capacity uint64) {
+		c := newCluster(t, localcluster.Config{NodeCount: 1, MemoryLimit: 512 << 20})
+		require.NoError(t, c.StartNodes())
+		_, err := c.Init(newContext(t), &lagboundv1.InitRequest{Shards: shardCount, Replicas: 1})
+		require.NoError(t, err)
+		waitUntil(t, func(t *assert.CollectT) {
+			status, err := c.client.Status(c.t.Context(), &lagboundv1.StatusRequest{})
+			require.NoError(t, err)
+			capacity = status.GetNodes()[0].GetRecordCapacity()
+			require.Positive(t, capacity)
+		})
+		return capacity
+	}
+	// 512 replicas take 12 MiB, of which 6 come from the 383 MiB of the records.
+	require.InDelta(t, 1-6.0/383, float64(measureCapacity(512))/float64(measureCapacity(1)), 0.008)
+}

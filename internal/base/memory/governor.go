@@ -74,9 +74,10 @@ func (p Plan) computeLimits(current reading) (runtimeLimit, withheld int64) {
 // computeReplicaLoan returns the memory that the Go runtime borrows from the records while they do not use it.
 // No budget covers the replicas, and hundreds of them leave a small runtime no room for garbage, so that it
 // collects without a pause. The loan is only for garbage: it does not reduce the withheld request memory.
+// It leaves a second margin, because requests to many shards exceed the runtime's limit by more than one.
 func (p Plan) computeReplicaLoan(current reading, replicaCount int) int64 {
 	unusedBytes := executableBytes + p.Records - max(current.resident-current.runtime, 0)
-	return max(min(int64(replicaCount)*replicaBytes, unusedBytes), 0)
+	return max(min(int64(replicaCount)*replicaBytes, unusedBytes, p.computeSpareBytes(current)-p.getMargin()), 0)
 }
 
 // RunGovernor keeps the process under the plan's limit where the budgets' estimates

@@ -43,6 +43,19 @@ func TestManyReplicasBorrowOnlyTheMemoryThatRecordsDoNotUse(t *testing.T) {
 	require.Zero(t, computeLoan(0, 0))
 }
 
+func TestReplicaLoanLeavesTwoMarginsAtEachLimit(t *testing.T) {
+	for _, limit := range []int64{MinLimit, 256 * mebibyte, referenceLimit, 4096 * mebibyte} {
+		plan, err := NewPlan(limit)
+		require.NoError(t, err)
+		for otherBytes := int64(0); otherBytes < limit; otherBytes += mebibyte {
+			current := reading{resident: otherBytes + plan.GoRuntime, runtime: plan.GoRuntime}
+			if loanBytes := plan.computeReplicaLoan(current, 1024); loanBytes > 0 {
+				require.LessOrEqual(t, current.resident+loanBytes, limit-2*plan.getMargin(), "limit %d", limit)
+			}
+		}
+	}
+}
+
 func TestLargeReservationCollectsExcessGarbage(t *testing.T) {
 	countCollections := func(budget *Budget, size int64) uint32 {
 		var before, after runtime.MemStats

@@ -57,10 +57,7 @@ func NewPlan(limit int64) (Plan, error) {
 		return Plan{}, fmt.Errorf("memory limit is %d MiB, expected at least %d MiB", limit/mebibyte, MinLimit/mebibyte)
 	}
 	runtime := interpolateBytes(limit, 44, 87) + max(limit-referenceLimit, 0)/14
-	// Large allocations exceed the runtime's soft limit until a collection ends. A small
-	// heap has the least room for them. See journal/memory-overshoot.md.
-	overshoot := interpolateBytes(limit, 20, 6)
-	records := limit - runtime - executableBytes - overshoot
+	records := limit - runtime - executableBytes - computeOvershootBytes(limit)
 	plan := Plan{
 		Limit:       limit,
 		Records:     records,
@@ -83,6 +80,17 @@ func NewPlan(limit int64) (Plan, error) {
 		plan.GoRuntime -= 3*plan.Memtable + plan.BlockCache
 	}
 	return plan, nil
+}
+
+// computeOvershootBytes returns the allowance for large allocations, which exceed the runtime's soft limit until
+// a collection ends. A small heap has the least room for them. See journal/memory-overshoot.md.
+func computeOvershootBytes(limit int64) int64 { return interpolateBytes(limit, 20, 6) }
+
+// ComputeReplicaBytes returns the part of Plan.Records that writes must leave to replicaCount replicas.
+// No budget covers their heap and stacks, so it is what they take beyond the allowance for overshoot.
+func ComputeReplicaBytes(limit int64, replicaCount int) int64 {
+	const busyReplicaBytes = 24 << 10
+	return max(int64(replicaCount)*busyReplicaBytes-computeOvershootBytes(max(limit, MinLimit)), 0)
 }
 
 // interpolateBytes is linear in limit from minMebibytes at MinLimit to

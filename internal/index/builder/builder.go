@@ -142,9 +142,12 @@ func (b *Builder) GetIndex() (*index.Index, error) {
 }
 
 // GetIndexStats returns the index's statistics, which are zero until it is loaded.
-func (b *Builder) GetIndexStats() index.Stats {
+func (b *Builder) GetIndexStats() index.Stats { return b.GetIndexStatsLeaving(0) }
+
+// GetIndexStatsLeaving is GetIndexStats with limits that leave withheldBytes of the index's budget unused.
+func (b *Builder) GetIndexStatsLeaving(withheldBytes int64) index.Stats {
 	if current := b.run.Load(); current != nil {
-		return current.index.GetStats()
+		return current.index.GetStatsLeaving(withheldBytes)
 	}
 	return index.Stats{}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/process"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
@@ -68,7 +69,8 @@ func (s *Service) newReport() *peerpb.NodeReport {
 	for i, replica := range replicas {
 		statuses[i] = replica.GetIndexStatus()
 	}
-	stats, diskWindow := data.Builder.GetIndexStats(), max(s.config.GetDiskWindow(), 0)
+	stats := data.Builder.GetIndexStatsLeaving(memory.ComputeReplicaBytes(s.config.MemoryLimit, len(replicas)))
+	diskWindow := max(s.config.GetDiskWindow(), 0)
 	report.DiskFull = diskWindow == 0
 	report.RecordCapacity, report.TombstoneCount = uint64(stats.RecordCapacity), uint64(stats.TombstoneCount)
 	report.IndexedRecordCount, report.RowBytes = uint64(stats.RowCount), uint64(stats.RowBytes)

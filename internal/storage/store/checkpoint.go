@@ -73,8 +73,8 @@ func (s *Store) describeCurrent() (base *edit, position datalog.Position, tables
 	s.writer.mutex.Lock()
 	defer s.writer.mutex.Unlock()
 	base = &edit{}
-	for id, encoded := range s.current.states {
-		base.states = append(base.states, stateChange{id, encoded})
+	for _, id := range s.current.states.listIDs() {
+		base.states = append(base.states, stateChange{id, s.current.states.getState(id)})
 	}
 	for id, log := range s.current.logs {
 		for _, run := range log.runs {

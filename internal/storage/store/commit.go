@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -180,13 +179,8 @@ func (b *Batch) replacePart(w *write, index int, stored *part) {
 func (s *Store) publishEdit(e *edit, end datalog.Position, replaced *replacement) {
 	next := s.current
 	next.number, next.end, next.replacement = next.number+1, end, cmp.Or(replaced, next.replacement)
-	if len(e.states) > 0 {
-		next.states = cloneMap(next.states)
-	}
 	for _, change := range e.states {
-		if next.states[change.id] = bytes.Clone(change.encoded); len(change.encoded) == 0 {
-			delete(next.states, change.id)
-		}
+		next.states.setState(change.id, change.encoded)
 	}
 	if len(e.chunks)+len(e.truncations) > 0 && !e.isStaged {
 		s.writer.usage.addBlobUses(next.logs, e)

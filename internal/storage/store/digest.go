@@ -35,10 +35,10 @@ func (d Digest) appendTo(buffer []byte) []byte {
 
 // getDigest returns a nil state if the version has no replica of shardID.
 func (v *version) getDigest(shardID uint64) (*ShardState, Digest, error) {
-	if v.states[shardID] == nil {
+	if v.states.getState(shardID) == nil {
 		return nil, Digest{}, nil
 	}
-	decoder := wire.NewDecoder(v.states[shardID])
+	decoder := wire.NewDecoder(v.states.getState(shardID))
 	state, err := readShardState(&decoder)
 	if err != nil || !decoder.HasMore() || decoder.ReadUint8() != digestVersion {
 		return state, Digest{}, err

@@ -14,7 +14,7 @@ type groupState struct {
 	isAborted bool
 	// Store.directoryMutex guards these. previousStates holds the states from before the group, and is nil outside one.
 	shardID        uint64
-	previousStates map[uint64][]byte
+	previousStates *stateTable
 }
 
 // Group is a series of batches of one shard, for writes that are atomic but too large for one batch. Views see
@@ -31,7 +31,7 @@ func (s *Store) BeginGroup(shardID uint64) (*Group, error) {
 	}
 	s.directoryMutex.Lock()
 	defer s.directoryMutex.Unlock()
-	s.flusher.group.shardID, s.flusher.group.previousStates = shardID, cloneMap(s.current.states)
+	s.flusher.group.shardID, s.flusher.group.previousStates = shardID, new(s.current.states)
 	return &Group{s}, nil
 }
 
@@ -70,7 +70,7 @@ func (s *Store) getCompleteVersion(shardID uint64) version {
 	defer s.directoryMutex.RUnlock()
 	complete := s.current
 	if group := &s.flusher.group; group.previousStates != nil && group.shardID == shardID {
-		complete.states = group.previousStates
+		complete.states = *group.previousStates
 	}
 	return complete
 }

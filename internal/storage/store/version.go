@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 
@@ -19,7 +18,7 @@ type version struct {
 	number uint64
 	end    datalog.Position
 	// states holds each replica's encoded ShardState.
-	states map[uint64][]byte
+	states stateTable
 	logs   map[uint64]changeLog
 	// replacement, unless nil, takes precedence over the directory in its ranges.
 	replacement *replacement
@@ -131,8 +130,8 @@ func undoUpdates(entries []keydir.Entry, node, latest *undoNode, keyRange record
 }
 
 func (v *version) listStates() (states []*ShardState, err error) {
-	for _, id := range slices.Sorted(maps.Keys(v.states)) {
-		state, err := decodeShardState(v.states[id])
+	for _, id := range v.states.listIDs() {
+		state, err := decodeShardState(v.states.getState(id))
 		if err != nil {
 			return nil, err
 		}

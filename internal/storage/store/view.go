@@ -151,7 +151,7 @@ func (v *View) GetResults(generation Generation, key record.Key) ([]byte, error)
 
 // GetState returns a shard's state, or nil if the node has no replica of it.
 func (v *View) GetState(id uint64) (*ShardState, error) {
-	if encoded := v.pin.states[id]; encoded != nil {
+	if encoded := v.pin.states.getState(id); encoded != nil {
 		return decodeShardState(encoded)
 	}
 	return nil, nil
