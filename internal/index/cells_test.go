@@ -17,7 +17,7 @@ import (
 
 // searchWithCells runs the steps of a search that the planner sends to the cells, as it does on a large index.
 func searchWithCells(ctx editingContext, t *testing.T, x *Index, request SearchRequest) []Candidate {
-	r, err := x.openReader(ctx, 0)
+	r, err := x.openReader(ctx, &fullScope, 0)
 	require.NoError(t, err)
 	s := newSearch(r, &request)
 	defer s.close()

@@ -162,7 +162,7 @@ func (f editFixture) beginReadWithEdit(t *testing.T, scope Scope, edit func()) *
 		if sliceCount == 3 {
 			edit()
 		}
-	}}, 0)
+	}}, &scope, 0)
 	require.NoError(t, err)
 	t.Cleanup(r.close)
 	require.NoError(t, r.beginDistinct(scope, func() error {

@@ -24,7 +24,7 @@ func (x *Index) Count(ctx context.Context, scope Scope) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	r, err := x.openReader(ctx, size)
+	r, err := x.openReader(ctx, &scope, size)
 	if err != nil {
 		return 0, err
 	}

@@ -93,7 +93,7 @@ func TestFacetsIncludeARecreatedKeyAtMostOnceAndEveryOtherKey(t *testing.T) {
 
 func TestWalkIncludesARecreatedKeyAtMostOnceAndEveryOtherKey(t *testing.T) {
 	runWithAndWithoutCompaction(t, func(t *testing.T, f relistFixture) {
-		r, err := f.index.openReader(f.ctx, 0)
+		r, err := f.index.openReader(f.ctx, &fullScope, 0)
 		require.NoError(t, err)
 		defer r.close()
 		var plan collectionPlan

@@ -50,7 +50,7 @@ func (x *Index) CountFacets(ctx context.Context, scope Scope, facets []Facet) (F
 		return FacetResult{}, fmt.Errorf("%w: they need %d bytes, and --memory-limit allows %d",
 			ErrFacetTooLarge, counterBytes, limit)
 	}
-	r, err := x.openReader(ctx, size+counterBytes)
+	r, err := x.openReader(ctx, &scope, size+counterBytes)
 	if err != nil {
 		return FacetResult{}, err
 	}
@@ -83,8 +83,8 @@ func (s *facetScan) countMatches(scope Scope) error {
 		}
 		return s.createCounters()
 	})
-	if err == nil && isLong && s.onLongRead != nil {
-		err = s.onLongRead()
+	if err == nil && isLong {
+		err = s.markLong()
 	}
 	if err != nil {
 		return err

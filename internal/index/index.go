@@ -65,8 +65,8 @@ type Index struct {
 	// lifetime is held for the whole of each read, so that Close can wait for it.
 	lifetime sync.RWMutex
 	isClosed atomic.Bool
-	// largeScratch limits the part of Config.ScanBudget that large reads hold.
-	largeScratch *memory.Budget
+	// longScratch limits the part of Config.ScanBudget that long or large reads hold.
+	longScratch *memory.Budget
 	// scanHelperCount counts the goroutines that searches have added for their scans.
 	scanHelperCount atomic.Int64
 	// skippedRows has a set for each running count.
@@ -109,7 +109,7 @@ func newWithoutGraph(config Config) (*Index, error) {
 		return nil, errors.New("index config needs a Schema and a Budget")
 	}
 	config.ScanBudget = cmp.Or(config.ScanBudget, memory.NewBudget("scan memory", defaultScanBudgetBytes))
-	x := &Index{config: config, rowMoves: &moveLog{}, largeScratch: newLargeScratchBudget(config.ScanBudget)}
+	x := &Index{config: config, rowMoves: &moveLog{}, longScratch: newLongScratchBudget(config.ScanBudget)}
 	var err error
 	if x.table, err = fieldindex.NewTable(config.Budget, x.getMaxRows()); err != nil {
 		return nil, err

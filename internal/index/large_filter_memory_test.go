@@ -46,7 +46,7 @@ func TestLargestFilterCompilesToAFewBytesPerValue(t *testing.T) {
 			}
 			scope := newScope(record.Condition{Field: record.OrField, Alternatives: alternatives})
 
-			r, err := x.openReader(context.Background(), 0)
+			r, err := x.openReader(context.Background(), &scope, 0)
 			require.NoError(t, err)
 			defer r.close()
 			initialHeapBytes := measureLiveHeap()

@@ -21,11 +21,13 @@ const (
 // scanInParallel offers every match, like scanRows. Long scans are the slowest
 // searches, and they wait for memory, so they divide well.
 func (s *search) scanInParallel() error {
-	if s.request.Limit > maxParallelLimit {
+	x, requestedCount := s.index, s.plan.MatchCount*len(s.request.Embedding)/scanBytesPerGoroutine-1
+	// The scan reserves its own memory of long reads first, or its helpers could leave it none.
+	if requestedCount <= 0 || s.request.Limit > maxParallelLimit || x.tryReserveLongScratch(&s.scratch) != nil {
 		return s.scanRows(s.offerRows)
 	}
-	x, helperBytes := s.index, int64(s.request.estimateScanBytes())
-	helperCount := x.acquireScanHelpers(s.plan.MatchCount*len(s.request.Embedding)/scanBytesPerGoroutine-1, helperBytes)
+	helperBytes := int64(s.request.estimateScanBytes())
+	helperCount := x.acquireScanHelpers(requestedCount, helperBytes)
 	if helperCount == 0 {
 		return s.scanRows(s.offerRows)
 	}
@@ -66,15 +68,11 @@ func (s *search) scanInParallel() error {
 // reserves helperBytes for each without waiting. All scans together add at most as many
 // as the writer has workers.
 func (x *Index) acquireScanHelpers(requestedCount int, helperBytes int64) (count int) {
-	// The helpers of a large read would take the memory that is left to small ones.
-	if requestedCount <= 0 || helperBytes > maxSmallScratchBytes {
-		return 0
-	}
 	x.mutex.RLock()
 	maxCount := int64(x.config.Workers)
 	x.mutex.RUnlock()
 	for ; count < requestedCount; count++ {
-		if x.scanHelperCount.Add(1) > maxCount || x.config.ScanBudget.TryReserve(helperBytes) != nil {
+		if x.scanHelperCount.Add(1) > maxCount || !x.tryReserveHelperScratch(helperBytes) {
 			x.scanHelperCount.Add(-1)
 			break
 		}
@@ -82,7 +80,20 @@ func (x *Index) acquireScanHelpers(requestedCount int, helperBytes int64) (count
 	return count
 }
 
+// tryReserveHelperScratch also charges Index.longScratch, because a divided scan may be long.
+func (x *Index) tryReserveHelperScratch(size int64) bool {
+	if x.longScratch.TryReserve(size) != nil {
+		return false
+	}
+	if x.config.ScanBudget.TryReserve(size) != nil {
+		x.longScratch.Release(size)
+		return false
+	}
+	return true
+}
+
 func (x *Index) releaseScanHelpers(count int, helperBytes int64) {
-	x.config.ScanBudget.Release(int64(count) * helperBytes)
+	size := int64(count) * helperBytes
+	x.releaseScratch(scratchReservation{totalBytes: size, longBytes: size})
 	x.scanHelperCount.Add(int64(-count))
 }

@@ -49,7 +49,7 @@ func (x *Index) Query(ctx context.Context, request QueryRequest) ([]record.Posit
 	if err := checkLimit(request.Limit); err != nil {
 		return nil, err
 	}
-	r, err := x.openReader(ctx, request.estimateScratchBytes())
+	r, err := x.openReader(ctx, &request.Scope, request.estimateScratchBytes())
 	if err != nil {
 		return nil, err
 	}

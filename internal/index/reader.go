@@ -36,8 +36,11 @@ type Scope struct {
 	Ranges []record.Range
 	Filter record.Filter
 	// OnLongRead, if not nil, is called between slices once a read has taken some milliseconds, perhaps by
-	// several goroutines. Its error ends the read.
+	// several goroutines. Its error ends the read. A read that has it never waits for the scratch memory of
+	// long reads, and returns ErrRepeatAsLong instead.
 	OnLongRead func() error
+	// IsLong makes a read without OnLongRead reserve the scratch memory of long reads from its start.
+	IsLong bool
 }
 
 var rowBuffers = sync.Pool{New: func() any { return new([]uint32) }}
@@ -75,8 +78,8 @@ type reader struct {
 type rowConsumer func(rows []uint32)
 
 // openReader returns a reader that holds scratchBytes, and delays Close, until it is closed.
-func (x *Index) openReader(ctx context.Context, scratchBytes int) (*reader, error) {
-	scratch, err := x.reserveScratch(ctx, scratchBytes)
+func (x *Index) openReader(ctx context.Context, scope *Scope, scratchBytes int) (*reader, error) {
+	scratch, err := x.reserveScratch(ctx, scope, scratchBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -158,17 +161,29 @@ func (r *reader) runShared(read func() error) error {
 	return err
 }
 
+// markLong charges the read's scratch memory to the long reads, and calls Scope.OnLongRead once.
+func (r *reader) markLong() error {
+	onLongRead := r.onLongRead
+	if onLongRead == nil {
+		return nil
+	}
+	if err := r.index.tryReserveLongScratch(&r.scratch); err != nil {
+		return err
+	}
+	r.onLongRead = nil
+	return onLongRead()
+}
+
 // runSlice runs step under the lock, with the matcher up to date.
 func (r *reader) runSlice(step func()) error {
 	if err := r.ctx.Err(); err != nil {
 		return err
 	}
 	r.sliceCount++
-	if r.onLongRead != nil && (r.sliceCount >= longReadSlice || r.costlyDuration >= longReadDuration) {
-		if err := r.onLongRead(); err != nil {
+	if r.sliceCount >= longReadSlice || r.costlyDuration >= longReadDuration {
+		if err := r.markLong(); err != nil {
 			return err
 		}
-		r.onLongRead = nil
 	}
 	return r.runShared(func() error {
 		err := r.matcher.Refresh()

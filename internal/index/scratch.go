@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
@@ -12,9 +13,12 @@ const (
 	defaultScanBudgetBytes = 32 << 20
 	// scratchTimeout is how long a read waits for room in Config.ScanBudget.
 	scratchTimeout = 500 * time.Millisecond
-	// Reads of up to maxSmallScratchBytes have one in smallScratchDivisor bytes of that budget to themselves.
+	// Short reads of up to maxSmallScratchBytes have one in smallScratchDivisor bytes of that budget to themselves.
 	maxSmallScratchBytes, smallScratchDivisor = 2 << 20, 4
 )
+
+// ErrRepeatAsLong ends a read that would wait for long ones. The caller repeats it with Scope.IsLong.
+var ErrRepeatAsLong = errors.New("the read must wait for long reads")
 
 // These are upper estimates of the Go heap that one goroutine of a read holds.
 const (
@@ -72,41 +76,59 @@ func (r *QueryRequest) estimateScratchBytes() int {
 	return r.Scope.estimateScratchBytes() + r.Limit*resultBytes
 }
 
-// newLargeScratchBudget returns the part of scans that reads above maxSmallScratchBytes may hold. They may be long,
-// so the rest is left to small reads.
-func newLargeScratchBudget(scans *memory.Budget) *memory.Budget {
+// newLongScratchBudget returns the part of scans that long reads and those above maxSmallScratchBytes may hold.
+// The rest is left to cheap reads.
+func newLongScratchBudget(scans *memory.Budget) *memory.Budget {
 	smallReadCount := scans.Limit() / smallScratchDivisor / readerBytes
-	return memory.NewBudget(scans.Name()+" (large reads)", scans.Limit()-smallReadCount*readerBytes)
+	return memory.NewBudget(scans.Name()+" (long reads)", scans.Limit()-smallReadCount*readerBytes)
 }
 
-// scratchReservation is what a read holds of Config.ScanBudget, and of Index.largeScratch.
-type scratchReservation struct{ totalBytes, largeBytes int64 }
+// scratchReservation is what a read holds of Config.ScanBudget, and of Index.longScratch.
+type scratchReservation struct{ totalBytes, longBytes int64 }
 
 // reserveScratch returns what the caller must pass to releaseScratch.
 // A read whose size exceeds a budget reserves all of it, and so runs without another of its kind.
-func (x *Index) reserveScratch(ctx context.Context, size int) (reserved scratchReservation, err error) {
+func (x *Index) reserveScratch(ctx context.Context, scope *Scope, size int) (reserved scratchReservation, err error) {
 	// Even an empty reservation would wait behind earlier ones.
 	if size == 0 {
 		return reserved, nil
 	}
-	reserved.totalBytes = min(int64(size), x.config.ScanBudget.Limit())
-	if size > maxSmallScratchBytes {
-		reserved.largeBytes = min(int64(size), x.largeScratch.Limit())
-		reserved.totalBytes = reserved.largeBytes
-		if err := x.largeScratch.Reserve(ctx, reserved.largeBytes, scratchTimeout); err != nil {
+	scans := x.config.ScanBudget
+	reserved.totalBytes = min(int64(size), scans.Limit())
+	// The budget is a FIFO queue, so a read that fits only after a long one has ended must not wait in it.
+	if scope.IsLong || size > maxSmallScratchBytes || x.longScratch.Used()+reserved.totalBytes > scans.Limit() {
+		reserved.totalBytes = min(reserved.totalBytes, x.longScratch.Limit())
+		if scope.OnLongRead != nil {
+			err = x.tryReserveLongScratch(&reserved)
+		} else {
+			reserved.longBytes = reserved.totalBytes
+			err = x.longScratch.Reserve(ctx, reserved.longBytes, scratchTimeout)
+		}
+		if err != nil {
 			return scratchReservation{}, err
 		}
 	}
-	if err := x.config.ScanBudget.Reserve(ctx, reserved.totalBytes, scratchTimeout); err != nil {
-		x.largeScratch.Release(reserved.largeBytes)
+	if err := scans.Reserve(ctx, reserved.totalBytes, scratchTimeout); err != nil {
+		x.longScratch.Release(reserved.longBytes)
 		return scratchReservation{}, err
 	}
 	return reserved, nil
 }
 
+// tryReserveLongScratch charges reserved to Index.longScratch, unless it already is, or returns ErrRepeatAsLong.
+func (x *Index) tryReserveLongScratch(reserved *scratchReservation) error {
+	if size := min(reserved.totalBytes, x.longScratch.Limit()); size > reserved.longBytes {
+		if x.longScratch.TryReserve(size) != nil {
+			return ErrRepeatAsLong
+		}
+		reserved.longBytes = size
+	}
+	return nil
+}
+
 func (x *Index) releaseScratch(reserved scratchReservation) {
 	x.config.ScanBudget.Release(reserved.totalBytes)
-	if reserved.largeBytes > 0 {
-		x.largeScratch.Release(reserved.largeBytes)
+	if reserved.longBytes > 0 {
+		x.longScratch.Release(reserved.longBytes)
 	}
 }

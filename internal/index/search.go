@@ -84,7 +84,7 @@ func (x *Index) Search(ctx context.Context, request SearchRequest) ([]Candidate,
 	if err := request.validate(x.config.Schema.Dimensions); err != nil {
 		return nil, err
 	}
-	r, err := x.openReader(ctx, x.estimateSearchBytes(&request))
+	r, err := x.openReader(ctx, &request.Scope, x.estimateSearchBytes(&request))
 	if err != nil {
 		return nil, err
 	}

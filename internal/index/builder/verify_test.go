@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
@@ -80,4 +81,36 @@ func TestVerifyReadsTheUnindexedChangesOnceForManyRecords(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, findings)
 	require.Less(t, readCount.Load(), int64(10*recordCount))
+}
+
+// The damage of each kind exceeds the suspects that share one scan of the unindexed changes.
+func TestVerifyCountsDamageBesideUnindexedChanges(t *testing.T) {
+	const countPerKind = 9000
+	node := startNode(t, vfs.NewMem())
+	defer node.close()
+	var puts []record.Operation
+	var damage []index.Change
+	for i := range countPerKind {
+		missing := machinetest.NewOperation(record.Put, fmt.Sprint("missing", i))
+		stale := machinetest.NewOperation(record.Put, fmt.Sprint("stale", i))
+		puts = append(puts, missing, stale)
+		damage = append(damage,
+			index.Change{Key: missing.Key, Deleted: true},
+			index.Change{Key: stale.Key, Version: 1, Fields: record.Fields{}.Append(1, record.NewKeyword("stale"))},
+			index.Change{Key: record.NewKey(fmt.Sprint("deleted", i)), Version: 1})
+	}
+	node.applyInBatches(puts)
+	node.waitUntilIndexed()
+	require.NoError(t, node.builder.ReadIndex(0, func(x *index.Index) error { return x.Apply(damage) }))
+
+	// The feed does not learn of this commit, so it stays unindexed.
+	puts = nil
+	for i := range 1000 {
+		puts = append(puts, machinetest.NewOperation(record.Put, fmt.Sprint("unindexed", i)))
+	}
+	data := statemachine.EncodeEntry(machinetest.Unlimited, []statemachine.Command{machinetest.NewWrite(t, "", puts...)})
+	entries := []statemachine.Entry{{Index: node.state.AppliedIndex + 1, Data: data}}
+	_, err := machinetest.NewMachine(node.store, node.state, nil).Apply(entries, nil)
+	require.NoError(t, err)
+	require.Equal(t, builder.Findings{MissingCount: countPerKind, StaleCount: 2 * countPerKind}, node.verify())
 }

@@ -171,13 +171,14 @@ func (s *Service) runScan(ctx context.Context, ranges []record.Range, encodedFil
 		return err
 	}
 	defer release()
-	err = s.scans.runRead(ctx, func(onLongRead func() error) error {
+	err = s.scans.runRead(ctx, func(scope index.Scope) error {
 		filter, err := record.DecodeFilter(encodedFilter)
 		if err != nil {
 			return newMalformedError("filter", err)
 		}
+		scope.Ranges, scope.Filter = ranges, filter
 		return s.data.Load().Builder.ReadIndex(filter.GetFieldSet(), func(current *index.Index) error {
-			return scan(current, index.Scope{Ranges: ranges, Filter: filter, OnLongRead: onLongRead})
+			return scan(current, scope)
 		})
 	})
 	if errors.Is(err, memory.ErrExhausted) {

@@ -11,12 +11,11 @@ import (
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/index"
 )
 
 // scanQueueTimeout is how long a read waits for a slot before it is refused.
 const scanQueueTimeout = 500 * time.Millisecond
-
-var errNoLongSlot = errors.New("no slot is free for a long read")
 
 // scanQueue bounds the concurrent reads of the index, which leaves processors to Raft. Every read starts in a short
 // slot, and changes to a long one after some milliseconds, so a cheap read never waits for a long scan.
@@ -33,11 +32,11 @@ func newScanQueue(processorCount int) *scanQueue {
 	}
 }
 
-// runRead calls read with the value for index.Scope.OnLongRead. A long read that must wait is ended and
-// then repeated, so that it holds no scratch memory meanwhile.
-func (q *scanQueue) runRead(ctx context.Context, read func(onLongRead func() error) error) error {
+// runRead calls read with a scope that has only OnLongRead or IsLong. A long read that must wait for a slot or for
+// scratch memory is ended and then repeated, so that it holds neither a short slot nor that memory meanwhile.
+func (q *scanQueue) runRead(ctx context.Context, read func(index.Scope) error) error {
 	err := q.runInSlot(ctx, q.short, "index queries", read)
-	if errors.Is(err, errNoLongSlot) {
+	if errors.Is(err, index.ErrRepeatAsLong) {
 		return q.runInSlot(ctx, q.long, "long index scans", read)
 	}
 	return err
@@ -53,20 +52,20 @@ func (q *scanQueue) acquireSlot(ctx context.Context, slots *semaphore.Weighted) 
 	return isAcquired
 }
 
-func (q *scanQueue) runInSlot(ctx context.Context, slots *semaphore.Weighted, name string, read func(func() error) error) error {
+func (q *scanQueue) runInSlot(ctx context.Context, slots *semaphore.Weighted, name string, read func(index.Scope) error) error {
 	if !q.acquireSlot(ctx, slots) {
 		return apierror.NewOverloaded(overloadRetryDelay, "%s have waited more than %s on this node", name, scanQueueTimeout)
 	}
 	defer func() { slots.Release(1) }()
-	return read(sync.OnceValue(func() error {
-		if slots == q.long {
-			return nil
-		}
+	if slots == q.long {
+		return read(index.Scope{IsLong: true})
+	}
+	return read(index.Scope{OnLongRead: sync.OnceValue(func() error {
 		if !q.long.TryAcquire(1) {
-			return errNoLongSlot
+			return index.ErrRepeatAsLong
 		}
 		slots.Release(1)
 		slots = q.long
 		return nil
-	}))
+	})})
 }

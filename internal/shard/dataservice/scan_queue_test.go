@@ -8,15 +8,19 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/index"
 )
 
 func TestCheapReadDoesNotWaitForLongScans(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const scanDuration = 150 * time.Millisecond
 		q, start := newScanQueue(4), time.Now()
-		scan := func(onLongRead func() error) error {
-			if err := onLongRead(); err != nil {
-				return err
+		scan := func(scope index.Scope) error {
+			if !scope.IsLong {
+				if err := scope.OnLongRead(); err != nil {
+					return err
+				}
 			}
 			time.Sleep(scanDuration)
 			return nil
@@ -26,7 +30,7 @@ func TestCheapReadDoesNotWaitForLongScans(t *testing.T) {
 			scans.Go(func() { assert.NoError(t, q.runRead(t.Context(), scan)) })
 		}
 		synctest.Wait()
-		require.NoError(t, q.runRead(t.Context(), func(func() error) error { return nil }))
+		require.NoError(t, q.runRead(t.Context(), func(index.Scope) error { return nil }))
 		require.Zero(t, time.Since(start))
 
 		require.ErrorContains(t, q.runRead(t.Context(), scan), "long index scans have waited more than 500ms")
@@ -34,4 +38,17 @@ func TestCheapReadDoesNotWaitForLongScans(t *testing.T) {
 		require.Equal(t, 4*scanDuration, time.Since(start), "two scans run at a time")
 		require.True(t, q.short.TryAcquire(3) && q.long.TryAcquire(2))
 	})
+}
+
+func TestReadWithoutScratchMemoryIsRepeatedInALongSlot(t *testing.T) {
+	q := newScanQueue(4)
+	require.NoError(t, q.runRead(t.Context(), func(scope index.Scope) error {
+		if !scope.IsLong {
+			return index.ErrRepeatAsLong
+		}
+		assert.Nil(t, scope.OnLongRead)
+		assert.True(t, q.short.TryAcquire(3), "the read holds a short slot")
+		assert.False(t, q.long.TryAcquire(2), "the read holds no long slot")
+		return nil
+	}))
 }
