@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,11 +20,35 @@ type recoverCommand struct {
 
 func (c *recoverCommand) Run(ctx context.Context, streams *streams) error {
 	request := &lagboundv1.RecoverRequest{LostNodes: c.LostNodes, AcceptDataLoss: c.AcceptDataLoss}
-	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Recover, request)
+	response, err := callCluster(ctx, &c.clientFlags, recoverCluster, request)
 	if err != nil {
 		return err
 	}
 	return c.printResponse(streams, response, formatRecovery(response, escapeText(strings.Join(c.LostNodes, ", "))))
+}
+
+// recoverCluster adds the groups of a dry run to the response. The client retries an interrupted
+// request, whose response then lacks the groups that an earlier attempt has recovered.
+func recoverCluster(
+	connection *client.Client, ctx context.Context, request *lagboundv1.RecoverRequest, //nolint:revive // callCluster sets the order.
+) (*lagboundv1.RecoverResponse, error) {
+	planned, err := connection.Recover(ctx, &lagboundv1.RecoverRequest{LostNodes: request.LostNodes})
+	// Only a dry run is refused after a finished recovery.
+	if !request.AcceptDataLoss || err != nil && client.GetCode(err) != client.InvalidArgument {
+		return planned, err
+	}
+	response, err := connection.Recover(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	for _, shard := range planned.GetShards() {
+		if !slices.ContainsFunc(response.Shards, func(other *lagboundv1.RecoveredShard) bool { return other.Id == shard.Id }) {
+			response.Shards = append(response.Shards, shard)
+		}
+	}
+	slices.SortFunc(response.Shards, func(a, b *lagboundv1.RecoveredShard) int { return cmp.Compare(a.Id, b.Id) })
+	response.MetadataSourceNode = cmp.Or(response.MetadataSourceNode, planned.GetMetadataSourceNode())
+	return response, nil
 }
 
 func formatRecovery(response *lagboundv1.RecoverResponse, lostNames string) string {

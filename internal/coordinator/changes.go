@@ -171,6 +171,9 @@ func (r *changeReader) readShards(ctx context.Context, table *routing.Table) err
 		for i := range count {
 			position := &positions[getIndex(i)]
 			shardID := table.FindShard(position.Range.First).ID
+			if r.request.Cursor == "" && failures[i] != nil && isExpired(failures[i]) {
+				failures[i] = apierror.New(apierror.Unavailable, "its replicas lack a split, until `lagbound recover` has repeated it")
+			}
 			if !r.isFull() {
 				r.cursor.Next = getIndex(i + 1)
 			} else if failures[i] == nil || isExpired(failures[i]) {

@@ -20,6 +20,7 @@ import (
 type fakeChangeLog struct {
 	peerpb.UnimplementedChangeLogServer
 	lastSequence atomic.Uint64
+	isSplitLost  atomic.Bool
 	// isRefused, if set, runs at the start of each call.
 	isRefused atomic.Pointer[func(context.Context, *peerpb.ScanChangesRequest) bool]
 }
@@ -28,6 +29,8 @@ func (l *fakeChangeLog) ScanChanges(ctx context.Context, request *peerpb.ScanCha
 	response := &peerpb.ScanChangesResponse{LastSequence: l.lastSequence.Load()}
 	if isRefused := l.isRefused.Load(); isRefused != nil && (*isRefused)(ctx, request) {
 		response.Refusal = &peerpb.Refusal{Range: request.Range, Error: apierror.New(apierror.Unavailable, "no leader").ToProto()}
+	} else if l.isSplitLost.Load() {
+		response.Refusal = &peerpb.Refusal{Range: request.Range, Error: apierror.New(apierror.CursorExpired, "lost split").ToProto()}
 	} else if request.AfterSequence != nil {
 		for sequence := *request.AfterSequence + 1; sequence <= response.LastSequence; sequence++ {
 			response.Changes = append(response.Changes, &peerpb.LoggedChange{Sequence: sequence, Id: []byte("a"), Deleted: true})
@@ -69,6 +72,19 @@ func TestPagesDoNotWaitAgainForASilentShard(t *testing.T) {
 		page, err := f.ReadChanges(t.Context(), request)
 		require.NoError(t, err)
 		require.Len(t, page.Changes, pageCount)
+	})
+}
+
+func TestCallWithoutCursorIsUnavailableUntilALostSplitIsRepeated(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		request := f.openFeed(func(context.Context, *peerpb.ScanChangesRequest) bool { return false })
+		f.changeLog.isSplitLost.Store(true)
+		_, err := f.ReadChanges(t.Context(), &lagboundv1.ReadChangesRequest{})
+		requireCode(t, apierror.Unavailable, err)
+		_, err = f.ReadChanges(t.Context(), request)
+		requireCode(t, apierror.CursorExpired, err)
 	})
 }
 
