@@ -45,8 +45,8 @@ type machine struct {
 	hasClockJumped  bool
 	diskFaults      []*diskFault
 	delayState
-	// hasForkedHistory is set while the node may run on a disk that a recovery has given up.
-	hasForkedHistory bool
+	// forkedNodeID, unless empty, is the nodeID of the data on this disk that a recovery has given up.
+	forkedNodeID string
 	// mayBeDamaged allows the node to report that its data is damaged or out of date.
 	mayBeDamaged         bool
 	isLeaving, isRemoved bool
@@ -125,6 +125,10 @@ func (m *machine) start() {
 		})
 	})
 }
+
+// hasForkedHistory reports whether the node runs on data that a recovery has given up. With a new nodeID it is
+// an ordinary member and may lead, so clusterChecker must record its commits.
+func (m *machine) hasForkedHistory() bool { return m.forkedNodeID != "" && m.forkedNodeID == m.nodeID }
 
 func (m *machine) hasSeenDiskError() bool { return m.disk.ErrorCount > m.process.initialErrorCount }
 

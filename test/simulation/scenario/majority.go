@@ -31,12 +31,12 @@ func (c *cluster) loseMajority() {
 	}
 	restart()
 	c.WaitUntilRepaired()
-	lost[0].hasForkedHistory = false
+	lost[0].forkedNodeID = ""
 }
 
 // mayHaveForkedHistory is clusterChecker.isExempt.
 func (c *cluster) mayHaveForkedHistory() bool {
-	return c.isOutsideFaultModel || c.findCurrentMachine().hasForkedHistory
+	return c.isOutsideFaultModel || c.findCurrentMachine().hasForkedHistory()
 }
 
 // stopMajorityAtOnce hides the last writes from the clients. It stops no node if a replica is unavailable.
@@ -107,7 +107,10 @@ func (c *cluster) recoverWithout(lost []*machine, acceptsDataLoss bool) (isPossi
 		for _, m := range lost[returningCount:] {
 			m.disk = disk.New()
 		}
-		lost[0].mayBeDamaged, lost[0].hasForkedHistory = true, returningCount > 0
+		lost[0].mayBeDamaged = true
+		if returningCount > 0 {
+			lost[0].forkedNodeID = lost[0].nodeID
+		}
 	}
 	return isPossible
 }
