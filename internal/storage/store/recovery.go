@@ -44,6 +44,11 @@ func (s *Store) recoverState() error {
 	} else if err != nil {
 		return err
 	}
+	if checkpointStamp == (lineage.Stamp{}) {
+		if err := s.checkUnstampedResults(); err != nil {
+			return err
+		}
+	}
 	if err := s.checkRecordCount(s.directory.GetCount()); err != nil {
 		return err
 	}
