@@ -9,15 +9,23 @@ The files hold no stamps, so it replayed its Raft log and skipped the writes as 
 A saved result never has a version above its shard's, so one that does is now `ErrMixedFiles`. The same directory now makes the node exit.
 `TestSavedResultAboveTheShardsVersionIsMixedFiles` fails without the check, which costs one comparison per operation.
 
+**Older saved results of 0.3.0.** If a directory checkpoint followed the missing results, the node opened, and a retry applied again and undid a later write.
+Such a checkpoint has no stamp, and only the frames after it are replayed. But the frames before it hold the results too, and an older store lacks the latest.
+`checkUnstampedResults` reads the last retained segment with results before the checkpoint, and returns `ErrMixedFiles` if an unexpired one is missing or shorter.
+It does not restore them, because deleted frames may have held more. The directory that showed the bug now makes the node exit, and its unmixed control opens.
+`TestUnstampedCheckpointRefusesOlderResults` fails without the check. Until the first new checkpoint, each start reads that segment and all between it and the checkpoint,
+which is the whole data log if no write had a key. Damage in them fails the start. The cost was not timed.
+
 **The only voter without its metadata.** After `recover`, it moved the only copy to `retired-*`, because the file `sole-replica` of
 [H58](bug-H58-only-copy-without-metadata.md) covered only `--replicas 1`. That file now exists whenever the metadata names the node as a shard's only voter.
 `TestOnlyVoterWithoutMetadataIsSetAsideOnlyAfterItsRepair` failed without it. The cost is one `stat` per version of the metadata.
 
 ## Open
 
-**Older saved results of 0.3.0.** If a directory checkpoint follows the missing results, the node opens, and a retry applies again.
-`test/knownbugs/scripts/k12_mixed_files_of_old_release.py` shows it. The check above cannot: a missing result looks like a new key.
-Replaying the results of all retained frames was considered and not built. The cleaner may have deleted those frames.
+**Older saved results of 0.3.0 that no frame reveals.** If the cleaner has deleted the frames of all missing results, the node opens, and a retry applies again.
+`test/knownbugs/scripts/k12_mixed_files_of_old_release.py` shows it with `--change-retention 1s`, and no idempotency key on any later write.
+By reasoning, the same holds for results that came only from a snapshot. Such a store has the content of an intact one whose writes had no keys,
+so no check of it can tell them apart. Refusing every unknown key for 10 minutes after an upgrade would stop all keyed writes.
 
 **The only voter on an outdated disk.** If it returns to a copy while a replacement is a learner, that learner's handshake gives `ErrStaleDisk`,
 and the node sets aside the only copy. Reads get HTTP 503, and the data stays in `retired-*`.
