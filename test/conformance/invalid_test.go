@@ -97,6 +97,9 @@ func TestMalformedJSONAppliesNothing(t *testing.T) {
 	}
 	c.requireError("POST /v1/write", valid+`, {"op": "put", "id": "a", "payload": `+quoteText(3<<20)+`}]`, 400)
 	c.requireError("POST /v1/write", valid+`, {"op": "put", "id": "a", "payload": `+strings.Repeat("1", 3<<20)+`}]}`, 413)
+	for _, suffix := range []string{`\x`, "\xff"} {
+		c.requireError("POST /v1/write", valid+`, {"op": "put", "id": "a", "payload": "`+strings.Repeat("x", 3<<20)+suffix+`"}]}`, 400)
+	}
 	c.requireError("POST /v1/write", valid+"]}"+strings.Repeat(" ", 16<<20), 413, "16")
 	c.requireError("POST /v1/write", `{"operations": `+repeatElement(`{"op": "put", "id": "malformed"}`, 1001)+`}`, 400, "operations", "1000")
 	c.checkError(c.sendWithKey("PUT /v1/records/malformed", "{}", strings.Repeat("k", 257)), 413, "257", "256")

@@ -59,16 +59,23 @@ type source struct {
 	prefix        []byte
 	prefixStorage [len(byteOrderMark)]byte
 	// err is the first error from reader.
-	err                error
-	deliveredBytes     int64
-	peakBufferedBytes  int64
-	whitespaceRunBytes int
+	err               error
+	deliveredBytes    int64
+	peakBufferedBytes int64
+	whitespaceRun     whitespaceRun
 	// stackBytes is what the tokenizer holds for the open containers of a value that is being skipped.
 	stackBytes int64
 	// discardedBytes is the length by which discardString has shortened the document.
 	discardedBytes int64
 	// isInterruptible allows errLongValue, and isTerminating lets stringTerminator exceed maxValueBytes.
 	isInterruptible, isTerminating bool
+}
+
+// whitespaceRun describes the latest consecutive reads that had only whitespace.
+type whitespaceRun struct {
+	length int
+	// hasControlCharacter means that one was delivered after length exceeded maxWhitespaceRunBytes.
+	hasControlCharacter bool
 }
 
 func (s *source) reset(decoder *decoder, reader io.Reader) {
@@ -94,11 +101,14 @@ func (s *source) Read(buffer []byte) (int, error) {
 		count, s.err = s.reader.Read(buffer[:min(len(buffer), maxReadBytes)])
 		switch {
 		case len(bytes.TrimLeft(buffer[:count], whitespace)) > 0:
-			s.whitespaceRunBytes = 0
-		case s.whitespaceRunBytes > maxWhitespaceRunBytes:
-			count = 0
+			s.whitespaceRun = whitespaceRun{}
+		case s.whitespaceRun.length <= maxWhitespaceRunBytes:
+			s.whitespaceRun.length += count
+		case !s.whitespaceRun.hasControlCharacter && bytes.ContainsAny(buffer[:count], "\t\r\n"):
+			// The tokenizer needs one control character to refuse an open string.
+			s.whitespaceRun.hasControlCharacter = true
 		default:
-			s.whitespaceRunBytes += count
+			count = 0
 		}
 	}
 	s.deliveredBytes += int64(count)

@@ -2,6 +2,7 @@ package jsonapi
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 
@@ -42,12 +43,42 @@ func TestLongValueFailsOnlyItsOperation(t *testing.T) {
 func TestMalformedJSONAroundALongValueFailsTheBatch(t *testing.T) {
 	prefix := `{"operations":[{"op":"put","id":"a","payload":"` + strings.Repeat("x", 2*maxValueBytes)
 	for suffix, expected := range map[string]string{
-		"":          "ends inside a string",
-		"\n\"}]}":   "control character",
-		`"}, nul]}`: "invalid JSON",
-		`"}, ?]}`:   fmt.Sprintf("byte offset %d", len(prefix)+4),
+		"":           "ends inside a string",
+		"\n\"}]}":    "control character",
+		`\x"}]}`:     "invalid escape",
+		`\u12"}]}`:   "invalid escape",
+		`\u123g"}]}`: "invalid escape",
+		"\xff\"}]}":  "invalid UTF-8",
+		`"}, nul]}`:  "invalid JSON",
+		`"}, ?]}`:    fmt.Sprintf("byte offset %d", len(prefix)+4),
 	} {
 		_, _, err := DecodeWriteRequest(NewInput([]byte(prefix + suffix)))
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestInvalidUTF8AtTheStartOfALongStringFailsTheBatch(t *testing.T) {
+	body := `{"operations":[{"op":"put","id":"a","payload":"` + "\xff" + strings.Repeat("x", 2*maxValueBytes) + `"}]}`
+	_, _, err := DecodeWriteRequest(NewInput([]byte(body)))
+	require.ErrorContains(t, err, "invalid UTF-8")
+}
+
+func TestWhitespaceInALongStringDoesNotAffectLaterOperations(t *testing.T) {
+	// The single space exceeds both maxValueBytes and maxWhitespaceRunBytes.
+	var readers []io.Reader
+	for _, chunk := range []string{
+		`{"operations":[{"op":"put","id":"a","payload":"` + strings.Repeat("x", maxValueBytes-maxWhitespaceRunBytes-len(`:"`)),
+		strings.Repeat(" ", maxWhitespaceRunBytes), " ", `"},{"op":"delete","id":"b`, " ", `c"}]}`,
+	} {
+		readers = append(readers, strings.NewReader(chunk))
+	}
+	request, _, err := DecodeWriteRequest(Input{Reader: io.MultiReader(readers...)})
+	require.NoError(t, err)
+	require.Equal(t, "b c", request.Operations[1].Id)
+}
+
+func TestLineBreakAfterARunOfSpacesInAStringFailsTheBatch(t *testing.T) {
+	spaces := strings.Repeat(" ", 4*maxWhitespaceRunBytes)
+	_, _, err := DecodeWriteRequest(NewInput([]byte(`{"operations":[{"op":"put","id":"a","payload":"` + spaces + "\n" + spaces + `"}]}`)))
+	require.ErrorContains(t, err, "invalid JSON")
 }
