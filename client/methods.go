@@ -84,7 +84,7 @@ func (c *Client) GetRoutes(ctx context.Context, request *lagboundv1.GetRoutesReq
 // Init creates the cluster, and returns when it accepts writes. It succeeds if
 // the cluster exists with the same schema.
 func (c *Client) Init(ctx context.Context, request *lagboundv1.InitRequest) (*lagboundv1.InitResponse, error) {
-	return call(ctx, c, callPolicy{isLongRunning: true}, lagboundv1.LagboundClient.Init, request)
+	return call(ctx, c, callPolicy{isLongRunning: true}, lagboundv1.LagboundClient.Init, guardInit(request))
 }
 
 // Decommission moves every replica off a node, and returns when none is left.

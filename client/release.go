@@ -69,6 +69,18 @@ func guardPurge(request *lagboundv1.CreatePurgeRequest) *lagboundv1.CreatePurgeR
 	return guarded
 }
 
+// guardInit returns a marked copy of a request with a field that 0.3.0 and 0.4.0 drop, and any other request as it is.
+func guardInit(request *lagboundv1.InitRequest) *lagboundv1.InitRequest {
+	if len(request.GetUnindexedFields()) == 0 && len(request.GetExpectedRecordCounts()) == 0 {
+		return request
+	}
+	marked := proto.CloneOf(request)
+	proto.Merge(marked, &lagboundv1.InitRequest{
+		Schema: &lagboundv1.Schema{Fields: map[string]string{lagboundv1.InitReleaseKey: "int64"}},
+	})
+	return marked
+}
+
 func hasPatchOptions(o *lagboundv1.Operation) bool { return o.GetUpsert() || o.GetReplaceFields() }
 
 // guardOperation returns a marked copy of an operation with a part that 0.3.0 drops, and any other operation as it is.

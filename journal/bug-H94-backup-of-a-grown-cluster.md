@@ -14,7 +14,7 @@ The search is greedy and the target's ranges are equal, so it is not proven to f
 
 **Tests.** `TestRestorePlacesUnevenShardsByTheirRecords` fails without the fix. `TestInitPlacesUnevenShardsByTheirExpectedRecords` has the tester's counts in 50 orders.
 
-**Cost.** `Init` has a new field. A node of an earlier release ignores it, and places shards as before.
+**Cost.** `Init` has a new field. A node of an earlier release [refuses it](bug-R60-init-fields-ignored.md), and then places shards as before.
 
 **Still open** for a target that exists before the restore: `h94_backup_exceeds_existing_cluster.py`. The fix above acts only at `Init`.
 Moves during the load cannot replace it: the other nodes had room for less than one shard, so they would need splits, which are permanent.

@@ -233,7 +233,7 @@ func (c *collector) insertHit(ctx context.Context, inserted hit, base record.Rec
 		return nil
 	}
 	if len(c.hits) == c.resultLimit {
-		c.memory.uncharge(c.hits[len(c.hits)-1].measure())
+		c.releaseRecord(c.hits[len(c.hits)-1].heldRecord)
 		c.hits = c.hits[:len(c.hits)-1]
 	}
 	held, err := c.holdRecord(ctx, base, stored)

@@ -151,7 +151,7 @@ func (c *collector) makeRoomInGroup(inserted rank) bool {
 		return false
 	}
 	c.groups.outranked[c.hits[index].Key] = inserted.group
-	c.memory.uncharge(c.hits[index].measure())
+	c.releaseRecord(c.hits[index].heldRecord)
 	c.hits = slices.Delete(c.hits, index, index+1)
 	c.matchCount--
 	return true

@@ -24,20 +24,22 @@ type heldRecord struct {
 	stored *peerpb.StoredRecord
 	// placeholder stands for a record in the request's spill.File.
 	placeholder *lagboundv1.Record
-	// fieldBytes is the overhead of the fields in stored.
-	fieldBytes int
+	// listBytes is the overhead of the lists in stored, and fieldBytes the remaining overhead of its fields.
+	listBytes, fieldBytes int32
 }
 
 func (h heldRecord) measure() int {
-	return recordOverheadBytes + h.fieldBytes + len(h.stored.GetRecord()) + len(h.stored.GetEmbedding())
+	return recordOverheadBytes + int(h.listBytes+h.fieldBytes) + len(h.stored.GetRecord()) + len(h.stored.GetEmbedding())
 }
 
 // holdRecord charges stored, which decodes to base, to the request. A record that cannot be
 // spilled stays in memory, so a full disk fails only the responses that exceed the budget.
 func (s *session) holdRecord(ctx context.Context, base record.Record, stored *peerpb.StoredRecord) (heldRecord, error) {
-	held := heldRecord{stored: stored, fieldBytes: base.Fields.MeasureListOverhead()}
-	if !request.AcceptsEncodedRecords(ctx) {
-		held.fieldBytes = base.Fields.MeasureMessageOverhead()
+	held := heldRecord{stored: stored, listBytes: int32(base.Fields.MeasureListOverhead())}
+	if request.AcceptsEncodedRecords(ctx) {
+		held.fieldBytes = int32(base.Fields.MeasureNames(s.schema))
+	} else {
+		held.fieldBytes = int32(base.Fields.MeasureMessageOverhead()) - held.listBytes
 	}
 	var spillError error
 	if s.memory.usedBytes > s.memory.budget.Limit()/spillDivisor {
@@ -47,14 +49,22 @@ func (s *session) holdRecord(ctx context.Context, base record.Record, stored *pe
 				return held, err
 			}
 			if held.placeholder, spillError = file.Store(message); spillError == nil {
-				held.stored, held.fieldBytes = nil, 0
+				held.stored, held.listBytes, held.fieldBytes = nil, 0, 0
 			}
 		}
 	}
+	// Fields take the budget from concurrent requests, but never make a response too large.
+	s.memory.exemptBytes += int64(held.fieldBytes)
 	if err := s.memory.charge(held.measure()); err != nil {
 		return held, cmp.Or(spillError, err)
 	}
 	return held, nil
+}
+
+// releaseRecord reverses the charge of holdRecord.
+func (s *session) releaseRecord(held heldRecord) {
+	s.memory.exemptBytes -= int64(held.fieldBytes)
+	s.memory.uncharge(held.measure())
 }
 
 // convertRecord returns the message or the placeholder of held. It decodes the record again,

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -8,11 +9,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -239,4 +242,43 @@ func TestHeldRecordIsChargedForItsFieldMessages(t *testing.T) {
 	require.NoError(t, err)
 	// A field takes over 100 bytes as a message and a map entry.
 	require.Greater(t, holder.memory.usedBytes, int64(100*record.MaxFieldCount))
+}
+
+func TestEncodedRecordIsChargedForItsFieldNames(t *testing.T) {
+	t.Parallel()
+	schema, base := &record.Schema{}, record.Record{}
+	for id := range record.FieldID(record.MaxFieldCount) {
+		schema.Fields = append(schema.Fields, record.Field{ID: id, Name: fmt.Sprintf("f%063d", id), Type: record.Int64})
+		base.Fields = base.Fields.Append(id, record.Value{Type: record.Int64, Int64: 1})
+	}
+	holder := &session{schema: schema, memory: reservation{budget: memory.NewBudget("requests", 32<<20)}}
+	defer holder.memory.release()
+	_, err := holder.holdRecord(request.WithEncodedRecords(t.Context()), base, &peerpb.StoredRecord{Record: base.Append(nil)})
+	require.NoError(t, err)
+	message, err := request.NewEncodedRecord(schema, base, nil)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, holder.memory.usedBytes, int64(proto.Size(message)))
+}
+
+func TestFieldMessagesDoNotMakeAResponseTooLarge(t *testing.T) {
+	t.Parallel()
+	base := record.Record{Payload: make([]byte, 5000)}
+	for id := range record.FieldID(record.MaxFieldCount) {
+		base.Fields = base.Fields.Append(id, record.Value{Type: record.Int64, Int64: 1})
+	}
+	// The context has no spill.File, which is equivalent to a full disk.
+	holder := &session{memory: reservation{budget: memory.NewBudget("requests", 14<<20)}}
+	defer holder.memory.release()
+	stored, records := &peerpb.StoredRecord{Record: base.Append(nil)}, make([]heldRecord, record.MaxBatchSize)
+	for i := range records {
+		var err error
+		records[i], err = holder.holdRecord(t.Context(), base, stored)
+		require.NoError(t, err)
+	}
+	require.GreaterOrEqual(t, holder.memory.budget.Used(), holder.memory.getLimit())
+	for _, held := range records {
+		holder.releaseRecord(held)
+	}
+	require.Zero(t, holder.memory.usedBytes)
+	require.Zero(t, holder.memory.exemptBytes)
 }

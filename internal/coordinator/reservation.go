@@ -25,19 +25,24 @@ type reservation struct {
 	budget *memory.Budget
 	// class is memory.Reads by default.
 	class memory.Class
-	// usedBytes is what the request holds, and is at most reservedBytes.
+	// usedBytes is what the request holds. Up to getLimit, it is at most reservedBytes.
 	usedBytes, reservedBytes int64
+	// exemptBytes is the part of usedBytes that does not count toward getLimit. The limits on fields and records bound it.
+	exemptBytes int64
 }
 
 // getLimit returns what one request may hold. It leaves room for the responses that the request is waiting for.
 func (r *reservation) getLimit() int64 { return r.budget.Limit() / 4 * 3 }
 
-func (r *reservation) getChargeableBytes() int64 { return r.getLimit() - r.usedBytes }
+// getAccountedBytes returns the part of usedBytes that needs a reservation.
+func (r *reservation) getAccountedBytes() int64 { return min(r.usedBytes, r.getLimit()) }
+
+func (r *reservation) getChargeableBytes() int64 { return r.getLimit() - r.getAccountedBytes() }
 
 // charge accounts for size more bytes.
 func (r *reservation) charge(size int) error {
 	r.usedBytes += int64(size)
-	if r.getChargeableBytes() < 0 {
+	if r.usedBytes-r.exemptBytes > r.getLimit() {
 		return apierror.NewTooLarge("the response needs more than %d bytes, the limit for one request at "+
 			"this node's --memory-limit: ask for fewer records (ids, limit or k), omit with_embedding, or use HTTP", r.getLimit())
 	}
@@ -49,7 +54,7 @@ func (r *reservation) uncharge(size int) { r.usedBytes -= int64(size) }
 
 // reserveHeadroom makes sure that size bytes are reserved beyond those in use.
 func (r *reservation) reserveHeadroom(size int) error {
-	shortfall := r.usedBytes + int64(size) - r.reservedBytes
+	shortfall := r.getAccountedBytes() + int64(size) - r.reservedBytes
 	if shortfall <= 0 {
 		return nil
 	}
@@ -78,5 +83,5 @@ func (r *reservation) checkRoomForResponse(size int64) error {
 
 func (r *reservation) release() {
 	r.budget.GetShare(r.class).Release(r.reservedBytes)
-	r.usedBytes, r.reservedBytes = 0, 0
+	r.usedBytes, r.reservedBytes, r.exemptBytes = 0, 0, 0
 }

@@ -138,11 +138,11 @@ func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequ
 	response := &lagboundv1.SearchResponse{}
 	response.MissingShards, err = session.runOnAvailableShards(ctx, &ranking.Selection,
 		func(ctx context.Context, assignments []routing.Assignment) error {
-			usedBytes := session.memory.usedBytes
+			usedBytes, exemptBytes := session.memory.usedBytes, session.memory.exemptBytes
 			if err := collector.collect(ctx, assignments); !errors.Is(err, errUnranked) {
 				return err
 			}
-			session.memory.uncharge(int(session.memory.usedBytes - usedBytes))
+			session.memory.usedBytes, session.memory.exemptBytes = usedBytes, exemptBytes
 			collector = session.newSearchCollector(ranking.copyAsExact(), message.WithEmbedding)
 			return collector.collect(ctx, assignments)
 		})

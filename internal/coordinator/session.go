@@ -120,7 +120,7 @@ func (s *session) runCovers(
 	}
 	var missingRanges []record.Range
 	for ; ; assignments = getCover() {
-		s.failures, s.memory.usedBytes = nil, 0
+		s.failures, s.memory.usedBytes, s.memory.exemptBytes = nil, 0, 0
 		err := fanOut.run(ctx, len(assignments), isBatched, func() error { return run(ctx, assignments) })
 		if err == nil {
 			return s.missing.listIDs(ctx, missingRanges, len(ranges) > 0)

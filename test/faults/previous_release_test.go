@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -49,4 +50,24 @@ func TestPreviousReleaseRefusesWhatItWouldDrop(t *testing.T) {
 		&lagboundv1.CreatePurgeRequest{Filter: client.Filter{"seller": {NotIn: other, Exists: new(false)}}})
 	require.Equal(t, codes.InvalidArgument, status.Code(err), "a purge from a generated stub")
 	c.ReadAllKeys()
+}
+
+func TestInitBeforeAnUpgradeRefusesNewFields(t *testing.T) {
+	currentBinary := prepareUpgrade(t)
+	t.Parallel()
+	c := startCluster(t, clusterConfig{binary: *previousBinary})
+	connection := c.newGoClient()
+	for _, request := range []*lagboundv1.InitRequest{{UnindexedFields: []string{"seller"}}, {ExpectedRecordCounts: []uint64{1}}} {
+		request.Schema = &lagboundv1.Schema{Dimensions: uint32(checker.Dimensions)}
+		_, err := connection.Init(t.Context(), request)
+		require.ErrorContains(t, err, lagboundv1.InitReleaseKey)
+		require.Empty(t, request.Schema.Fields, "the caller's schema")
+	}
+	// The restore command repeats its Init without those fields.
+	directory := t.TempDir()
+	for _, command := range []string{"backup", "restore"} {
+		output, err := exec.CommandContext(t.Context(), currentBinary, command, directory,
+			"--endpoints", c.processes.GetEndpoints()[0]).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
 }

@@ -12,6 +12,10 @@ const (
 	ReleaseKey = "$requires_release_0.4.0"
 )
 
+// InitReleaseKey is ignored among the schema's fields in an InitRequest. A node of a release before 0.5.0 refuses it,
+// so it guards UnindexedFields and ExpectedRecordCounts, which such a node would drop.
+const InitReleaseKey = "$requires_release_0.5.0"
+
 // IsReservedKey reports whether name is one of the keys above.
 func IsReservedKey(name string) bool { return name == IDKey || name == OrKey || name == ReleaseKey }
 

@@ -21,3 +21,13 @@ func (f Fields) MeasureMessageOverhead() int {
 	}
 	return fieldBytes*max(0, fieldCount-includedFieldCount) + f.MeasureListOverhead()
 }
+
+// MeasureNames returns the total length of the names that schema gives the fields in f. An encoded message repeats them.
+func (f Fields) MeasureNames(schema *Schema) (size int) {
+	for id := range f.All() {
+		if int(id) < len(schema.Fields) {
+			size += len(schema.Fields[id].Name)
+		}
+	}
+	return size
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/control/placement"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -27,6 +28,24 @@ type liveness struct {
 	// downtimes has an entry for every member, which is 0 if it is live.
 	downtimes      map[transport.NodeID]time.Duration
 	stableDuration time.Duration
+	// unreadySince has an entry for each node that the last plan found unready.
+	unreadySince map[placement.NodeID]time.Time
+}
+
+// runPlanner calls model.Plan with the time for which each node has been unready.
+func (l *liveness) runPlanner(model *placement.Cluster) {
+	for i, node := range model.Nodes {
+		if since, isUnready := l.unreadySince[node.ID]; isUnready {
+			model.Nodes[i].UnreadyDuration = l.lastPoll.Sub(since)
+		}
+	}
+	model.Plan()
+	l.unreadySince = map[placement.NodeID]time.Time{}
+	for _, node := range model.Nodes {
+		if node.IsUnready {
+			l.unreadySince[node.ID] = l.lastPoll.Add(-node.UnreadyDuration)
+		}
+	}
 }
 
 // recordPoll counts at most maxStep since the previous poll, so that a pause of
@@ -115,7 +134,7 @@ func (m *Manager) runControlStep(observed *liveness) {
 		model := newModel(state, reports, func(id transport.NodeID) time.Duration { return observed.downtimes[id] })
 		model.ReplaceAfter = m.config.ReplaceAfter
 		model.Stable = observed.stableDuration >= stablePollCount*m.config.PollInterval
-		model.Plan()
+		observed.runPlanner(model)
 		state.applyModel(model)
 		return nil
 	})

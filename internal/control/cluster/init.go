@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -83,7 +84,8 @@ func parseSchema(message *lagboundv1.Schema) (*record.Schema, error) {
 	if err != nil {
 		return nil, err
 	}
-	fieldTypes := message.GetFields()
+	fieldTypes := maps.Clone(message.GetFields())
+	delete(fieldTypes, lagboundv1.InitReleaseKey)
 	if len(fieldTypes) == 0 {
 		fieldTypes = record.DefaultFieldTypes
 	}

@@ -55,6 +55,10 @@ type Node struct {
 	MayDiscardSplit bool
 	// Copyset is assigned by Plan. 0 means none.
 	Copyset int
+	// IsUnready is set by Plan if one of the node's replicas does not vote or serve.
+	// UnreadyDuration is how long ago the current series of plans that set it began.
+	IsUnready       bool
+	UnreadyDuration time.Duration
 }
 
 func (n *Node) isLive() bool { return n != nil && n.Downtime == 0 }
@@ -146,6 +150,9 @@ func (c *Cluster) Plan() {
 		}
 	}
 	p.balanceLeaders()
+	for id, node := range p.nodesByID {
+		node.IsUnready = p.usage[id].isUnready
+	}
 }
 
 // PlaceInitially gives a Target to every shard of a new cluster, which must have

@@ -1,6 +1,12 @@
 package placement
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
+
+// maxReadinessWait bounds how long moves wait for one node, which may be stalled for a cause that no report shows.
+const maxReadinessWait = 15 * time.Minute
 
 // addReadiness records whether the node with the given id, which holds shard or is about to, fails /readyz for it.
 func (p *planner) addReadiness(shard *Shard, id NodeID) {
@@ -10,8 +16,14 @@ func (p *planner) addReadiness(shard *Shard, id NodeID) {
 	}
 	node, nodeUsage := p.nodesByID[id], p.usage[id]
 	nodeUsage.isUnready = true
-	if shard.IsLeaderless || !p.hasQuorum(shard) || !isVoter && node.lacksRoomFor(shard) ||
-		slices.Contains(slices.Concat(shard.Blocked, shard.Fenced, shard.Diverged), id) {
+	// A voter with a full disk may refuse entries, so a change of the members cannot count on it.
+	fullVoters := listMatches(shard.Voters, func(voter NodeID) bool {
+		holder := p.nodesByID[voter]
+		return holder.isLive() && holder.HasDiskReport && holder.SpareDiskBytes == 0
+	})
+	if shard.IsLeaderless || 2*p.countLiveVoters(shard, fullVoters...) <= len(shard.Voters) ||
+		!isVoter && node.lacksRoomFor(shard) || node.UnreadyDuration >= maxReadinessWait ||
+		slices.Contains(slices.Concat(shard.Blocked, shard.Fenced, shard.Diverged, fullVoters), id) {
 		nodeUsage.isStalled = true
 	}
 }

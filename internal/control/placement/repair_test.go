@@ -252,3 +252,22 @@ func TestRepairDoesNotWaitForNodesThatCannotBecomeReady(t *testing.T) {
 	s.Plan()
 	require.False(t, slices.ContainsFunc(s.Shards, func(shard Shard) bool { return slices.Contains(shard.Target, 1) }))
 }
+
+func TestRepairDoesNotWaitForAVoterWithAFullDisk(t *testing.T) {
+	const lostID, fullID = 5, 4
+	s := newSimulation(t, 1, nil, 5, 3).initialize(3, 1000)
+	s.findNode(lostID).Downtime = time.Hour
+	s.findNode(fullID).Full, s.findNode(fullID).HasDiskReport = true, true
+	// Nodes 1 and 2 are the destinations of repairs that cannot commit without the full node.
+	for i, layout := range []struct{ voters, target []NodeID }{
+		{voters: []NodeID{3, fullID, lostID}, target: []NodeID{3, fullID, 1}},
+		{voters: []NodeID{3, fullID, lostID}, target: []NodeID{3, fullID, 2}},
+		{voters: []NodeID{1, 2, lostID}, target: []NodeID{1, 2, lostID}},
+	} {
+		s.Shards[i].Voters, s.Shards[i].Target = layout.voters, layout.target
+		s.Shards[i].Serving = excludeNode(layout.voters, lostID)
+	}
+	s.Shards[0].Serving = []NodeID{3}
+	s.Plan()
+	require.ElementsMatch(t, []NodeID{1, 2, 3}, s.Shards[2].Target)
+}
