@@ -3,6 +3,7 @@ package operations
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -26,7 +27,14 @@ func requireReplacement(t *testing.T, lost []*localcluster.Node) {
 
 func TestPausedLostNodesAcceptTheInvitationOfAMovedSurvivor(t *testing.T) {
 	t.Parallel()
-	for name, movesFirst := range map[string]bool{"move before the recovery": true, "move after the recovery": false} {
+	for name, scenario := range map[string]struct {
+		movesFirst bool
+		joinHost   string
+	}{
+		"move before the recovery": {true, "127.0.0.1"},
+		"move after the recovery":  {false, "127.0.0.1"},
+		"host names in --join":     {true, "localhost"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, localcluster.Config{NodeCount: 3})
@@ -34,16 +42,17 @@ func TestPausedLostNodesAcceptTheInvitationOfAMovedSurvivor(t *testing.T) {
 			c.requireHealthy(10)
 			moved, lost := newCluster(t, localcluster.Config{NodeCount: 1}).nodes[0], c.nodes[1:]
 			moved.DataDirectory = c.nodes[0].DataDirectory
-			moved.Arguments = []string{"--join", lost[0].PeerAddress + "," + lost[1].PeerAddress}
+			join := lost[0].PeerAddress + "," + lost[1].PeerAddress
+			moved.Arguments = []string{"--join", strings.ReplaceAll(join, "127.0.0.1", scenario.joinHost)}
 			for _, node := range lost {
 				require.NoError(t, node.Signal(syscall.SIGSTOP))
 			}
-			if !movesFirst {
+			if !scenario.movesFirst {
 				c.recoverWithout(c.nodes[0], lost...)
 			}
 			c.nodes[0].Kill()
 			require.NoError(t, moved.Start())
-			if movesFirst {
+			if scenario.movesFirst {
 				c.recoverWithout(moved, lost...)
 			}
 			waitForLog(t, moved, "has a new incarnation")

@@ -83,19 +83,24 @@ func (m *Manager) isMemberAddress(state *State, address string, running Node) bo
 			return member.PeerAddress == running.PeerAddress && member.Name == running.Name
 		})
 	}
-	aliases := m.listAddressAliases(address)
-	isAlias := func(other string) bool { return slices.Contains(aliases, other) }
 	var advertised []string
 	for _, member := range state.Nodes {
 		advertised = append(advertised, member.PeerAddress)
 	}
-	if slices.ContainsFunc(advertised, isAlias) {
+	return m.containsAlias(advertised, address)
+}
+
+// containsAlias reports whether address equals one of addresses, once the host names of both are resolved.
+func (m *Manager) containsAlias(addresses []string, address string) bool {
+	aliases := m.listAddressAliases(address)
+	isAlias := func(other string) bool { return slices.Contains(aliases, other) }
+	if slices.ContainsFunc(addresses, isAlias) {
 		return true
 	}
-	matches, _ := callInParallel(m.lifetime, callTimeout, advertised, func(_ context.Context, other string) (bool, error) {
+	matches, _ := callInParallel(m.lifetime, callTimeout, addresses, func(_ context.Context, other string) (bool, error) {
 		return slices.ContainsFunc(m.listAddressAliases(other), isAlias), nil
 	})
-	return slices.ContainsFunc(advertised, func(other string) bool { return matches[other] })
+	return slices.ContainsFunc(addresses, func(other string) bool { return matches[other] })
 }
 
 // listAddressAliases returns address, and the addresses to which its host name resolves.

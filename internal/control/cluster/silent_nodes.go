@@ -76,8 +76,7 @@ func (m *Manager) checkSilent(ctx context.Context, node *Node) bool {
 	if m.config.Transport.GetAddress(node.ID) != "" {
 		return true
 	}
-	isSeed := func(address string) bool { return slices.Contains(m.listSeeds(), address) }
-	if !slices.ContainsFunc(m.listAddressAliases(node.PeerAddress), isSeed) {
+	if !m.containsAlias(m.listSeeds(), node.PeerAddress) {
 		return false
 	}
 	running, _ := m.inspectAddress(ctx, node.PeerAddress) // A failed call gives the ID 0.
