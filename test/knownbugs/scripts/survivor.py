@@ -1,0 +1,24 @@
+"""Runs n0 at a new address, and recovers it without n1 and n2."""
+
+import subprocess
+
+from cluster import Cluster
+from support import wait_until
+
+SURVIVOR_INDEX = 3
+
+
+def start_survivor(cluster: Cluster, join_indexes: list[int]) -> None:
+    arguments = [cluster.binary, "node", "--name", "n0", "--data-dir", f"{cluster.directory}/n0"]
+    arguments += ["--memory-limit", "128MiB", "--join", ",".join(cluster.get_address(i, 2) for i in join_indexes)]
+    for offset, flag in enumerate(["--http-addr", "--grpc-addr", "--peer-addr"]):
+        arguments += [flag, cluster.get_address(SURVIVOR_INDEX, offset)]
+    with open(f"{cluster.directory}/n0.log", "ab") as log:
+        cluster.processes[SURVIVOR_INDEX] = subprocess.Popen(arguments, stdout=log, stderr=log)
+    assert wait_until(lambda: "nodes" in cluster.get_status(SURVIVOR_INDEX), 60), "n0 does not answer"
+
+
+def recover_survivor(cluster: Cluster) -> None:
+    endpoint = cluster.get_address(SURVIVOR_INDEX, 1)
+    command = [cluster.binary, "recover", "n1", "n2", "--accept-data-loss", "--endpoints", endpoint]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
