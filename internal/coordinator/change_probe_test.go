@@ -62,3 +62,27 @@ func TestFeedCallWithoutACursorAsksAnUnavailableShardInOnePass(t *testing.T) {
 		}
 	})
 }
+
+func TestFullPageBoundsItsConcurrentProbes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const shardCount, freeSlotCount = 100, 16
+		f := newFixture(t, shardCount)
+		shards := f.router.GetTable().Shards
+		var activeCount atomic.Int64
+		request := f.openFeed(func(_ context.Context, request *peerpb.ScanChangesRequest) bool {
+			defer activeCount.Add(-1)
+			// Too many concurrent calls overload the node.
+			isOverLimit := activeCount.Add(1) > changeWaveSize+freeSlotCount
+			time.Sleep(time.Millisecond)
+			return isOverLimit || request.Range.First == shards[shardCount-1].Range.First
+		})
+		require.True(t, f.changeProbeSlots.TryAcquire(maxExtraChangeProbes-freeSlotCount))
+		request.Limit = new(uint32(1))
+		f.changeLog.lastSequence.Add(1)
+		page, err := f.ReadChanges(t.Context(), request)
+		require.NoError(t, err)
+		require.Len(t, page.Changes, 1)
+		require.Equal(t, []uint64{shards[shardCount-1].ID}, page.MissingShards)
+	})
+}

@@ -115,7 +115,7 @@ func (r *changeReader) pollShards(ctx context.Context, deadline time.Time) error
 // splitPositions gives each shard of table its own position. Both halves of a
 // split continue from the sequence of the whole.
 func (r *changeReader) splitPositions(table *routing.Table) {
-	var positions []request.ChangePosition
+	positions := make([]request.ChangePosition, 0, len(table.Shards))
 	for _, position := range r.cursor.Positions {
 		for _, part := range table.SplitRanges(position.Range) {
 			positions = append(positions, request.ChangePosition{Range: part, Sequence: position.Sequence})
@@ -139,14 +139,12 @@ func (r *changeReader) readShards(ctx context.Context, table *routing.Table) err
 	var pages []*peerpb.ScanChangesResponse
 	var failures []*apierror.Error
 	for start, count := 0, 0; start < len(positions); start += count {
-		if count = len(positions) - start; !r.isFull() {
-			count = min(changeWaveSize, count)
-		}
+		count = min(changeWaveSize, len(positions)-start)
 		getIndex := func(i int) int { return (first + start + i) % len(positions) }
 		if len(pages) < count {
 			// A page may be full after any wave, so the probes run ahead only in proportion to the shards read.
 			extraCount := 3 * start
-			if r.request.Cursor == "" {
+			if r.request.Cursor == "" || r.isFull() {
 				extraCount = len(positions)
 			}
 			minCount := count - len(pages)

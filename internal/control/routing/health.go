@@ -116,8 +116,9 @@ func (r *Router) RefreshShard(shard *Shard) {
 
 // WaitUntilUnresponsive returns once node has failed maxFailures consecutive
 // probes, or ctx has ended. It bounds calls whose duration cannot be predicted.
+// Thousands of calls may be slow at once, so they share their probes.
 func (r *Router) WaitUntilUnresponsive(ctx context.Context, node transport.NodeID, maxFailures int) {
-	waitForProbeFailures(ctx, maxFailures, func() bool { return r.fetchReport(ctx, node) })
+	waitForProbeFailures(ctx, maxFailures, func() bool { return r.joinLeaderProbe(ctx, node, 0, nil) })
 }
 
 // CallWhileResponsive runs send, through another member if node answers only there. Its
