@@ -245,6 +245,11 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W37: `changes --json` lost a payload's line breaks](bug-W37-changes-json-loses-line-breaks.md)
 - [W38: paused lost nodes ignored a moved survivor, and served stale reads](bug-W38-paused-lost-nodes-ignore-survivor.md)
 - [W39: an original that had set damaged data aside joined a recovered copy](bug-W39-emptied-original-joins-copy.md)
+- [W40: after a long string, an HTTP batch lost a later string's spaces](bug-W40-batch-drops-white-space.md)
+- [W41: paused lost nodes ignored a moved survivor whose `--join` had host names](bug-W41-host-names-in-join-of-survivor.md)
+- [W42: lost nodes of an earlier release keep serving after `recover` at a new address](bug-W42-old-lost-nodes-ignore-moved-survivor.md)
+- [W43: paused lost nodes keep serving if a moved survivor's `--join` gains them only after `recover`](bug-W43-paused-lost-nodes-ignore-late-join.md)
+- [W44: full feed pages listed available shards as missing](bug-W44-full-page-overloads-its-node.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
 - [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)
@@ -275,6 +280,10 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B29: batches in key order exceeded the lag bound on a node with many shards](bug-B29-key-ordered-batches.md)
 - [B30: queries with a wide filter on a list blocked the builder and the cheap queries](bug-B30-wide-filter-blocks-builder.md)
 - [B31: a backup of records with many fields exceeded the memory limit](bug-B31-backup-pages-exceed-memory.md)
+- [B32: cheap queries waited behind long scans for scan memory](bug-B32-cheap-queries-wait-for-scan-memory.md)
+- [B33: a full node with 1,024 replicas exceeded its memory limit](bug-B33-many-replicas-on-a-full-node.md)
+- [B34: gRPC reads were not charged for field names](bug-B34-field-names-not-charged.md)
+- [B35: feed calls on 1,024 shards took a 128 MiB node to 819 MiB](bug-B35-probe-for-each-slow-call.md)
 - [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
 - [S2: an invalid tokens file made a revoked token valid again](bug-S2-deleted-token-valid-again.md)
 - [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)
@@ -378,6 +387,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H102: writes took the memory of a field that a smaller node had missed](bug-H102-writes-take-the-memory-of-a-missed-field.md)
 - [H103: on 1,024 shards under load, a feed call without a cursor took over 30 s](bug-H103-feed-on-many-shards.md)
 - [H104: after `recover`, `index add` failed until the lost nodes were replaced](bug-H104-index-add-after-recovery.md)
+- [H105: one full disk made the repair of healthy shards wait for ever](bug-H105-repair-waits-for-full-disk.md)
+- [H106: a node with a full disk refused reads of records with many fields](bug-H106-wide-reads-on-full-disk.md)
+- [H107: a lost node that a moved survivor has invited waits for one that it has not](bug-H107-lost-node-awaits-uninvited-node.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
@@ -432,6 +444,10 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R54: one long or misencoded value failed a whole batch (open in part)](bug-R54-one-value-fails-batch.md)
 - [R55: a stopping node sent a `GOAWAY` that raised the last stream ID](bug-R55-goaway-after-final-goaway.md)
 - [R56: a join waited for a hung member that `--join` named by a host name](bug-R56-join-waits-for-a-members-host-name.md)
+- [R57: a change feed call without a cursor answered `CURSOR_EXPIRED`](bug-R57-first-cursor-expires-in-a-recovery.md)
+- [R58: after a retry, `recover` omitted shards that had lost writes](bug-R58-recover-omits-shards-after-a-retry.md)
+- [R59: an HTTP batch with a malformed long string was applied](bug-R59-malformed-long-string.md)
+- [R60: nodes of earlier releases ignored new fields of `Init`](bug-R60-init-fields-ignored.md)
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)
@@ -468,6 +484,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [T4: the runs with bulk records were lightened, and three had no verdict](bug-T4-lightened-bulk-runs.md)
 - [T5: the checker and two tests accepted too much](bug-T5-checker-gaps.md)
 - [T6: the history checker timed out on a valid history](bug-T6-checker-times-out-on-purges.md)
+- [T7: the simulation's commit check skipped a leader, and failed a correct run](bug-T7-commit-check-skipped-a-leader.md)
 - [Lead: an empty or null feed cursor silently started at the present](bug-lead-empty-feed-cursor.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](bug-lead-slow-commit.md)

@@ -34,6 +34,24 @@ The host withheld 38, 6 and 0 CPU seconds from the runs of 0.4.0, and 64, 1 and 
 
 Single writes lose a fifth of their throughput, presumably to the second sync. Batches at 64 dimensions are 5-7% slower in each pair of runs.
 
+## Throughput, at ba69494e
+
+The same commands. The host withheld 25, 2 and 3 CPU seconds from the runs of 0.4.0, and 4, 2 and 2 from the others. No run had a violation.
+
+| load | 0.4.0 | ba69494e |
+|---|---|---|
+| Loading 500,000 records of 64 dimensions | 55, 71, 67 | 53, 56, 57 |
+| Then `churn` | 98, 117, 120 | 111, 120, 122 |
+| Loading 100,000 records of 768 dimensions | 30, 29, 32 | 20, 22, 21 |
+| Then `churn` | 53, 60, 60 | 58, 60, 60 |
+| Single writes from 16 clients, for 6 s | 5.3, 5.5, 5.6 | 4.1, 4.3, 4.4 |
+
+## Faults, at ba69494e
+
+`lagbound bench --nodes 3 --mix churn --duration 30s --purge-fraction 0.08 --purge-start 5s --kill n2@15s`, with 1,000,000 records.
+All six runs counted, without a violation or a refusal. The nodes took 597, 556 and 572 CPU seconds with 0.4.0, and 570, 526 and 568 with ba69494e.
+The highest RSS was 382 and 383 MiB, and the highest lag 93 and 34 ms.
+
 ## Faults, at b4ac733
 
 `lagbound bench --nodes 3 --mix churn --duration 30s --purge-fraction 0.08 --purge-start 5s --kill n2@15s`, with 1,000,000 records, before the fixes of admission.
