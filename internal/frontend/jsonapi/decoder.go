@@ -194,7 +194,10 @@ func (d *decoder) skipTo(depth int) error {
 		}
 		if last := len(outerStackBytes) - 1; d.tokens.StackDepth() > startDepth {
 			outerStackBytes = append(outerStackBytes, d.source.stackBytes)
-			d.source.stackBytes += stackLevelBytes + previousTokenBytes
+			d.source.stackBytes += stackLevelBytes
+			if parentKind, _ := d.tokens.StackIndex(startDepth); parentKind == '{' {
+				d.source.stackBytes += previousTokenBytes
+			}
 		} else if d.tokens.StackDepth() < startDepth && last >= 0 {
 			outerStackBytes, d.source.stackBytes = outerStackBytes[:last], outerStackBytes[last]
 		}

@@ -15,6 +15,7 @@ func TestLongValueFailsOnlyItsOperation(t *testing.T) {
 	members := []string{
 		`"payload":` + text, `"payload":{"a":[` + text + `,1]}`, `"fields":{"a":` + text + `}`, `"fields":{"a":[` + text + `]}`,
 		`"fields":{` + text + `:1}`, text + `:1`, `"unknown":[` + text + `]`, `"if_version":` + text,
+		`"payload":[` + text + `,{"a":` + text + `}]`, `"payload":[` + text + `,[` + text + `]]`,
 		`"embedding":[` + strings.Repeat("0.12345,", valueBytes/8) + `1]`,
 	}
 	// The tokenizer is interrupted at each byte of the pattern.
