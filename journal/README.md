@@ -127,6 +127,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Review of the storage code and of index compaction](review-storage.md)
 - [Recorded and suspected faults without a test](open-suspicions.md)
 - [Leads on lag and memory that did not reproduce](lag-leads.md)
+- [A scrape under overload](scrape-under-overload.md)
+- [Two leads that did not reproduce: EIO in a compaction, and a stale schema](leads-result-compaction-and-stale-schema.md)
 - [What the fixes after 0.4.0 cost together](cost-of-fixes.md)
 
 ## Bugs

@@ -5,7 +5,6 @@ Model testers collected these from the documents, the journal and the code of 0.
 
 | id | fault | evidence |
 |---|---|---|
-| K13 | `recover` still refuses survivors that missed a split in [three cases](bug-K13-recover-after-a-missed-split.md). [Its other part](bug-K13-lost-majority-returns-alone.md) has a script. | stated |
 | K16 | A discarded 60-node run reported stale versions. The driver was blamed, without proof. It did not repeat on 15 to 20 nodes. | observed once |
 | K28 | Two destinations of a repair vanished in a run with 20,000,000 records per node. Memory exhaustion is not excluded: see B8 and H3. | observed once |
 
