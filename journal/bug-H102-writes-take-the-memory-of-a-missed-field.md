@@ -14,3 +14,6 @@ so they also apply if that peer leads. The same runs admitted no more records, a
 
 **Cost.** While a ready field does not fit a smaller node, its shards refuse creates and new keywords, as they did while it was down. Deletes or `index drop` end that.
 `NodeReport` gains `complete_fields`. A node of an earlier release sends none, and is limited only by its own report.
+
+**Limit.** With one node of 0.3.0 or 0.4.0 among the two that ran, 101,442 and 93,148 records were admitted while the smaller node was down,
+against 76,560 with this release alone. Its backfill then waited for 7 MB. The protection is complete only once every node is upgraded.

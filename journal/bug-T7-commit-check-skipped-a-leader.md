@@ -21,3 +21,7 @@ The planted violation made n1's new replica report a term that was one too low a
 | After | passes | fails at index 31 |
 
 **Cost.** None in the product.
+
+**Review.** A model tester who did not write the change found the check at least as strict. The exemption starts and ends at the same
+points as before, and now also needs the old node ID, so every call that was checked still is. No comparison, limit, workload or seed changed.
+A new ID counts from the node's `started` log line, so its calls before that line stay exempt. Seeds 40 to 47 passed. The planted violation was not repeated.
