@@ -18,6 +18,8 @@ type inspection struct {
 	// clusterID is 0 if the node is in no cluster. state is nil then, and for a node of release 0.3.0.
 	clusterID uint64
 	state     *encodedState
+	// incarnationID is 0 if the node is in no cluster, or runs release 0.3.0 or 0.4.0.
+	incarnationID uint64
 	// address is where the node was reached, and seeds are the addresses of its --join.
 	address string
 	seeds   []string
@@ -42,7 +44,7 @@ func (m *Manager) inspectAddressSince(ctx context.Context, address string, state
 	response, err := m.getAnonymousClient(address).Discover(ctx, &peerpb.DiscoverRequest{StateVersion: stateVersion})
 	result := inspection{
 		node: newNode(response.GetNode()), clusterID: response.GetClusterId(), address: address, seeds: response.GetPeerAddresses(),
-		silentIDs: convertIDs[transport.NodeID](response.GetSilentNodes()),
+		silentIDs: convertIDs[transport.NodeID](response.GetSilentNodes()), incarnationID: response.GetIncarnationId(),
 	}
 	if len(response.GetState()) > 0 {
 		result.state, err = decodeState(response.State)

@@ -173,7 +173,7 @@ func (m *Manager) Start(host *host.Host) error {
 	m.isStarted.Store(true)
 	for _, loop := range []func(){
 		m.runRegisterLoop, m.runTargetLoop, m.runDiscoveryLoop, m.runDescriptorLoop, m.runPublishLoop, m.runControlLoop,
-		m.runReservationLoop,
+		m.runReservationLoop, m.runOutdatedLostNodeLoop,
 	} {
 		m.loops.Go(loop)
 	}

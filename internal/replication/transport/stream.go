@@ -178,6 +178,11 @@ func (t *Transport) OpenStream(ctx context.Context, node NodeID, name string) (*
 	return t.dialStream(ctx, address, t.encodeIdentity(node), name)
 }
 
+// OpenAnonymousStream is OpenStream for a node of any incarnation at address. The node does not learn this one's address.
+func (t *Transport) OpenAnonymousStream(ctx context.Context, node NodeID, address, name string) (*Stream, error) {
+	return t.dialStream(ctx, address, identity{sender: t.config.NodeID, recipient: node}.encode(), name)
+}
+
 func (t *Transport) dialStream(ctx context.Context, address, header, name string) (*Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()

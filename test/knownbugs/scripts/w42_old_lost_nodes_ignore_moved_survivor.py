@@ -1,4 +1,4 @@
-"""Lost nodes of an earlier release keep serving after the survivor was upgraded and recovered at a new address.
+"""Lost nodes of an earlier release keep serving if the --join of a moved survivor gains them only after recover.
 
 Needs LAGBOUND_PREVIOUS_BINARY. --control upgrades the lost nodes before they return."""
 
@@ -22,11 +22,13 @@ def run_scenario() -> tuple[bool, str]:
         for index in range(3):
             cluster.stop_node(index)
         cluster.binary = binary
-        start_survivor(cluster, [1, 2, SURVIVOR_INDEX])
+        start_survivor(cluster, [SURVIVOR_INDEX])
         recover_survivor(cluster)
         write_all(cluster, [{"op": "delete", "id": "sold"}], SURVIVOR_INDEX)
         log = Path(cluster.directory, "n0.log")
         assert wait_until(lambda: "has a new incarnation" in log.read_text(), 60), "n0 has no new incarnation"
+        cluster.stop_node(SURVIVOR_INDEX)
+        start_survivor(cluster, [1, 2, SURVIVOR_INDEX])
         cluster.binary = binary if "--control" in sys.argv else previous_binary
         cluster.node_count = SURVIVOR_INDEX + 1  # Adds the survivor to --join.
         for index in (1, 2):
