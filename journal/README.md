@@ -450,6 +450,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R58: after a retry, `recover` omitted shards that had lost writes](bug-R58-recover-omits-shards-after-a-retry.md)
 - [R59: an HTTP batch with a malformed long string was applied](bug-R59-malformed-long-string.md)
 - [R60: nodes of earlier releases ignored new fields of `Init`](bug-R60-init-fields-ignored.md)
+- [R61: two long strings in nested JSON arrays failed a whole HTTP batch](bug-R61-array-element-counted-as-key.md)
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)
