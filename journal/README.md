@@ -252,6 +252,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W42: lost nodes of an earlier release keep serving after `recover` at a new address](bug-W42-old-lost-nodes-ignore-moved-survivor.md)
 - [W43: paused lost nodes keep serving if a moved survivor's `--join` gains them only after `recover`](bug-W43-paused-lost-nodes-ignore-late-join.md)
 - [W44: full feed pages listed available shards as missing](bug-W44-full-page-overloads-its-node.md)
+- [W45: lost nodes keep serving if they return after each has a replacement](bug-W45-replaced-lost-nodes-keep-serving.md)
+- [W46: the fix of H107 made originals join a recovered copy whose `--join` named one of them](bug-W46-originals-join-recovered-copy.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
 - [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)
@@ -392,6 +394,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H105: one full disk made the repair of healthy shards wait for ever](bug-H105-repair-waits-for-full-disk.md)
 - [H106: a node with a full disk refused reads of records with many fields](bug-H106-wide-reads-on-full-disk.md)
 - [H107: a lost node that a moved survivor has invited waits for one that it has not](bug-H107-lost-node-awaits-uninvited-node.md)
+- [H108: a damaged lost node does not join a moved survivor whose `--join` gained it only after `recover`](bug-H108-damaged-lost-node-refuses-late-join.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)

@@ -20,6 +20,8 @@ It then sends the node that node's own metadata, one version later and with the 
 
 **Cost.** A moved survivor inspects up to three addresses of its `--join` each second, unless they are members' recorded addresses. No group commits the metadata that it sends.
 A copy that is recovered with unreachable originals in its `--join` counts as their survivor, as in 0.4.0, unless a check fails. Each survivor checks only its own stamp.
+A tester showed this with five nodes of 0.4.0 and copies of n0 and n1, of whose originals only n1 had run since. The copy of n0 retired the other three, which current nodes refused.
+The known issue L75 includes that case.
 
 **Open remainder.** A lost node of an earlier release still keeps serving if the survivor's `--join` lacked it during `recover`, which the documented procedure excludes.
 The survivor cannot tell it from an original that ran through the recovery of a copy, as in [L75](bug-L75-recovered-copy-invites-originals.md).

@@ -86,23 +86,6 @@ func TestLostNodesJoinAMovedSurvivorWhoseJoinNamesThemOnlyAfterTheRecovery(t *te
 	requireReplacement(t, lost)
 }
 
-func TestLostNodesJoinAMovedSurvivorWhoseJoinNamesOnlyOneOfThem(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, localcluster.Config{NodeCount: 3})
-	c.putRecords("a", 10)
-	c.requireHealthy(10)
-	c.Kill()
-	moved, named, unnamed := newCluster(t, localcluster.Config{NodeCount: 1}).nodes[0], c.nodes[1], c.nodes[2]
-	moved.DataDirectory, moved.Arguments = c.nodes[0].DataDirectory, []string{"--join", named.PeerAddress}
-	require.NoError(t, moved.Start())
-	c.recoverWithout(moved, named, unnamed)
-	waitForLog(t, moved, "has a new incarnation")
-	require.NoError(t, unnamed.Start())
-	waitForLog(t, unnamed, "a peer address did not answer")
-	require.NoError(t, named.Start())
-	requireReplacement(t, c.nodes[1:])
-}
-
 func TestEmptiedOriginalRefusesTheInvitationOfARecoveredCopy(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 3})

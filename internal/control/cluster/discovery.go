@@ -270,11 +270,6 @@ func (m *Manager) runDiscoveryLoop() {
 }
 
 func (m *Manager) seekCluster(round int) error {
-	if inviter := m.addresses.inviter.Load(); inviter != nil && m.prefersInviter(*inviter) {
-		m.addresses.inviter.CompareAndSwap(inviter, nil)
-		m.joinCluster(*inviter)
-		return nil
-	}
 	member := m.addresses.swapMember("")
 	if member == "" {
 		member = m.takeInvitation()

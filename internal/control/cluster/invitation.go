@@ -76,28 +76,6 @@ func (m *Manager) isLostNodeOf(survivor inspection) bool {
 	})
 }
 
-// prefersInviter reports whether this node has set its data aside for a recovery in which inviter called it,
-// and Config.Join leads to a lost node, and otherwise only to empty nodes and the incarnation of inviter.
-func (m *Manager) prefersInviter(inviter string) bool {
-	if m.config.WasGivenUp == nil {
-		return false
-	}
-	survivor, _ := m.inspectAddress(m.lifetime, inviter) // The next round asks again.
-	if survivor.state == nil || !slices.ContainsFunc(survivor.silentIDs, m.config.WasGivenUp) || !m.isLostNodeOf(survivor) {
-		return false
-	}
-	seeds, _ := callInParallel(m.lifetime, callTimeout, m.listSeeds(), m.inspectAddress)
-	hasLostSeed := false
-	for _, seed := range seeds {
-		if slices.Contains(survivor.state.LostNodes, seed.node.ID) {
-			hasLostSeed = true
-		} else if seed.clusterID != 0 && seed.incarnationID != survivor.incarnationID {
-			return false
-		}
-	}
-	return hasLostSeed
-}
-
 // isMemberAddress reports whether address leads to a member or its replacement. running answered there, or is zero.
 func (m *Manager) isMemberAddress(state *State, address string, running Node) bool {
 	if running.ID != 0 {

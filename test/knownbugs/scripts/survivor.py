@@ -8,13 +8,18 @@ from support import wait_until
 SURVIVOR_INDEX = 3
 
 
-def start_survivor(cluster: Cluster, join_indexes: list[int]) -> None:
-    arguments = [cluster.binary, "node", "--name", "n0", "--data-dir", f"{cluster.directory}/n0"]
+def start_node_at(cluster: Cluster, index: int, name: str, directory_name: str, join_indexes: list[int]) -> None:
+    """Starts the node called name at the addresses of index."""
+    arguments = [cluster.binary, "node", "--name", name, "--data-dir", f"{cluster.directory}/{directory_name}"]
     arguments += ["--memory-limit", "128MiB", "--join", ",".join(cluster.get_address(i, 2) for i in join_indexes)]
     for offset, flag in enumerate(["--http-addr", "--grpc-addr", "--peer-addr"]):
-        arguments += [flag, cluster.get_address(SURVIVOR_INDEX, offset)]
-    with open(f"{cluster.directory}/n0.log", "ab") as log:
-        cluster.processes[SURVIVOR_INDEX] = subprocess.Popen(arguments, stdout=log, stderr=log)
+        arguments += [flag, cluster.get_address(index, offset)]
+    with open(f"{cluster.directory}/{directory_name}.log", "ab") as log:
+        cluster.processes[index] = subprocess.Popen(arguments, stdout=log, stderr=log)
+
+
+def start_survivor(cluster: Cluster, join_indexes: list[int]) -> None:
+    start_node_at(cluster, SURVIVOR_INDEX, "n0", "n0", join_indexes)
     assert wait_until(lambda: "nodes" in cluster.get_status(SURVIVOR_INDEX), 60), "n0 does not answer"
 
 
