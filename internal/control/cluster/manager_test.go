@@ -26,8 +26,8 @@ func incrementPurgeID(state *State) error {
 }
 
 // This test uses the real clock. Its writers never wait for a timer, so a simulated clock would not advance.
+// It is not parallel, because simulated tests never idle, and under -race all tests share one processor.
 func TestUpdatesApplyOnceAcrossLeaderCrashes(t *testing.T) {
-	t.Parallel()
 	c := newTestCluster(t, 7).initialize()
 	var writers sync.WaitGroup
 	var isStopped atomic.Bool

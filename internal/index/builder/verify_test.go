@@ -101,7 +101,7 @@ func TestVerifyCountsDamageBesideUnindexedChanges(t *testing.T) {
 	}
 	node.applyInBatches(puts)
 	node.waitUntilIndexed()
-	require.NoError(t, node.builder.ReadIndex(0, func(x *index.Index) error { return x.Apply(damage) }))
+	require.NoError(t, node.builder.ApplyToIndex(damage))
 
 	// The feed does not learn of this commit, so it stays unindexed.
 	puts = nil

@@ -27,6 +27,8 @@ if __name__ == "__main__":
     with Cluster(sys.argv[1], BASE_PORT, node_count=1, memory_mib=2048, init_flags=flags) as cluster:
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(write_batch, range(0, RECORD_COUNT, BATCH_SIZE)))
+            # A start does not count the last writes, which only the Raft log has. These add no records.
+            list(pool.map(write_batch, range(0, RECORD_COUNT // 4, BATCH_SIZE)))
         cluster.stop_node(0)
         cluster.memory_mib = 256 if "--control" in sys.argv else 128
         cluster.start_node(0)
