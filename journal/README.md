@@ -208,6 +208,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L73: `restore --abort` left the backup's expiry schedule](bug-L73-abort-keeps-schedule.md)
 - [L74: lost nodes that had elected a leader ignored a moved survivor, and kept serving](bug-L74-lost-leader-ignores-invitation.md)
 - [L75: the invitation of a recovered copy made its originals set their data aside](bug-L75-recovered-copy-invites-originals.md)
+- [L76: DuckDB's null partition overwrites a field with the text `NULL`](bug-L76-null-partition-becomes-keyword.md)
+- [L77: the Python client drops fields of a dataclass payload](bug-L77-python-drops-dataclass-fields.md)
+- [L78: a restarted recovered copy retires the originals, although its own original ran after the copy](bug-L78-restarted-copy-retires-originals.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
@@ -254,6 +257,10 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W44: full feed pages listed available shards as missing](bug-W44-full-page-overloads-its-node.md)
 - [W45: lost nodes keep serving if they return after each has a replacement](bug-W45-replaced-lost-nodes-keep-serving.md)
 - [W46: the fix of H107 made originals join a recovered copy whose `--join` named one of them](bug-W46-originals-join-recovered-copy.md)
+- [W47: a float in a partition's path becomes a keyword](bug-W47-partition-float-becomes-keyword.md)
+- [W48: the Python client stores a wrong `datetime.time`](bug-W48-python-stores-wrong-time.md)
+- [W49: import trims Unicode spaces from unquoted list elements](bug-W49-list-element-loses-unicode-space.md)
+- [W50: a query far from tightly grouped records has a recall@10 of 0.6](bug-W50-distant-query-loses-recall.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
 - [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)
@@ -279,6 +286,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B22: during an outage a Go `Batcher` exceeded `MaxPendingBytes`](bug-B22-batcher-memory-during-outage.md)
 - [B23: the goroutines of index queries were in no budget](bug-B23-index-query-goroutines.md)
 - [B24: gRPC calls take memory before their admission (open)](bug-B24-grpc-calls-before-admission.md)
+- [B36: embeddings with an offset exceed the lag bound after cheap embeddings](bug-B36-costly-embeddings-exceed-lag-bound.md)
 - [B27: a restore into 1,024 shards exceeded the memory limit, and stored nothing](bug-B27-probe-for-each-shard.md)
 - [B28: leaders admitted keywords that a smaller voter that was down could not hold](bug-B28-keywords-beyond-a-down-voter.md)
 - [B29: batches in key order exceeded the lag bound on a node with many shards](bug-B29-key-ordered-batches.md)
@@ -491,6 +499,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [T5: the checker and two tests accepted too much](bug-T5-checker-gaps.md)
 - [T6: the history checker timed out on a valid history](bug-T6-checker-times-out-on-purges.md)
 - [T7: the simulation's commit check skipped a leader, and failed a correct run](bug-T7-commit-check-skipped-a-leader.md)
+- [T8: three tests failed now and then](bug-T8-three-intermittent-tests.md)
 - [Lead: an empty or null feed cursor silently started at the present](bug-lead-empty-feed-cursor.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](bug-lead-slow-commit.md)

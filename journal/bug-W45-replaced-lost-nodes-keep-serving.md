@@ -4,6 +4,7 @@
 
 **How it showed.** n0 was recovered at a new address, with n1 and n2 in its `--join`. Both were replaced at other addresses. The old n1 and n2 then resumed or restarted,
 with a `--join` that did not name the survivor. They became ready, and returned 404 for a record that n0 had acknowledged. Without replacements, they set their data aside.
+One run showed the same after the lost nodes were decommissioned.
 
 **Cause.** A member sends invitations only while it needs discovery, which ends once it has a leader and every member's address. The lost nodes know no address of the recovered cluster.
 

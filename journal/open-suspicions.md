@@ -8,6 +8,14 @@ Model testers collected these from the documents, the journal and the code of 0.
 | K16 | A discarded 60-node run reported stale versions. The driver was blamed, without proof. It did not repeat on 15 to 20 nodes. | observed once |
 | K28 | Two destinations of a repair vanished in a run with 20,000,000 records per node. Memory exhaustion is not excluded: see B8 and H3. | observed once |
 
+## Seen once on later code
+
+- Under `dot`, products beyond the range of float32 gave wrong results, even with `exact`.
+- Under `cosine`, with a price in one dimension and an unrelated query, recall was 0.77.
+- The change feed had no success for 6 s in a run with restored and empty disks.
+- An import stored a list element with a line break between two digits, from DuckDB's CSV, as two keywords.
+- The Python client stored a UTC offset of 3,590 s as `+00:60`.
+
 ## Documents that disagree
 
 These remain of K48. [The others](bug-K48-documents-disagree.md) are resolved.
