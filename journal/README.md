@@ -499,7 +499,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [T5: the checker and two tests accepted too much](bug-T5-checker-gaps.md)
 - [T6: the history checker timed out on a valid history](bug-T6-checker-times-out-on-purges.md)
 - [T7: the simulation's commit check skipped a leader, and failed a correct run](bug-T7-commit-check-skipped-a-leader.md)
-- [T8: three tests failed now and then](bug-T8-three-intermittent-tests.md)
+- [T8: three tests failed without a fault of the product](bug-T8-three-intermittent-tests.md)
 - [Lead: an empty or null feed cursor silently started at the present](bug-lead-empty-feed-cursor.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](bug-lead-slow-commit.md)

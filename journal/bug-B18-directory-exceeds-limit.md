@@ -13,4 +13,4 @@ The case above now ends with that error. With 256 MiB it peaks at 191 MiB, repor
 
 **Test.** `TestDirectoryBeyondItsBudgetTakesIndexMemoryOrIsRefused`.
 
-**Cost.** Above 2,365,849 records, a 128 MiB node no longer starts, although 2,480,568 had stayed within that limit. An index that fitted only beside an uncounted directory is now full.
+**Cost.** Above 2,437,939 records (2,365,849 in a build with cgo), a 128 MiB node no longer starts, although 2,480,568 had stayed within that limit. An index that fitted only beside an uncounted directory is now full.

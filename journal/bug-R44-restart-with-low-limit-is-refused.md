@@ -2,13 +2,15 @@
 
 **Found by** a model tester of the fixes. The fix of B18 caused it.
 
-**How it showed.** A node with 2,400,000 records exits when it restarts with 128 MiB, and answers with 256 MiB.
+**How it showed.** Built with cgo, a node with 2,400,000 records exits when it restarts with 128 MiB, and answers with 256 MiB.
 Release 0.4.0 promises key reads and deletes under too low a limit.
 
 **Cause.** The store keeps 20 bytes for each key in memory. Above some count, that promise and the memory limit cannot both hold.
 
 **Why it is open.** No fix was built. Both promises need a directory that pages to disk; a mapped file counts toward RSS.
 Undoing the refusal restores B18, where the node exceeded its limit without naming the cause. The refusal keeps the data and names the remedy.
+
+The check misses records that only the Raft log has, so a node can start once and be refused at its next restart.
 
 **Suspected, from the code.** The first check uses the size of the directory's checkpoint, which can predate deletes. It may refuse a store whose present keys fit.
 

@@ -1,4 +1,4 @@
-"""A node with 2,400,000 records refuses to restart with 128 MiB, so key reads and deletes fail.
+"""A node with 3,000,000 records refuses to restart with 128 MiB, so key reads and deletes fail.
 
 --control restarts it with 256 MiB."""
 
@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from cluster import BASE_PORT, Cluster
 from support import exit_with_verdict, wait_until, write_all
 
-RECORD_COUNT = 2_400_000
+RECORD_COUNT = 3_000_000
 BATCH_SIZE = 1000
 
 
@@ -27,8 +27,6 @@ if __name__ == "__main__":
     with Cluster(sys.argv[1], BASE_PORT, node_count=1, memory_mib=2048, init_flags=flags) as cluster:
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(write_batch, range(0, RECORD_COUNT, BATCH_SIZE)))
-            # A start does not count the last writes, which only the Raft log has. These add no records.
-            list(pool.map(write_batch, range(0, RECORD_COUNT // 4, BATCH_SIZE)))
         cluster.stop_node(0)
         cluster.memory_mib = 256 if "--control" in sys.argv else 128
         cluster.start_node(0)
