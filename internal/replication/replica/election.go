@@ -29,6 +29,7 @@ type electionState struct {
 	rejectionTick int64
 	// transferRequest is the last MsgTimeoutNow.
 	transferRequest *raftpb.Message
+	slowFrames      slowFrameState
 }
 
 // getVoterRank returns how many voters other than excluded precede this replica. All precede a slow one.
@@ -122,6 +123,7 @@ func (r *Replica) tickFollower() {
 	switch {
 	case r.isUnconfirmedCopy():
 	case hasLeader && r.countTicksSince(r.election.leaderTick) >= ElectionTicks:
+		r.noteContactTimeout()
 		r.suspectLeader()
 	case !hasLeader && r.isAwaitingVoteSyncs():
 	case hasLeader || elapsed >= ElectionTicks || r.hardState.Term != r.election.term:

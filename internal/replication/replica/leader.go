@@ -47,6 +47,7 @@ func (r *Replica) tickLeader(e Tick) {
 		return
 	}
 	if !r.hasRecentMajority() {
+		r.noteContactTimeout()
 		r.resignLeadership()
 		return
 	}

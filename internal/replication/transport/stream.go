@@ -62,7 +62,7 @@ type Stream struct {
 type StreamHandler func(ctx context.Context, sender NodeID, stream *Stream) error
 
 func newStream(base *socket, secured net.Conn, frames *frameClock) *Stream {
-	input := &timedReader{source: secured}
+	input := &timedReader{source: secured, frames: frames, onProgress: func() {}}
 	return &Stream{
 		socket: base, writer: secured,
 		reader: bufio.NewReaderSize(input, readBufferBytes), input: input, frames: frames,
@@ -136,16 +136,22 @@ func (s *Stream) ReceiveOrSkip(budget *memory.Budget, consume func(frame []byte)
 		return s.skipBytes(size)
 	}
 	defer budget.Release(charge)
-	// The timeout frees the reservation of a peer that stops, and allows 1 MiB/s.
-	defer time.AfterFunc(stallTimeout+time.Duration(size>>20)*time.Second, s.Close).Stop()
+	// The timeout frees the reservation of a peer that stops.
+	s.input.stallTimer = time.AfterFunc(stallTimeout, s.Close)
+	defer func() {
+		s.input.stallTimer.Stop()
+		s.input.stallTimer = nil
+	}()
 	return s.readBody(size, consume)
 }
 
 func (s *Stream) readLength(limit int) (int, error) {
+	s.input.reportedAt = time.Time{}
 	header, err := s.reader.Peek(lengthBytes)
 	if err != nil {
 		return 0, err
 	}
+	s.input.reportedAt = s.input.lastRead
 	s.frames.recordFrame()
 	size := int(binary.LittleEndian.Uint32(header))
 	if size > limit {
