@@ -127,7 +127,7 @@ def test_repeated_call_with_one_key_applies_once(client: Client) -> None:
         ({"payload": np.array([np.inf], np.float32)}, "infinite"),
         ({"payload": {"sizes": [1, float("nan")]}}, r"payload.sizes\[1\] is nan"),
         ({"payload": np.float32("nan")}, "payload is nan"),
-        ({"payload": np.array([[1, np.nan]])}, r"payload\[0, 1\] is nan"),
+        ({"payload": np.array([[1, np.nan]])}, r"payload\[0\]\[1\] is nan"),
         ({"payload": [np.timedelta64("NaT")]}, "NaT"),
         ({"payload": np.ma.masked_equal([0, 1], 0)}, "masked"),
         ({"payload": [pd.NaT]}, "cannot be encoded"),

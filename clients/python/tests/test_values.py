@@ -19,7 +19,7 @@ from lagbound._values import decode_json, encode_json
     [
         ({"sold_at": np.datetime64("NaT", "ns")}, "payload.sold_at is NaT"),
         (np.array(["2027-01-01", "NaT"], "datetime64[ns]"), r"payload\[1\] is NaT"),
-        (np.array([(1, np.nan)], [("a", "i8"), ("b", "f8")]), r"payload.b\[0\] is nan"),
+        (np.array([(1, np.nan)], [("a", "i8"), ("b", "f8")]), r"payload\[0\].b is nan"),
         (np.array([(1, np.nan)], [("a", "i8"), ("b", "f8")])[0], "payload.b is nan"),
     ],
 )
@@ -81,7 +81,7 @@ def test_set_in_a_payload_is_sorted() -> None:
     }
 
 
-@pytest.mark.parametrize(("count", "unit"), [(1, "15m"), (-1, "M"), (2**62, "D"), (1001, "ns")])
+@pytest.mark.parametrize(("count", "unit"), [(1, "15ns"), (8030, "Y"), (2**62, "D"), (1001, "ns")])
 def test_date_that_orjson_cannot_encode_is_refused(count: int, unit: str) -> None:
     dates = np.array([count] * 4, f"datetime64[{unit}]")
     for payload in (dates, dates[0], dates[::2], {"a": [dates]}, dates.view([("a", dates.dtype)])):
@@ -96,7 +96,7 @@ def test_circular_payload_is_refused() -> None:
         encode_json({"payload": payload})
 
 
-@pytest.mark.parametrize("value", [float("nan"), np.array(1, "datetime64[15m]")[()]])
+@pytest.mark.parametrize("value", [float("nan"), np.array(1, "datetime64[15ns]")[()]])
 def test_value_of_an_enum_member_is_checked(value: object) -> None:
     class Limit(enum.Enum):
         DEFAULT = value

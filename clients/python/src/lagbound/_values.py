@@ -7,9 +7,10 @@ import json
 import math
 import re
 from collections.abc import Iterable, Mapping, Sequence
-from contextvars import ContextVar
+from datetime import date, datetime, time
 from decimal import Decimal
 from typing import Any, Final, Literal, TypeAlias
+from uuid import UUID
 
 import numpy as np
 import orjson
@@ -23,7 +24,6 @@ Filter: TypeAlias = Mapping[str, object]
 Consistency: TypeAlias = Literal["bounded", "strong"]
 Ids: TypeAlias = Iterable[str] | NDArray[np.str_]
 
-_IS_ENCODING_REQUEST = ContextVar("is_encoding_request", default=False)
 _SURROGATE = re.compile(r"[\ud800-\udfff]")
 
 
@@ -43,11 +43,6 @@ class _ExactFloat(float, enum.ReprEnum):
     def _missing_(cls, value: Any) -> "_ExactFloat":  # noqa: ANN401
         """Convert `value` as float does: the statistics module calls type(number)(result)."""
         return _create_exact_float(repr(float(value)))
-
-    @property
-    def value(self) -> Any:  # noqa: ANN401
-        """What serializers encode: the text in a request, and a plain float elsewhere."""
-        return orjson.Fragment(self.text) if _IS_ENCODING_REQUEST.get() else float(self)
 
     def __repr__(self) -> str:
         return repr(float(self))
@@ -107,34 +102,117 @@ def is_unread_embedding(embedding: object) -> bool:
     return has_metadata or isinstance(embedding, _UnreadEmbedding)
 
 
-def _convert_unsupported(value: object) -> object:
-    # tolist would turn a date with nanoseconds into an integer.
-    if isinstance(value, np.ndarray) and (value.dtype.kind == "M" or value.dtype.names):
-        return list(value) if value.ndim else value[()]
-    if isinstance(value, np.void) and value.dtype.names:
-        return [value[name] for name in value.dtype.names]
-    if isinstance(value, np.ndarray | np.generic):
-        return value.tolist()
+def _convert_value(path: str, value: object) -> object:
+    """Reduce `value` to JSON's own types, fragments and float32, or raise InvalidArgumentError.
+
+    orjson receives no other type, because its encoding of them differs from their meaning in
+    Python: it omits fields, misprints times and offsets, and writes null for NaN.
+    """
+    if value is None or isinstance(value, (str, int, orjson.Fragment)):
+        return value
+    if isinstance(value, (float, np.floating)):
+        return _convert_float(path, value)
+    # A named tuple would lose its names.
+    if isinstance(value, (list, range)) or type(value) is tuple:
+        return [_convert_value(f"{path}[{index}]", item) for index, item in enumerate(value)]
     if isinstance(value, Mapping):
-        return dict(value)
-    if isinstance(value, set | frozenset):
+        members = {key: _convert_value(f"{path}.{key}", member) for key, member in value.items()}
+        if len(members) != len(value):
+            raise InvalidArgumentError(f"{path} has a duplicate key, expected unique keys")
+        return members
+    if isinstance(value, (np.ndarray, np.generic)):
+        return _convert_numpy(path, value)
+    if isinstance(value, (set, frozenset)):
         # A set's order differs between processes, and a repeat must send the same operation.
-        return sorted(value, key=_get_sort_key)
-    if isinstance(value, range):
-        return list(value)
-    raise TypeError
+        return _convert_value(path, sorted(value, key=lambda item: _get_sort_key(path, item)))
+    return _convert_value(path, _unwrap_object(path, value))
 
 
-def _get_sort_key(element: object) -> tuple[int, Any]:
+def _convert_float(path: str, value: float | np.floating[Any]) -> object:
+    # The text 1e999 is valid JSON, unlike inf and nan.
+    if isinstance(value, _ExactFloat) and value.text[-1].isdigit():
+        return orjson.Fragment(value.text)
+    if not math.isfinite(value):
+        raise InvalidArgumentError(
+            f"{path} is {value}, and JSON has no NaN or infinite numbers: "
+            "use None for a missing value"
+        )
+    if isinstance(value, float):
+        return float(value)
+    if value.itemsize > 4:
+        raise InvalidArgumentError(f"{path} is a {value.dtype}: convert it with float or str")
+    return np.float32(value)
+
+
+def _unwrap_object(path: str, value: object) -> object:
+    if isinstance(value, enum.Enum):
+        return value.value
+    if dataclasses.is_dataclass(value) and not isinstance(value, type):
+        # A field with init=False may have no value.
+        names = (field.name for field in dataclasses.fields(value))
+        return {name: getattr(value, name) for name in names if hasattr(value, name)}
+    if isinstance(value, time) and value.tzinfo is not None and value.utcoffset() is None:
+        raise InvalidArgumentError(f"{path} is a time whose zone {value.tzinfo} needs a date")
+    # pandas' NaT is a subclass.
+    if isinstance(value, (date, time)) and type(value) in (date, datetime, time):
+        return value.isoformat()
+    if isinstance(value, UUID):
+        return str(value)
+    raise InvalidArgumentError(
+        f"{path} has the type {type(value).__name__}, which cannot be encoded as JSON"
+    )
+
+
+def _convert_numpy(path: str, value: Any) -> object:  # noqa: ANN401
+    names, kind = value.dtype.names, value.dtype.kind
+    is_float32_array = type(value) is np.ndarray and kind == "f" and value.itemsize <= 4
+    if is_float32_array and value.ndim and np.isfinite(value).all():
+        # orjson prints the shortest digits, from a contiguous array in the native byte order.
+        return value.astype(np.float32, order="C")
+    if names and not value.ndim:
+        return [_convert_value(f"{path}.{name}", value[name]) for name in names]
+    if not names and np.ma.is_masked(value):
+        raise InvalidArgumentError(f"{path} has masked elements: use None for a missing value")
+    if isinstance(value, (np.datetime64, np.timedelta64)):
+        return _convert_datetime64(path, value)
+    # tolist would turn a date with nanoseconds into an integer, and NaT into None.
+    if names or kind in "Mm":
+        return _convert_value(path, list(value) if value.ndim else value[()])
+    if kind in "biuU" or (value.dtype == np.float64 and np.isfinite(value).all()):
+        return value.tolist()
+    if kind == "c":
+        raise InvalidArgumentError(f"{path} is a {value.dtype}, and JSON has no complex numbers")
+    return _convert_value(path, value.tolist())
+
+
+def _convert_datetime64(path: str, value: np.datetime64 | np.timedelta64) -> str:
+    if np.isnat(value):
+        raise InvalidArgumentError(f"{path} is NaT: use None for a missing value")
+    if isinstance(value, np.timedelta64):
+        raise InvalidArgumentError(
+            f"{path} is a {value.dtype}, and JSON has no durations: "
+            "divide it by a unit, such as np.timedelta64(1, 's')"
+        )
+    with contextlib.suppress(OverflowError):
+        converted = value.astype("datetime64[us]")
+        if converted.astype(value.dtype) == value and re.match(r"\d{4}-", str(converted)):
+            return str(converted).removesuffix(".000000")
+    raise InvalidArgumentError(
+        f"{path} is a {value.dtype} with a fraction of a microsecond, or outside the years "
+        "0 to 9999: convert it with astype(str)"
+    )
+
+
+def _get_sort_key(path: str, element: object) -> tuple[int, Any]:
     if isinstance(element, int | float):
         return 0, element
     if isinstance(element, str):
         return 1, element
-    return 2, _encode_with_surrogates(element)
+    return 2, _encode_with_surrogates(_convert_value(f"{path}[]", element))
 
 
 def _encode_value(value: object) -> bytes:
-    return orjson.dumps(value, _convert_unsupported, orjson.OPT_SERIALIZE_NUMPY)
+    return orjson.dumps(value, option=orjson.OPT_SERIALIZE_NUMPY)
 
 
 def _encode_with_surrogates(value: object) -> bytes:
@@ -142,12 +220,10 @@ def _encode_with_surrogates(value: object) -> bytes:
     if isinstance(value, str) and _SURROGATE.search(value):
         text = json.dumps(value, ensure_ascii=False)
         return text.encode(errors="backslashreplace")
-    if isinstance(value, Mapping) and all(isinstance(key, str) for key in value):
+    if isinstance(value, dict) and all(isinstance(key, str) for key in value):
         members = (b":".join(map(_encode_with_surrogates, item)) for item in value.items())
         return b"{" + b",".join(members) + b"}"
-    if isinstance(value, set | frozenset):
-        value = _convert_unsupported(value)
-    if isinstance(value, list | tuple):
+    if isinstance(value, list):
         return b"[" + b",".join(map(_encode_with_surrogates, value)) + b"]"
     return _encode_value(value)
 
@@ -163,77 +239,12 @@ def _encode_request(members: Mapping[str, object]) -> bytes:
     return _encode_value({**members, "payload": payload})
 
 
-def _reject_unencodable_dates(path: str, dates: NDArray[np.datetime64]) -> None:
-    """Reject the `dates` at which orjson aborts the process, overflows or drops digits."""
-    unit, multiplier = np.datetime_data(dates.dtype)
-    counts = dates[~np.isnat(dates)].astype(np.int64)
-    if multiplier != 1 or (unit == "M" and (counts < 0).any()):
-        raise InvalidArgumentError(
-            f"{path} cannot be encoded as {dates.dtype}: convert it with astype('datetime64[us]')"
-        )
-    if unit == "ns" and (counts % 1000).any():
-        raise InvalidArgumentError(
-            f"{path} has a fraction of a microsecond: "
-            "convert it with astype(str) or astype('datetime64[us]')"
-        )
-    # orjson checks the year, unless the number of seconds overflows int64.
-    if unit in {"W", "D", "h", "m"} and (np.abs(counts) > 2**40).any():
-        raise InvalidArgumentError(f"{path} has a datetime64 outside the years 0 to 9999")
-
-
-def _reject_unencodable(path: str, value: object) -> None:
-    """Reject what orjson would encode as null although it is not None, or as another time."""
-    # The text 1e999 is valid JSON, unlike inf and nan.
-    is_json_number = isinstance(value, _ExactFloat) and value.text[-1].isdigit()
-    if is_json_number or isinstance(value, str | int):
-        return
-    if isinstance(value, float | np.floating) and not math.isfinite(value):
-        raise InvalidArgumentError(
-            f"{path} is {value}, and JSON has no NaN or infinite numbers: "
-            "use None for a missing value"
-        )
-    if isinstance(value, np.datetime64 | np.timedelta64) and np.isnat(value):
-        raise InvalidArgumentError(f"{path} is NaT: use None for a missing value")
-    if isinstance(value, np.timedelta64):
-        raise InvalidArgumentError(
-            f"{path} is a {value.dtype}, and JSON has no durations: "
-            "divide it by a unit, such as np.timedelta64(1, 's')"
-        )
-    if isinstance(value, np.ndarray | np.datetime64) and value.dtype.kind == "M":
-        _reject_unencodable_dates(path, np.asarray(value))
-    if isinstance(value, np.ndarray | np.void) and value.dtype.names:
-        for name in value.dtype.names:
-            _reject_unencodable(f"{path}.{name}", value[name])
-    elif isinstance(value, np.ndarray):
-        if np.ma.is_masked(value):
-            raise InvalidArgumentError(f"{path} has masked elements: use None for a missing value")
-        if value.dtype.kind in "Om" or (value.dtype.kind in "fM" and not np.isfinite(value).all()):
-            for indexes, element in np.ndenumerate(value):
-                _reject_unencodable(f"{path}{list(indexes)}", element)
-    elif isinstance(value, Mapping):
-        for key, member in value.items():
-            _reject_unencodable(f"{path}.{key}", member)
-    elif isinstance(value, list | tuple | set | frozenset):
-        for index, item in enumerate(value):
-            _reject_unencodable(f"{path}[{index}]", item)
-    elif isinstance(value, enum.Enum):
-        _reject_unencodable(path, value.value)
-    elif dataclasses.is_dataclass(value):
-        for field in dataclasses.fields(value):
-            _reject_unencodable(f"{path}.{field.name}", getattr(value, field.name, None))
-
-
 def encode_json(members: Mapping[str, object]) -> bytes:
     """Serialize an object, whose `members` may contain NumPy arrays and scalars."""
-    token = _IS_ENCODING_REQUEST.set(True)
     try:
-        for name, value in members.items():
-            _reject_unencodable(name, value)
-        return _encode_request(members)
+        return _encode_request({key: _convert_value(key, value) for key, value in members.items()})
     except (orjson.JSONEncodeError, RecursionError) as error:
         raise InvalidArgumentError(f"the request cannot be encoded as JSON: {error}") from error
-    finally:
-        _IS_ENCODING_REQUEST.reset(token)
 
 
 def decode_json(data: bytes) -> object:
