@@ -26,6 +26,7 @@ type importCommand struct {
 	Mode           rowformat.Mode           `enum:"upsert,patch,replace" default:"upsert" placeholder:"MODE" help:"upsert (default) keeps what a row does not name, patch also never creates a record, and replace makes each row the whole record."`
 	IgnoreColumns  []string                 `placeholder:"NAME" help:"Columns to drop."`
 	PayloadColumns []string                 `placeholder:"NAME" help:"Columns to store as the members of a JSON object in the payload."`
+	TextPartitions []string                 `placeholder:"NAME" help:"Partitions of a Parquet directory whose values are text, even 77.0 or nan."`
 	ListSeparator  string                   `placeholder:"TEXT" help:"Separates the keywords of a list without brackets. The default is |, and rejects a cell that has commas or semicolons instead."`
 	SameColumns    bool                     `help:"All CSV headers have the same columns, so any other id is a value."`
 	DryRun         bool                     `help:"Check every row, and write nothing."`
@@ -67,7 +68,7 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 		config.Cluster, config.Schema = connection, schema
 		options := rowformat.ReadOptions{
 			Schema: config.Schema, Mode: c.Mode, IgnoredColumns: c.IgnoreColumns, PayloadColumns: c.PayloadColumns,
-			ListSeparator: c.ListSeparator, HasSameColumns: c.SameColumns,
+			ListSeparator: c.ListSeparator, HasSameColumns: c.SameColumns, TextPartitions: c.TextPartitions,
 		}
 		if !status.isConfirmed {
 			options.ConfirmSchema = sync.OnceValue(func() error { return confirmSchema(ctx, connection, status.GetSchema()) })

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net/url"
 	"os"
 	"path"
 	"path/filepath"
@@ -17,9 +16,6 @@ import (
 
 	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
 )
-
-// nullPartitionValue is how Hive and Spark write null in a directory's name.
-const nullPartitionValue = "__HIVE_DEFAULT_PARTITION__"
 
 // partFile is one Parquet file of a directory.
 type partFile struct {
@@ -78,7 +74,7 @@ func listPartNames(directory string) (names []string, err error) {
 		isHidden := base[0] == '.' || base[0] == '_' && !strings.Contains(base, "=")
 		switch {
 		case isHidden && entry.IsDir():
-			return fs.SkipDir
+			return cmp.Or(checkHiddenDirectory(directory, name), fs.SkipDir)
 		case entry.IsDir():
 			return checkNotTableRoot(filepath.Join(directory, name))
 		case !isHidden:
@@ -92,29 +88,35 @@ func listPartNames(directory string) (names []string, err error) {
 	return names, err
 }
 
-// parsePartitions returns the columns in a path such as category=shoes/part-0.parquet.
-func parsePartitions(name string) (partitions []rowformat.Partition, err error) {
-	for segment := range strings.SplitSeq(path.Dir(name), "/") {
-		escapedColumn, escapedValue, isPartition := strings.Cut(segment, "=")
-		if !isPartition {
-			continue
-		}
-		column, columnError := url.PathUnescape(escapedColumn)
-		value, valueError := url.PathUnescape(escapedValue)
-		if err := cmp.Or(columnError, valueError); err != nil {
-			return nil, fmt.Errorf("partition %q: %w", segment, err)
-		}
-		partitions = append(partitions, rowformat.Partition{Column: column, Value: value, IsNull: value == nullPartitionValue})
+func splitDirectoryNames(name string) []string { return strings.Split(path.Dir(name), "/") }
+
+// checkHiddenDirectory fails if hiddenName ends with a part of a partition's value, as in skill=C#/.NET.
+func checkHiddenDirectory(directory, hiddenName string) error {
+	if !strings.Contains(path.Dir(hiddenName), "=") {
+		return nil
 	}
-	return partitions, nil
+	// A hidden directory need not be readable.
+	return fs.WalkDir(os.DirFS(directory), hiddenName, func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() && hasSplitPartition(directory, name) {
+			return fmt.Errorf("%s may be a hidden directory, or a value whose slash fastparquet did not escape: "+
+				"move it away, or write the files with pyarrow", hiddenName)
+		}
+		return nil
+	})
+}
+
+func hasSplitPartition(directory, name string) bool {
+	file, err := os.Open(filepath.Join(directory, name))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	return err == nil && rowformat.HasSplitPartition(file, info.Size(), splitDirectoryNames(name))
 }
 
 // openPart leaves the file open until Close, also after an error.
 func (r *directoryReader) openPart(name string) (*rowformat.ParquetReader, fs.FileInfo, error) {
-	partitions, err := parsePartitions(name)
-	if err != nil {
-		return nil, nil, err
-	}
 	partPath := filepath.Join(r.directory, name)
 	info, err := os.Stat(partPath)
 	if err != nil {
@@ -128,7 +130,7 @@ func (r *directoryReader) openPart(name string) (*rowformat.ParquetReader, fs.Fi
 		return nil, nil, err
 	}
 	r.file.Store(file)
-	rows, err := rowformat.NewParquetReader(file, info.Size(), r.options, partitions...)
+	rows, err := rowformat.NewParquetReader(file, info.Size(), r.options, splitDirectoryNames(name)...)
 	return rows, info, err
 }
 

@@ -35,7 +35,10 @@ func (r *csvReader) isHeader(cells []string) (bool, error) {
 	}
 	// Another spelling in another column may be a value, such as the country ID.
 	if r.isValidCellCount(len(cells)) {
-		return !r.hasInt64(cells), nil
+		if !r.hasInt64(cells) {
+			return true, nil
+		}
+		return r.hasMovedIDs(cells)
 	}
 	// The line is rejected for its cell count, and if it is a header, so are the rows below it.
 	for _, text := range cells {

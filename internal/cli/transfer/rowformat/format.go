@@ -85,6 +85,8 @@ type ReadOptions struct {
 	IgnoredColumns []string
 	// PayloadColumns become the members of a JSON object that is the payload.
 	PayloadColumns []string
+	// TextPartitions names the partitions of a Parquet directory whose values are text, even 77.0 or nan.
+	TextPartitions []string
 	// ListSeparator is the separator argument of ParseKeywordList.
 	ListSeparator string
 	// HasSameColumns says that every header in a CSV input has the columns of the first.

@@ -7,12 +7,17 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
 
 // defaultListSeparator is the only common separator that keywords such as "41,5" rarely contain.
 const defaultListSeparator = "|"
+
+// asciiSpaces is the white space for which DuckDB and PostgreSQL quote an element. Any other, such as U+00A0, is a
+// part of an unquoted element.
+const asciiSpaces = " \t\n\v\f\r"
 
 // postgresElementExpression matches an element as PostgreSQL prints it. An apostrophe is an ordinary character there.
 const postgresElementExpression = `(?:[^\s,"\\{}]+|"(?:[^"\\]|\\.)*")`
@@ -49,12 +54,14 @@ func ParseKeywordList(text, separator string) ([]string, error) {
 	switch {
 	case text == "" || text == "set()":
 		return nil, nil
-	case isBracketed && text[0] == '[' && numberArrayPattern.MatchString(strings.TrimSpace(content)):
+	case isBracketed && text[0] == '[' && numberArrayPattern.MatchString(strings.Trim(content, asciiSpaces)):
 		return parseNumberArray(content, separator)
 	case strings.Contains(content, "'") && postgresArrayPattern.MatchString(text):
 		return parseArrayOrSet(content)
-	case isBracketed && (text[0] != '(' || separator == "," && isParenthesizedList(content)):
+	case isBracketed && text[0] == '{':
 		return parseElements(content, parseUnquotedElement)
+	case isBracketed && (text[0] == '[' || separator == "," && isParenthesizedList(content)):
+		return parseSpacedElements(content)
 	case isBracketed && tuplePattern.MatchString(text):
 		return parseElements(content, parseLiteral)
 	case strings.ContainsAny(text[:1], "[{") && strings.IndexAny(text, `"'`) == 1:
@@ -87,16 +94,45 @@ func isParenthesizedList(content string) bool {
 	return strings.Contains(content, ",") && !strings.ContainsAny(content, "()")
 }
 
+// parseSpacedElements parses a list in which a program would write U+0020 after each comma.
+func parseSpacedElements(content string) ([]string, error) {
+	return parseElements(content, func(text string) (string, error) {
+		if strings.IndexFunc(text, unicode.IsSpace) == 0 && strings.Contains(content, ","+text) {
+			return "", fmt.Errorf(" is %.64q, whose leading space may belong to the comma: remove it, or quote the element", text)
+		}
+		return parseUnquotedElement(text)
+	})
+}
+
+// hasNumPyLayout reports whether content has the padding or the line breaks with which NumPy prints numbers.
+func hasNumPyLayout(content string, numbers []string) bool {
+	// NumPy breaks a line of 75 columns, of which two are for brackets.
+	const maxLineLength = 73
+	width := len(slices.MaxFunc(numbers, func(a, b string) int { return len(a) - len(b) }))
+	padded := make([]string, len(numbers))
+	for index, number := range numbers {
+		padded[index] = fmt.Sprintf("%*s", min(width, maxLineLength), number)
+	}
+	if lineLength := strings.IndexByte(content, '\n'); lineLength >= 0 && lineLength+1+width <= maxLineLength {
+		return false
+	}
+	unwrapped, unpadded := strings.ReplaceAll(content, "\n ", " "), strings.Join(numbers, " ")
+	return content != unpadded && (unwrapped == unpadded || unwrapped == strings.Join(padded, " "))
+}
+
 // parseNumberArray parses the content of [32 34], which is two numbers from NumPy, or one keyword from DuckDB.
-// Only NumPy pads its numbers.
+// DuckDB quotes a keyword with outer white space.
 func parseNumberArray(content, separator string) ([]string, error) {
 	numbers := strings.Fields(content)
-	isNumPy := separator == " " || content != strings.Join(numbers, " ")
+	isNumPy := separator == " " || content != strings.TrimSpace(content) || hasNumPyLayout(content, numbers)
 	switch {
 	case !isNumPy && separator != "" && isUnquotedKeyword(content):
 		return []string{content}, nil
 	case strings.Contains(content, "."):
 		return nil, fmt.Errorf(" has the floating-point numbers %.64q, expected strings or integers", content)
+	case !isNumPy && !isUnquotedKeyword(content):
+		return nil, fmt.Errorf(` has %.64q, which may be one keyword or several: `+
+			`set --list-separator to " " to split it, or write the list as JSON`, content)
 	case !isNumPy:
 		return nil, fmt.Errorf(` is "[%.64s]", which may be one keyword or several: `+
 			`set --list-separator to " " to split it, or to %q`, content, defaultListSeparator)
@@ -142,16 +178,24 @@ func parseListCell(value cell, separator string) ([]string, error) {
 // parseElements parses the text between a list's brackets. Commas separate the elements,
 // and so does white space after a quoted element.
 func parseElements(text string, parseUnquoted func(string) (string, error)) ([]string, error) {
-	text = strings.TrimSpace(text)
+	text = trimElementStart(text)
 	keywords := make([]string, 0, strings.Count(text, ",")+1)
 	for text != "" {
 		keyword, rest, err := cutElement(text, parseUnquoted)
 		if err != nil {
 			return nil, fmt.Errorf("[%d]%w", len(keywords), err)
 		}
-		keywords, text = append(keywords, keyword), strings.TrimSpace(rest)
+		keywords, text = append(keywords, keyword), trimElementStart(rest)
 	}
 	return keywords, nil
+}
+
+// trimElementStart removes the white space before the first element of text.
+func trimElementStart(text string) string {
+	if trimmed := strings.TrimLeftFunc(text, unicode.IsSpace); trimmed != "" && strings.ContainsAny(trimmed[:1], `"'`) {
+		return trimmed
+	}
+	return strings.TrimLeft(text, asciiSpaces)
 }
 
 // cutElement returns the first element of text, and what follows its separator.
@@ -162,7 +206,7 @@ func cutElement(text string, parseUnquoted func(string) (string, error)) (keywor
 	quote := text[0]
 	if quote != '"' && quote != '\'' {
 		keyword, rest, _ = strings.Cut(text, ",")
-		keyword, err = parseUnquoted(strings.TrimSpace(keyword))
+		keyword, err = parseUnquoted(strings.Trim(keyword, asciiSpaces))
 		return keyword, rest, err
 	}
 	end := 1
@@ -175,7 +219,7 @@ func cutElement(text string, parseUnquoted func(string) (string, error)) (keywor
 		return "", "", fmt.Errorf(" is %.64q, expected a closing quote", text)
 	}
 	following := text[end+1:]
-	rest, hasComma := strings.CutPrefix(strings.TrimSpace(following), ",")
+	rest, hasComma := strings.CutPrefix(strings.TrimLeftFunc(following, unicode.IsSpace), ",")
 	if !hasComma && rest != "" && (rest == following || !strings.ContainsAny(rest[:1], `"'`)) {
 		return "", "", fmt.Errorf(" is followed by %.64q, expected a comma", rest)
 	}

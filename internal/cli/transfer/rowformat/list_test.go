@@ -96,6 +96,40 @@ func TestAmbiguousAndMalformedListsAreRejected(t *testing.T) {
 	}
 }
 
+func TestUnquotedElementKeepsUnicodeSpaces(t *testing.T) {
+	for text, expected := range map[string][]string{
+		"[red\u00a0, \u3000blue]":           {"red\u00a0", "\u3000blue"},
+		"[\u00a0red, 'a,b', blue\u3000]":    {"\u00a0red", "a,b", "blue\u3000"},
+		"{red\u00a0,\u3000blue}":            {"red\u00a0", "\u3000blue"},
+		"[\u00a0'a'\u00a0,\u3000'b'\u00a0]": {"a", "b"},
+	} {
+		actual, err := readListCell(t, CSV, text, "")
+		require.NoError(t, err, text)
+		require.Equal(t, expected, actual)
+	}
+	for _, text := range []string{"[red,\u3000blue]", "[32 34\u00a0]", "[\u00a0]"} {
+		_, err := readListCell(t, CSV, text, "")
+		require.ErrorContains(t, err, "quote", text)
+	}
+}
+
+func TestNumbersAreSplitOnlyInTheLayoutOfNumPy(t *testing.T) {
+	for _, text := range []string{"[0\n1]", "[0\n 1]", "[0\t1]", "[0  1]", "[0\r1]", "[10   1]"} {
+		for _, separator := range []string{"", "|"} {
+			_, err := readListCell(t, CSV, text, separator)
+			require.ErrorContains(t, err, "one keyword or several", text)
+		}
+	}
+	for _, content := range []string{
+		"10  1", "-1  2", " 1 10", strings.Repeat("7 ", 36) + "7\n 7", strings.Repeat("10 ", 23) + "10\n  1",
+		strings.Repeat("4006381333931 ", 4) + "4006381333931\n 4006381333931 7",
+	} {
+		actual, err := readListCell(t, CSV, "["+content+"]", "")
+		require.NoError(t, err, content)
+		require.Equal(t, strings.Fields(content), actual)
+	}
+}
+
 // BenchmarkWriteLists writes records that have a list of 64 keywords.
 func BenchmarkWriteLists(b *testing.B) {
 	schema, records := newOptions(b, map[string]string{"sizes": "keyword_list"}).Schema, make([]*lagboundv1.Record, 10_000)

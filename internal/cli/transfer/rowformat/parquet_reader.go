@@ -35,17 +35,6 @@ type parquetColumn struct {
 	isInt32      bool
 }
 
-// Partition is a column that has one value in a whole file, and is stored in the file's path.
-type Partition struct {
-	Column, Value string
-	IsNull        bool
-}
-
-type partitionCell struct {
-	column column
-	value  cell
-}
-
 // ParquetReader reads a Parquet file, holding one page of each column in memory.
 type ParquetReader struct {
 	columns        []parquetColumn
@@ -59,9 +48,10 @@ type ParquetReader struct {
 	rowCount        int64
 }
 
-// NewParquetReader reads the file of size bytes in input. Its columns override partitions of the same name.
+// NewParquetReader reads the file of size bytes in input. directoryNames are the segments of its path, which may
+// be partitions. Its columns override partitions of the same name.
 func NewParquetReader(
-	input io.ReaderAt, size int64, options ReadOptions, partitions ...Partition,
+	input io.ReaderAt, size int64, options ReadOptions, directoryNames ...string,
 ) (reader *ParquetReader, err error) {
 	defer recoverParquetPanic(&err)
 	file, err := openParquetFile(input, size)
@@ -80,9 +70,13 @@ func NewParquetReader(
 	for index, leaf := range leaves {
 		names[index] = getLeafName(leaf, options)
 	}
-	partitions = slices.DeleteFunc(slices.Clone(partitions), func(p Partition) bool { return findName(names, p.Column) >= 0 })
+	partitions, err := parsePartitions(file, directoryNames)
+	if err != nil {
+		return nil, err
+	}
+	partitions = slices.DeleteFunc(partitions, func(p partition) bool { return findName(names, p.name) >= 0 })
 	for _, partition := range partitions {
-		names = append(names, partition.Column)
+		names = append(names, partition.name)
 	}
 	columns, err := options.resolveHeader(names)
 	if err != nil {
@@ -99,8 +93,9 @@ func NewParquetReader(
 		reader.columns = append(reader.columns, resolved)
 	}
 	for index, partition := range partitions {
-		if destination := columns[len(leaves)+index]; destination.role != ignoredRole && !partition.IsNull {
-			reader.partitionCells = append(reader.partitionCells, partitionCell{destination, cell{text: partition.Value}})
+		reader.partitionCells, err = partition.appendCell(reader.partitionCells, columns[len(leaves)+index], &options)
+		if err != nil {
+			return nil, err
 		}
 	}
 	return reader, nil
@@ -309,6 +304,7 @@ func (r *ParquetReader) ReadRow() (row Row, err error) {
 		}
 	}
 	for _, partition := range r.partitionCells {
+		builder.setError(partition.err)
 		builder.setCell(partition.column, partition.value)
 	}
 	r.pending = r.pending[1:]

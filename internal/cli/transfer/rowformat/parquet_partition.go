@@ -1,0 +1,158 @@
+package rowformat
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/parquet-go/parquet-go"
+)
+
+const (
+	// hiveNullPartition is how Hive, Spark, Arrow and DuckDB 1.5 write null in a directory's name.
+	hiveNullPartition = "__HIVE_DEFAULT_PARTITION__"
+	// duckDBNullPartition is how the releases that match oldDuckDBPattern write it.
+	duckDBNullPartition = "NULL"
+)
+
+var (
+	oldDuckDBPattern = regexp.MustCompile(`^DuckDB(?:$| version v(?:0|1\.[0-4])\.)`)
+	// ambiguousPartitions are text, or a writer's form of null or NaN.
+	ambiguousPartitions = []string{duckDBNullPartition, nullMarker, "nan", "-nan", "NaN", "<NA>"}
+	// javaExponentPattern matches a long integer that Spark holds as a float, such as 4.006381333931E12.
+	javaExponentPattern = regexp.MustCompile(`^-?[1-9]\.\d+E\d+$`)
+	printedFloatPattern = regexp.MustCompile(`^(?:-?(?:0|[1-9]\d*)(?:\.\d+)?(?:e[-+]\d+)?|-?inf|nan)$`)
+)
+
+// partition is a column that has one value in a whole file, and is stored in the file's path.
+type partition struct {
+	name, text string
+	// dtype is the column's type in lowercase, such as float64 or str. It is empty unless pandas wrote the file.
+	dtype  string
+	isNull bool
+	// suffix is the next directory's name, if it is a part of the value after an unescaped slash.
+	suffix string
+}
+
+// partitionCell is a partition's value, or the error that rejects each row of its file.
+type partitionCell struct {
+	column column
+	value  cell
+	err    error
+}
+
+type pandasColumn struct {
+	Name       string `json:"field_name"`
+	PandasType string `json:"pandas_type"`
+	NumPyType  string `json:"numpy_type"`
+}
+
+type pandasMetadata struct {
+	Columns []pandasColumn `json:"columns"`
+	// PartitionColumns are those for which fastparquet has created directories.
+	PartitionColumns []pandasColumn `json:"partition_columns"`
+}
+
+// readPandasMetadata returns no columns if the metadata is absent or invalid.
+func readPandasMetadata(file *parquet.File) (metadata pandasMetadata) {
+	if text, _ := file.Lookup("pandas"); json.Unmarshal([]byte(text), &metadata) != nil {
+		return pandasMetadata{}
+	}
+	return metadata
+}
+
+// findDtype returns "" if columns has none called name.
+func findDtype(columns []pandasColumn, name string) string {
+	index := slices.IndexFunc(columns, func(candidate pandasColumn) bool { return candidate.Name == name })
+	switch {
+	case index < 0:
+		return ""
+	case columns[index].PandasType == "unicode" || columns[index].NumPyType == "string":
+		return "str"
+	}
+	return strings.ToLower(columns[index].NumPyType)
+}
+
+// parsePartitions returns the columns in directoryNames such as category=shoes, as the writer of file encodes them.
+func parsePartitions(file *parquet.File, directoryNames []string) (partitions []partition, err error) {
+	writer, metadata := file.Metadata().CreatedBy, readPandasMetadata(file)
+	for index, directoryName := range directoryNames {
+		name, text, isPartition := strings.Cut(directoryName, "=")
+		if !isPartition {
+			continue
+		}
+		if !strings.HasPrefix(writer, "fastparquet") {
+			var nameError, textError error
+			name, nameError = url.PathUnescape(name)
+			text, textError = url.PathUnescape(text)
+			if err := cmp.Or(nameError, textError); err != nil {
+				return nil, fmt.Errorf("partition %q: %w", directoryName, err)
+			}
+		}
+		parsed := partition{
+			name: name, text: text, dtype: findDtype(slices.Concat(metadata.Columns, metadata.PartitionColumns), name),
+			isNull: text == hiveNullPartition || text == duckDBNullPartition && oldDuckDBPattern.MatchString(writer),
+		}
+		if index+1 < len(directoryNames) && findDtype(metadata.PartitionColumns, name) != "" {
+			nextName, _, isPartition := strings.Cut(directoryNames[index+1], "=")
+			if !isPartition || findDtype(metadata.PartitionColumns, nextName) == "" {
+				parsed.suffix = directoryNames[index+1]
+			}
+		}
+		partitions = append(partitions, parsed)
+	}
+	return partitions, nil
+}
+
+// HasSplitPartition reports whether input is a Parquet file of size bytes that has a partition whose value spans
+// several of directoryNames.
+func HasSplitPartition(input io.ReaderAt, size int64, directoryNames []string) bool {
+	var err error
+	defer recoverParquetPanic(&err)
+	file, err := openParquetFile(input, size)
+	if err != nil {
+		return false
+	}
+	partitions, err := parsePartitions(file, directoryNames)
+	return err == nil && slices.ContainsFunc(partitions, func(p partition) bool { return p.suffix != "" })
+}
+
+// appendCell appends the value of p for destination to cells, unless it is missing or ignored.
+func (p partition) appendCell(cells []partitionCell, destination column, options *ReadOptions) ([]partitionCell, error) {
+	result := partitionCell{column: destination, value: cell{text: p.text}}
+	const hint = "store the column in the files too, or, if it is text, name it in --text-partitions"
+	switch {
+	case destination.role == ignoredRole || p.isNull:
+		return cells, nil
+	case p.suffix != "":
+		return nil, fmt.Errorf("partition %s has a slash between %.64q and %.64q, which fastparquet also writes for "+
+			"a backslash: write the files with pyarrow", p.name, p.text, p.suffix)
+	case p.dtype == "str" || findName(options.TextPartitions, p.name) >= 0:
+	case (p.dtype == "float64" || p.dtype == "float32") && printedFloatPattern.MatchString(p.text):
+		number, _ := strconv.ParseFloat(p.text, 64) // An overflow gives an infinity, which setCell rejects.
+		if math.IsNaN(number) {
+			return cells, nil
+		}
+		value := parquet.DoubleValue(number)
+		if p.dtype == "float32" {
+			value = parquet.FloatValue(float32(number))
+		}
+		if destination.role.isText() || destination.role == int64Role {
+			result.value = convertPrimitive(value)
+		}
+	case slices.Contains(ambiguousPartitions, p.text):
+		result.err = fmt.Errorf("partition %s is %q, which may be a missing value: %s", p.name, p.text, hint)
+	case destination.role.isText() &&
+		(isWidenedInteger(p.text) || isRoundedNumber(p.text) || javaExponentPattern.MatchString(p.text)):
+		result.err = fmt.Errorf("partition %s is %q, which may be an integer that was stored as a float: %s",
+			p.name, p.text, hint)
+	}
+	return append(cells, result), nil
+}
