@@ -9,6 +9,8 @@
 **Attempt.** The last CSV row of a pipe was rejected without a line break. That was undone: many complete files end that way, and
 `cat file | lagbound import -` must give the same result as the file. The bytes of the two cases are equal, and import cannot see the producer's exit status.
 A resumed run could restore the earlier value only if the checkpoint held a copy of the record, which would not help an import that is never resumed.
+That was not built, because it can also lose data. A complete stream that ends with `b,19` is acknowledged, and a later stream with the bad row `b,19.99` must
+leave 19. Import receives the same bytes in both runs as after the failed producer, so no rule gives the right record in both cases.
 
 **Status.** Open. A resumed run that rejects the row now says that its record may have the values of a prefix.
 

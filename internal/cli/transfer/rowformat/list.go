@@ -234,7 +234,7 @@ func parseUnquotedElement(text string) (string, error) {
 	case strings.ContainsAny(text, "[]{}") || strings.IndexAny(text, "“”„‘’") == 0,
 		strings.Count(text, "(") > strings.Count(text, ")"):
 		return "", fmt.Errorf(" is %.64q, expected a flat list with straight quotes", text)
-	case !isUnquotedKeyword(text):
+	case !isUnquotedKeyword(strings.TrimSpace(text)):
 		return "", fmt.Errorf(" is %.64s, expected a string or an integer: convert it, or quote it", text)
 	}
 	return text, nil

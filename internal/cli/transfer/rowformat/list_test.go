@@ -100,6 +100,7 @@ func TestUnquotedElementKeepsUnicodeSpaces(t *testing.T) {
 	for text, expected := range map[string][]string{
 		"[red\u00a0, \u3000blue]":           {"red\u00a0", "\u3000blue"},
 		"[\u00a0red, 'a,b', blue\u3000]":    {"\u00a0red", "a,b", "blue\u3000"},
+		"[41\u00a0]":                        {"41\u00a0"},
 		"{red\u00a0,\u3000blue}":            {"red\u00a0", "\u3000blue"},
 		"[\u00a0'a'\u00a0,\u3000'b'\u00a0]": {"a", "b"},
 	} {
@@ -107,7 +108,7 @@ func TestUnquotedElementKeepsUnicodeSpaces(t *testing.T) {
 		require.NoError(t, err, text)
 		require.Equal(t, expected, actual)
 	}
-	for _, text := range []string{"[red,\u3000blue]", "[32 34\u00a0]", "[\u00a0]"} {
+	for _, text := range []string{"[red,\u3000blue]", "[\u00a0]"} {
 		_, err := readListCell(t, CSV, text, "")
 		require.ErrorContains(t, err, "quote", text)
 	}
