@@ -211,6 +211,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L76: DuckDB's null partition overwrites a field with the text `NULL`](bug-L76-null-partition-becomes-keyword.md)
 - [L77: the Python client drops fields of a dataclass payload](bug-L77-python-drops-dataclass-fields.md)
 - [L78: a restarted recovered copy retires the originals, although its own original ran after the copy](bug-L78-restarted-copy-retires-originals.md)
+- [L88: import skipped the rows of a partition such as `C#/.NET`](bug-L88-partition-taken-for-hidden-directory.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
@@ -261,6 +262,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W48: the Python client stores a wrong `datetime.time`](bug-W48-python-stores-wrong-time.md)
 - [W49: import trims Unicode spaces from unquoted list elements](bug-W49-list-element-loses-unicode-space.md)
 - [W50: a query far from tightly grouped records has a recall@10 of 0.6](bug-W50-distant-query-loses-recall.md)
+- [W61: import split a list element at a line break between digits](bug-W61-list-element-split-at-line-break.md)
+- [W62: the Python client rounded a UTC offset](bug-W62-python-rounds-utc-offset.md)
+- [W63: import changed fastparquet's partition values](bug-W63-fastparquet-partition-is-unescaped.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
 - [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)
@@ -286,7 +290,6 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B22: during an outage a Go `Batcher` exceeded `MaxPendingBytes`](bug-B22-batcher-memory-during-outage.md)
 - [B23: the goroutines of index queries were in no budget](bug-B23-index-query-goroutines.md)
 - [B24: gRPC calls take memory before their admission (open)](bug-B24-grpc-calls-before-admission.md)
-- [B36: embeddings with an offset exceed the lag bound after cheap embeddings](bug-B36-costly-embeddings-exceed-lag-bound.md)
 - [B27: a restore into 1,024 shards exceeded the memory limit, and stored nothing](bug-B27-probe-for-each-shard.md)
 - [B28: leaders admitted keywords that a smaller voter that was down could not hold](bug-B28-keywords-beyond-a-down-voter.md)
 - [B29: batches in key order exceeded the lag bound on a node with many shards](bug-B29-key-ordered-batches.md)
@@ -296,6 +299,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B33: a full node with 1,024 replicas exceeded its memory limit](bug-B33-many-replicas-on-a-full-node.md)
 - [B34: gRPC reads were not charged for field names](bug-B34-field-names-not-charged.md)
 - [B35: feed calls on 1,024 shards took a 128 MiB node to 819 MiB](bug-B35-probe-for-each-slow-call.md)
+- [B36: embeddings with an offset exceed the lag bound after cheap embeddings](bug-B36-costly-embeddings-exceed-lag-bound.md)
 - [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
 - [S2: an invalid tokens file made a revoked token valid again](bug-S2-deleted-token-valid-again.md)
 - [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)
@@ -418,6 +422,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R13: on XFS the Raft log took over twice its documented bound](bug-R13-raft-log-size-on-xfs.md)
 - [R14: the dashboard hid problems, and some input locked it](bug-R14-dashboard-states.md)
 - [R15: changes expired while their shard was unavailable](bug-R15-retention-during-outage.md)
+- [R16: steady single writes lose half their throughput (open)](bug-R16-saved-results-slow-single-writes.md)
 - [R17: with `allow_partial`, one partitioned endpoint emptied the results of a healthy cluster](bug-R17-partial-result-at-isolated-endpoint.md)
 - [R18: the repeat of a `recover` whose response was lost failed](bug-R18-repeated-recover.md)
 - [R19: an idle cluster refused a batch of conditional puts](bug-R19-conditional-batch-overloaded.md)
@@ -477,7 +482,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [K24: the reported lag could not show a breach](bug-K24-lag-breach.md)
 - [K25: a suspend hid the age of a replica's index](bug-K25-suspend-stops-the-clock.md)
 - [K32: a purge waited for a full index, and failing checkpoints retained the change log](bug-K32-full-index-purge-and-change-log.md)
-- [K35: a large entry does not commit over slow peer links (open)](bug-K35-large-entry-on-a-slow-link.md)
+- [K35: a large entry does not commit over slow peer links (fixed in part)](bug-K35-large-entry-on-a-slow-link.md)
 - [K37: a killed Parquet export blocked the next one](bug-K37-killed-parquet-export-blocks-next.md)
 - [K39: one client's calls make another's reads fail (open)](bug-K39-calls-crowd-out-reads.md)
 - [K40: a slow replica's index lags without limit (open)](bug-K40-slow-replica-lags.md)

@@ -13,8 +13,6 @@ Model testers collected these from the documents, the journal and the code of 0.
 - Under `dot`, products beyond the range of float32 gave wrong results, even with `exact`.
 - Under `cosine`, with a price in one dimension and an unrelated query, recall was 0.77.
 - The change feed had no success for 6 s in a run with restored and empty disks.
-- An import stored a list element with a line break between two digits, from DuckDB's CSV, as two keywords.
-- The Python client stored a UTC offset of 3,590 s as `+00:60`.
 
 ## Documents that disagree
 
