@@ -24,6 +24,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Failed syncs](failed-syncs.md)
 - [Finding replicas that differ](replica-digests.md)
 - [Recovering from a lost majority](lost-majority.md)
+- [Lost nodes and recovered copies](lost-nodes-and-copies.md)
 - [Keeping expiry from deleting the wrong records](expiry-safety.md)
 
 ## Storage
@@ -212,6 +213,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L77: the Python client drops fields of a dataclass payload](bug-L77-python-drops-dataclass-fields.md)
 - [L78: a restarted recovered copy retires the originals, although its own original ran after the copy](bug-L78-restarted-copy-retires-originals.md)
 - [L88: import skipped the rows of a partition such as `C#/.NET`](bug-L88-partition-taken-for-hidden-directory.md)
+- [L90: a replacement node in a recovered copy made an original set its data aside](bug-L90-replacement-in-copy-retires-original.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
