@@ -25,6 +25,8 @@ const (
 	readProbeDelay = 50 * time.Millisecond
 	// hedgeInterval separates a failed hedge from the next.
 	hedgeInterval = 100 * time.Millisecond
+	// hedgeWaitFactor bounds the wait for a hedge, as a multiple of the duration of the refused attempt.
+	hedgeWaitFactor = 2
 	// probeInterval is how often the endpoint of an unhedged attempt is probed.
 	probeInterval = 250 * time.Millisecond
 	// initialSilenceTimeout is how long that endpoint may send no response at all.
@@ -46,6 +48,11 @@ type rpc[Request, Response any] struct {
 	kind    callKind
 	// findRetryable returns a retryable failure inside a response. It may be nil.
 	findRetryable func(Response) *Error
+	// isRefused reports whether an outcome has a final failure that a hedge in progress could contradict.
+	// onCopy receives the outcome of each hedge, and of an attempt that a hedge has overtaken. Its calls are
+	// sequential, and precede the return of sendHedged. Both may be nil.
+	isRefused func(outcome[Response]) bool
+	onCopy    func(outcome[Response])
 	// isAtMostOnce means that an attempt is not abandoned once it may have been sent, because no other could follow.
 	isAtMostOnce bool
 	options      []grpc.CallOption
@@ -55,8 +62,6 @@ type rpc[Request, Response any] struct {
 type outcome[Response any] struct {
 	response Response
 	failure  *Error
-	// isDuplicated means that a second copy of the request was sent, with an unknown effect.
-	isDuplicated bool
 }
 
 // send makes one gRPC call and updates the health of target.
@@ -160,6 +165,9 @@ func (g *sendGate) abandonIfUnsent(cancel func()) {
 func (r *rpc[Request, Response]) sendHedged(ctx context.Context, pool *endpointPool, target *endpoint) outcome[Response] {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	hedgingCtx, stopHedging := context.WithCancel(ctx)
+	defer stopHedging()
+	start := time.Now()
 	hedged := make(chan outcome[Response], 1)
 	// A write usually waits for its leader whichever node receives it.
 	delay := readProbeDelay
@@ -168,7 +176,7 @@ func (r *rpc[Request, Response]) sendHedged(ctx context.Context, pool *endpointP
 	}
 	timer := time.AfterFunc(delay, func() {
 		target.waitWhileResponsive(ctx, hedgeDelay-delay)
-		result := r.runHedges(ctx, pool, target)
+		result := r.runHedges(ctx, hedgingCtx, pool, target)
 		if result.failure == nil || !result.failure.IsRetryable() {
 			cancel(errHedgeWon)
 		}
@@ -178,36 +186,50 @@ func (r *rpc[Request, Response]) sendHedged(ctx context.Context, pool *endpointP
 	if timer.Stop() {
 		return result
 	}
-	cancel(nil)
+	isRefused := r.isRefused != nil && ctx.Err() == nil && r.isRefused(result)
+	if isRefused {
+		// A canceled hedge would have an unknown outcome, which overrides the refusal.
+		stopHedging()
+		waitTimer := time.AfterFunc(hedgeWaitFactor*time.Since(start), func() { cancel(nil) })
+		defer waitTimer.Stop()
+	} else {
+		cancel(nil)
+	}
 	hedge := <-hedged
-	if result.failure != nil && errors.Is(context.Cause(ctx), errHedgeWon) {
+	if !isRefused && result.failure != nil && errors.Is(context.Cause(ctx), errHedgeWon) {
 		target.markDown()
+		r.reportCopy(result)
 		return hedge
 	}
-	result.isDuplicated = hedge.isDuplicated
 	return result
 }
 
 // runHedges returns the first final outcome from an endpoint other than slow, or
-// a retryable failure once ctx ends.
-func (r *rpc[Request, Response]) runHedges(ctx context.Context, pool *endpointPool, slow *endpoint) outcome[Response] {
-	isDuplicated := false
-	for ctx.Err() == nil {
+// a retryable failure once hedgingCtx ends. Only the end of its parent ctx cancels a call.
+func (r *rpc[Request, Response]) runHedges(
+	ctx, hedgingCtx context.Context, pool *endpointPool, slow *endpoint,
+) outcome[Response] {
+	for hedgingCtx.Err() == nil {
 		delay := hedgeInterval
 		if target := pool.findHealthy(r.kind, slow); target != nil {
-			isDuplicated = true
 			result := r.sendMonitored(ctx, target, initialSilenceTimeout)
+			r.reportCopy(result)
 			failure := result.failure
 			if failure == nil && r.findRetryable != nil {
 				failure = r.findRetryable(result.response)
 			}
 			if failure == nil || !failure.IsRetryable() {
-				result.isDuplicated = true
 				return result
 			}
 			delay = max(delay, failure.RetryAfter)
 		}
-		concurrent.Sleep(ctx, addJitter(delay))
+		concurrent.Sleep(hedgingCtx, addJitter(delay))
 	}
-	return outcome[Response]{failure: newError(Unavailable, "hedging was canceled"), isDuplicated: isDuplicated}
+	return outcome[Response]{failure: newError(Unavailable, "hedging was canceled")}
+}
+
+func (r *rpc[Request, Response]) reportCopy(result outcome[Response]) {
+	if r.onCopy != nil {
+		r.onCopy(result)
+	}
 }

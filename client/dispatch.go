@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -205,7 +206,7 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, target *endpoi
 			states = append(states, state)
 		}
 	}
-	attempt := w.sendRequest(ctx, target, request)
+	attempt := w.sendRequest(ctx, target, request, states)
 	// An unavailable shard fails only its operations. A node that fails the whole
 	// request, as an isolated one does, would fail the next too.
 	if attempt.failure != nil && attempt.failure.Code == Unavailable && ctx.Err() == nil {
@@ -226,14 +227,16 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, target *endpoi
 		case failure == nil:
 			failure = decodeOperationError(state.operation, results[index].GetError())
 		}
-		state.mayBeApplied = state.mayBeApplied || attempt.isDuplicated || failure.Code == OutcomeUnknown
+		state.mayBeApplied = state.mayBeApplied || failure.Code == OutcomeUnknown
 		state.failure = selectFailure(ctx, state.failure, failure)
 	}
 }
 
 // sendRequest refuses request itself if target has lately refused most writes. Receiving a request
 // only to refuse it takes CPU time from the node's reads.
-func (w *writeCall) sendRequest(ctx context.Context, target *endpoint, request *lagboundv1.WriteRequest) (attempt writeOutcome) {
+func (w *writeCall) sendRequest(
+	ctx context.Context, target *endpoint, request *lagboundv1.WriteRequest, states []*operationState,
+) (attempt writeOutcome) {
 	if !target.shedder.Admit(time.Now()) {
 		attempt.failure = newError(Overloaded, "endpoint %s is refusing most of this client's writes", target.address)
 		attempt.failure.RetryAfter = admission.ShedRetryDelay
@@ -242,6 +245,7 @@ func (w *writeCall) sendRequest(ctx context.Context, target *endpoint, request *
 	remote := writeRPC{
 		method: lagboundv1.LagboundClient.Write, request: request,
 		kind: mutationCall, findRetryable: findRetryableResult, options: w.options,
+		isRefused: hasFinalFailure, onCopy: func(result writeOutcome) { recordCopy(states, result) },
 	}
 	if w.client.config.DisableRetries {
 		attempt = remote.sendMonitored(ctx, target, initialSilenceTimeout)
@@ -264,6 +268,27 @@ func computeAcceptedShare(attempt writeOutcome) float64 {
 		}
 	}
 	return 1 - float64(refusedCount)/float64(max(len(results), 1))
+}
+
+func hasFinalFailure(attempt writeOutcome) bool {
+	if attempt.failure != nil {
+		return !attempt.failure.IsRetryable()
+	}
+	return slices.ContainsFunc(attempt.response.GetResults(), func(result *lagboundv1.OperationResult) bool {
+		return result.GetError() != nil && !decodeError(result.GetError()).IsRetryable()
+	})
+}
+
+// recordCopy marks the operations that one copy of a hedged request may have applied.
+func recordCopy(states []*operationState, attempt writeOutcome) {
+	results := attempt.response.GetResults()
+	for index, state := range states {
+		failure := attempt.failure
+		if failure == nil && len(results) == len(states) && results[index].GetError() != nil {
+			failure = decodeError(results[index].GetError())
+		}
+		state.mayBeApplied = state.mayBeApplied || failure == nil || failure.Code == OutcomeUnknown
+	}
 }
 
 func findRetryableResult(response *lagboundv1.WriteResponse) *Error {
