@@ -2,10 +2,10 @@
 
 import enum
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import asdict, dataclass, field
 from datetime import UTC, date, datetime, time, timedelta, timezone
-from typing import NamedTuple
+from typing import NamedTuple, Self
 from uuid import UUID
 
 import numpy as np
@@ -39,6 +39,76 @@ def test_dataclass_keeps_every_field(client: Client) -> None:
     listing = Listing("65a1")
     expected = asdict(listing)
     assert store_payload(client, [listing, np.array([listing])]) == [expected, [expected]]
+
+
+def test_dataclass_keeps_its_public_attributes(client: Client) -> None:
+    @dataclass
+    class Order:
+        price: int
+
+        def __post_init__(self) -> None:
+            self.total = 2 * self.price
+            self._cache = object()
+
+    class Gift(Order):
+        __slots__ = ("note",)
+
+        def __init__(self) -> None:
+            super().__init__(5)
+            self.note = "a"
+
+    expected = {"price": 5, "total": 10}
+    assert store_payload(client, [Order(5), Gift()]) == [expected, {**expected, "note": "a"}]
+
+
+def test_dataclass_that_is_a_mapping_keeps_its_fields(client: Client) -> None:
+    @dataclass
+    class View(Mapping[str, int]):
+        counts: dict[str, int]
+
+        def __getitem__(self, key: str) -> int:
+            return self.counts[key]
+
+        def __iter__(self) -> Iterator[str]:
+            return iter(self.counts)
+
+        def __len__(self) -> int:
+            return len(self.counts)
+
+    class UndecoratedView(View):
+        pass
+
+    @dataclass
+    class Stock(dict[str, int]):
+        unit: str
+
+    stock, counts = Stock("kg"), {"a": 1}
+    stock.update(counts)
+    assert store_payload(client, View(counts)) == {"counts": counts}
+    assert store_payload(client, UndecoratedView(counts)) == {"counts": counts, "a": 1}
+    assert store_payload(client, stock) == {"unit": "kg", "a": 1}
+
+
+def test_enumeration_member_becomes_its_value(client: Client) -> None:
+    class TaxRate(float, enum.Enum):
+        STANDARD = 19
+
+        def __new__(cls, percent: int) -> Self:
+            member = float.__new__(cls, percent / 100)
+            member._value_ = percent
+            return member
+
+    class Seller(str, enum.Enum):  # noqa: UP042
+        ACME = "acme"
+
+        def __new__(cls, name: str) -> Self:
+            member = str.__new__(cls, name.upper())
+            member._value_ = name
+            return member
+
+    assert store_payload(client, [TaxRate.STANDARD, Seller.ACME]) == [19, "acme"]
+    client.put(Seller.ACME, fields={"seller": Seller.ACME})
+    assert client.get("acme").fields == client.get(Seller.ACME).fields == {"seller": "acme"}
 
 
 def test_time_keeps_its_fraction(client: Client) -> None:

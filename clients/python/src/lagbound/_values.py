@@ -108,6 +108,8 @@ def _convert_value(path: str, value: object) -> object:
     orjson receives no other type, because its encoding of them differs from their meaning in
     Python: it omits fields, misprints times and offsets, and writes null for NaN.
     """
+    if isinstance(value, enum.Enum) and not isinstance(value, _ExactFloat):
+        return _convert_value(path, value.value)
     if value is None or isinstance(value, (str, int, orjson.Fragment)):
         return value
     if isinstance(value, (float, np.floating)):
@@ -115,17 +117,38 @@ def _convert_value(path: str, value: object) -> object:
     # A named tuple would lose its names.
     if isinstance(value, (list, range)) or type(value) is tuple:
         return [_convert_value(f"{path}[{index}]", item) for index, item in enumerate(value)]
+    if type(value) is not dict and dataclasses.is_dataclass(type(value)):
+        return _convert_dataclass(path, value)
     if isinstance(value, Mapping):
-        members = {key: _convert_value(f"{path}.{key}", member) for key, member in value.items()}
-        if len(members) != len(value):
-            raise InvalidArgumentError(f"{path} has a duplicate key, expected unique keys")
-        return members
+        return _convert_mapping(path, value)
     if isinstance(value, (np.ndarray, np.generic)):
         return _convert_numpy(path, value)
     if isinstance(value, (set, frozenset)):
         # A set's order differs between processes, and a repeat must send the same operation.
         return _convert_value(path, sorted(value, key=lambda item: _get_sort_key(path, item)))
     return _convert_value(path, _unwrap_object(path, value))
+
+
+def _convert_mapping(path: str, value: Mapping[str, object]) -> dict[str, object]:
+    members = {key: _convert_value(f"{path}.{key}", member) for key, member in value.items()}
+    if len(members) != len(value):
+        raise InvalidArgumentError(f"{path} has a duplicate key, expected unique keys")
+    return members
+
+
+def _convert_dataclass(path: str, value: Any) -> dict[str, object]:  # noqa: ANN401
+    """Convert the declared fields of `value`, and its other public instance attributes."""
+    names = [field.name for field in dataclasses.fields(value)]
+    # The state is None, __dict__, or a pair of either and the values of __slots__.
+    state: Any = object.__getstate__(value)
+    for attributes in state if isinstance(state, tuple) else (state,):
+        names += [name for name in attributes or () if not name.startswith("_")]
+    # The items of a decorated Mapping are a view of its fields, unless it is a dict.
+    is_view = "__dataclass_fields__" in vars(type(value)) and not isinstance(value, dict)
+    items = _convert_mapping(path, value) if isinstance(value, Mapping) and not is_view else {}
+    # A field with init=False may have no value.
+    names = [name for name in names if name not in items and hasattr(value, name)]
+    return items | _convert_mapping(path, {name: getattr(value, name) for name in names})
 
 
 def _convert_float(path: str, value: float | np.floating[Any]) -> object:
@@ -145,12 +168,6 @@ def _convert_float(path: str, value: float | np.floating[Any]) -> object:
 
 
 def _unwrap_object(path: str, value: object) -> object:
-    if isinstance(value, enum.Enum):
-        return value.value
-    if dataclasses.is_dataclass(value) and not isinstance(value, type):
-        # A field with init=False may have no value.
-        names = (field.name for field in dataclasses.fields(value))
-        return {name: getattr(value, name) for name in names if hasattr(value, name)}
     if isinstance(value, time) and value.tzinfo is not None and value.utcoffset() is None:
         raise InvalidArgumentError(f"{path} is a time whose zone {value.tzinfo} needs a date")
     # pandas' NaT is a subclass.
@@ -204,6 +221,8 @@ def _convert_datetime64(path: str, value: np.datetime64 | np.timedelta64) -> str
 
 
 def _get_sort_key(path: str, element: object) -> tuple[int, Any]:
+    if isinstance(element, enum.Enum):
+        return _get_sort_key(path, element.value)
     if isinstance(element, int | float):
         return 0, element
     if isinstance(element, str):
