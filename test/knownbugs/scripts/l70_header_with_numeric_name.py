@@ -1,5 +1,4 @@
-"""Import takes an appended CSV header for a row if id is respelled and moved, an int64 column's cell is a number,
-and the ids below it have no digits.
+"""Import takes an appended CSV header for a row if id is respelled and moved, and an int64 column's cell is a number.
 
 --control gives that column a name that is no number."""
 # Deterministic.
@@ -12,7 +11,7 @@ from support import exit_with_verdict, write_all
 
 if __name__ == "__main__":
     name = "year" if "--control" in sys.argv else "2024"
-    rows = f"id,price,seller\n1001,5,s1\nstock,{name},ID\n7,9,boots\n"
+    rows = f"id,price,seller\n1001,5,s1\nstock,{name},ID\n7,9,1002\n"
     with Cluster(sys.argv[1], BASE_PORT, 1, init_flags=["--replicas", "1"]) as cluster:
         write_all(cluster, [{"op": "put", "id": "7", "fields": {"seller": "s7"}}])
         command = [sys.argv[1], "import", "-", "--format", "csv", "--endpoints", cluster.get_address(0, 1)]

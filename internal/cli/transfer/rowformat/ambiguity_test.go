@@ -160,24 +160,12 @@ func TestIDIsAValueOnlyWithEvidence(t *testing.T) {
 	require.Equal(t, []string{"a", "b"}, []string{records[0].Id, records[1].Id})
 }
 
-func TestHeaderWithANumericNameIsFoundByItsRows(t *testing.T) {
-	options := newOptions(t, record.DefaultFieldTypes)
-	const header = "id,price,seller\n"
+func TestIDIsAValueWhateverRowsFollow(t *testing.T) {
 	for _, rows := range []string{
-		"1001,5,s1\nstock,2024,ID\n7,9,1002\n", "1001,5,s1\n2023,2024,ID\n7,9,1002\n8,9,1003",
-		"m1,5,s1\nq1,2024,Id\n7,9,m2\n", "1001,5,77\nstock,2024,_id\n7,9,1002\n",
+		"m1,5,Golf\nm2,5,ID\nm3,5,ID.3\nm4,5,ID.4\n", "m1,5,US\nm2,5,ID\nm3,5,A1\n", "1,5,CA\n2,5,ID\n3,5,75\n",
 	} {
-		records, err := readRecords(CSV, header+rows, options)
-		require.ErrorContains(t, err, "line 3 looks like the header", rows)
-		require.Len(t, records, 1, rows)
-	}
-	for _, rows := range []string{
-		"1,5,US\nsample,6,ID\n3,7,DE\n", "1,5,ID\n2,6,77\n", "a,5,US\nb,6,ID\nc,7,s2\n", "m1,5,s1\nm2,6,ID\nm3,7,s2\n",
-		"1,5,US\n2,6,ID\n3,7,419\n4,8,DE\n", "1,5,US\n2,6,ID\n3,7,\n", "1,5,US\nsample,6,ID\n",
-		strings.Repeat("m1,5,ID\nsample,6,ID\n", 20_000),
-	} {
-		records, err := readRecords(CSV, header+rows, options)
-		require.NoError(t, err, "%.80q", rows)
+		records, err := readRecords(CSV, "id,price,category\n"+rows, newOptions(t, record.DefaultFieldTypes))
+		require.NoError(t, err, rows)
 		require.Len(t, records, strings.Count(rows, "\n"))
 	}
 }

@@ -35,10 +35,7 @@ func (r *csvReader) isHeader(cells []string) (bool, error) {
 	}
 	// Another spelling in another column may be a value, such as the country ID.
 	if r.isValidCellCount(len(cells)) {
-		if !r.hasInt64(cells) {
-			return true, nil
-		}
-		return r.hasMovedIDs(cells)
+		return !r.hasInt64(cells), nil
 	}
 	// The line is rejected for its cell count, and if it is a header, so are the rows below it.
 	for _, text := range cells {

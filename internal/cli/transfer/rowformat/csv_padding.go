@@ -1,6 +1,9 @@
 package rowformat
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"regexp"
 	"slices"
 	"strings"
@@ -15,7 +18,7 @@ func (r *csvReader) extendHeader(first []string) error {
 	if r.isWidthKnown = r.isWholeRow(first); !r.isWidthKnown || len(first) <= len(r.columns) {
 		return nil
 	}
-	rows, err := r.peekRows(func([]string) bool { return true })
+	rows, err := r.peekRows()
 	if err != nil {
 		return err
 	}
@@ -36,6 +39,28 @@ func (r *csvReader) extendHeader(first []string) error {
 	}
 	r.header = append(r.header, make([]string, width-len(r.header))...)
 	return r.resolveHeader(r.options)
+}
+
+// peekRows returns the whole rows up to the next header that fit in the input buffer, and consumes none.
+// It waits for a full buffer or the end of the input, so a pipe gives the same rows as a file.
+func (r *csvReader) peekRows() (rows [][]string, err error) {
+	text, err := r.lines.input.Peek(r.lines.input.Size())
+	if err == nil {
+		text = text[:bytes.LastIndexByte(text, '\n')+1]
+	} else if !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	parser := newCSVParser(bytes.NewReader(text), r.rows.Comma)
+	for {
+		cells, err := parser.Read()
+		if errors.Is(err, io.EOF) || r.hasCurrentColumns(cells) {
+			return rows, nil
+		}
+		// ReadRow reports the syntax errors.
+		if err == nil && r.isWholeRow(cells) {
+			rows = append(rows, slices.Clone(cells))
+		}
+	}
 }
 
 func (r *csvReader) isWholeRow(cells []string) bool {

@@ -19,8 +19,6 @@ type csvReader struct {
 	rows    *csv.Reader
 	lines   csvLineReader
 	options ReadOptions
-	// lookahead is the buffer that the calls of peekRows share.
-	lookahead bufio.Reader
 	// limit bounds the bytes that rows may read for one row.
 	limit *io.LimitedReader
 	// headerLine is the line of the header. rows counts lines from the one after it.
@@ -32,8 +30,6 @@ type csvReader struct {
 	requiredCount int
 	// unnamed marks the columns that must be empty.
 	unnamed []bool
-	// shapes has, for each column, the shapes of its cells in the rows below the current header.
-	shapes []shapeSet
 	// isWidthKnown says that a row has shown whether the rows are padded beyond the header.
 	isWidthKnown bool
 }
@@ -95,7 +91,7 @@ func (r *csvReader) readHeaderLine(input *bufio.Reader) (string, error) {
 func (r *csvReader) resolveHeader(options ReadOptions) (err error) {
 	trimCells(r.header)
 	names := slices.Clone(r.header)
-	r.unnamed, r.shapes = make([]bool, len(names)), make([]shapeSet, len(names))
+	r.unnamed = make([]bool, len(names))
 	for index, name := range names {
 		if name != "" {
 			r.requiredCount = index + 1
@@ -124,7 +120,7 @@ func trimCells(cells []string) (isBlank bool) {
 func (r *csvReader) ReadRow() (Row, error) {
 	for {
 		r.limit.N = maxRowBytes
-		cells, err := r.rows.Read()
+		cells, err := r.lines.readCells(r.rows)
 		if r.limit.N <= 0 {
 			return Row{}, fmt.Errorf("the row after line %d exceeds the limit of %d bytes: check it for an unclosed quote", r.lastLine, maxRowBytes)
 		}
@@ -225,7 +221,6 @@ func (r *csvReader) decodeCells(cells []string) Row {
 			"a cell that contains %q must be quoted%s", len(cells), expectedCount, r.rows.Comma, hint))
 	}
 	for index, text := range cells[:min(len(cells), len(r.columns))] {
-		r.shapes[index] |= getShape(text)
 		switch {
 		case text == "":
 		case text == nullMarker && r.columns[index].role != ignoredRole:

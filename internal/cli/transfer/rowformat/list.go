@@ -108,6 +108,7 @@ func parseSpacedElements(content string) ([]string, error) {
 func hasNumPyLayout(content string, numbers []string) bool {
 	// NumPy breaks a line of 75 columns, of which two are for brackets.
 	const maxLineLength = 73
+	content = strings.ReplaceAll(content, "\r\n", "\n")
 	width := len(slices.MaxFunc(numbers, func(a, b string) int { return len(a) - len(b) }))
 	padded := make([]string, len(numbers))
 	for index, number := range numbers {

@@ -2,7 +2,6 @@ package rowformat
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"io"
 	"math"
@@ -27,15 +26,17 @@ var (
 	// ambiguousPartitions are text, or a writer's form of null or NaN.
 	ambiguousPartitions = []string{duckDBNullPartition, nullMarker, "nan", "-nan", "NaN", "<NA>"}
 	// javaExponentPattern matches a long integer that Spark holds as a float, such as 4.006381333931E12.
-	javaExponentPattern = regexp.MustCompile(`^-?[1-9]\.\d+E\d+$`)
-	printedFloatPattern = regexp.MustCompile(`^(?:-?(?:0|[1-9]\d*)(?:\.\d+)?(?:e[-+]\d+)?|-?inf|nan)$`)
+	javaExponentPattern   = regexp.MustCompile(`^-?[1-9]\.\d+E\d+$`)
+	printedFloatPattern   = regexp.MustCompile(`^(?:-?(?:0|[1-9]\d*)(?:\.\d+)?(?:e[-+]\d+)?|-?inf|nan)$`)
+	printedBooleanPattern = regexp.MustCompile(`^(?:[Tt]rue|[Ff]alse)$`)
+	jsonNumberPattern     = regexp.MustCompile(`^-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[Ee][-+]?\d+)?$`)
 )
 
 // partition is a column that has one value in a whole file, and is stored in the file's path.
 type partition struct {
 	name, text string
-	// dtype is the column's type in lowercase, such as float64 or str. It is empty unless pandas wrote the file.
-	dtype  string
+	// kind is unknownKind unless pandas wrote the file.
+	kind   dtypeKind
 	isNull bool
 	// suffix is the next directory's name, if it is a part of the value after an unescaped slash.
 	suffix string
@@ -48,38 +49,6 @@ type partitionCell struct {
 	err    error
 }
 
-type pandasColumn struct {
-	Name       string `json:"field_name"`
-	PandasType string `json:"pandas_type"`
-	NumPyType  string `json:"numpy_type"`
-}
-
-type pandasMetadata struct {
-	Columns []pandasColumn `json:"columns"`
-	// PartitionColumns are those for which fastparquet has created directories.
-	PartitionColumns []pandasColumn `json:"partition_columns"`
-}
-
-// readPandasMetadata returns no columns if the metadata is absent or invalid.
-func readPandasMetadata(file *parquet.File) (metadata pandasMetadata) {
-	if text, _ := file.Lookup("pandas"); json.Unmarshal([]byte(text), &metadata) != nil {
-		return pandasMetadata{}
-	}
-	return metadata
-}
-
-// findDtype returns "" if columns has none called name.
-func findDtype(columns []pandasColumn, name string) string {
-	index := slices.IndexFunc(columns, func(candidate pandasColumn) bool { return candidate.Name == name })
-	switch {
-	case index < 0:
-		return ""
-	case columns[index].PandasType == "unicode" || columns[index].NumPyType == "string":
-		return "str"
-	}
-	return strings.ToLower(columns[index].NumPyType)
-}
-
 // parsePartitions returns the columns in directoryNames such as category=shoes, as the writer of file encodes them.
 func parsePartitions(file *parquet.File, directoryNames []string) (partitions []partition, err error) {
 	writer, metadata := file.Metadata().CreatedBy, readPandasMetadata(file)
@@ -88,7 +57,8 @@ func parsePartitions(file *parquet.File, directoryNames []string) (partitions []
 		if !isPartition {
 			continue
 		}
-		if !strings.HasPrefix(writer, "fastparquet") {
+		// fastparquet escapes nothing, but another program may have named the directory of its file.
+		if !strings.HasPrefix(writer, "fastparquet") || !metadata.hasPartitionColumn(name) {
 			var nameError, textError error
 			name, nameError = url.PathUnescape(name)
 			text, textError = url.PathUnescape(text)
@@ -97,12 +67,17 @@ func parsePartitions(file *parquet.File, directoryNames []string) (partitions []
 			}
 		}
 		parsed := partition{
-			name: name, text: text, dtype: findDtype(slices.Concat(metadata.Columns, metadata.PartitionColumns), name),
+			name: name, text: text, kind: metadata.findKind(name),
 			isNull: text == hiveNullPartition || text == duckDBNullPartition && oldDuckDBPattern.MatchString(writer),
 		}
-		if index+1 < len(directoryNames) && findDtype(metadata.PartitionColumns, name) != "" {
+		// Arrow prints the float 2.0 as 2, so only these forms of a float differ from its keyword.
+		mayBeFloat := text == "nan" || text == "-nan" || isRoundedNumber(text)
+		if parsed.kind == categoryKind && strings.HasPrefix(writer, "parquet-cpp-arrow") && !mayBeFloat {
+			parsed.kind = stringKind
+		}
+		if index+1 < len(directoryNames) && metadata.hasPartitionColumn(name) {
 			nextName, _, isPartition := strings.Cut(directoryNames[index+1], "=")
-			if !isPartition || findDtype(metadata.PartitionColumns, nextName) == "" {
+			if !isPartition || !metadata.hasPartitionColumn(nextName) {
 				parsed.suffix = directoryNames[index+1]
 			}
 		}
@@ -128,23 +103,27 @@ func HasSplitPartition(input io.ReaderAt, size int64, directoryNames []string) b
 func (p partition) appendCell(cells []partitionCell, destination column, options *ReadOptions) ([]partitionCell, error) {
 	result := partitionCell{column: destination, value: cell{text: p.text}}
 	const hint = "store the column in the files too, or, if it is text, name it in --text-partitions"
+	isPayloadMember := destination.role == payloadMemberRole
 	switch {
 	case destination.role == ignoredRole || p.isNull:
 		return cells, nil
 	case p.suffix != "":
 		return nil, fmt.Errorf("partition %s has a slash between %.64q and %.64q, which fastparquet also writes for "+
 			"a backslash: write the files with pyarrow", p.name, p.text, p.suffix)
-	case p.dtype == "str" || findName(options.TextPartitions, p.name) >= 0:
-	case (p.dtype == "float64" || p.dtype == "float32") && printedFloatPattern.MatchString(p.text):
+	case p.kind == stringKind || findName(options.TextPartitions, p.name) >= 0:
+	case isPayloadMember && p.kind == otherNumberKind && jsonNumberPattern.MatchString(p.text),
+		isPayloadMember && p.kind == booleanKind && printedBooleanPattern.MatchString(p.text):
+		result.value = cell{text: strings.ToLower(p.text), isJSON: true}
+	case (p.kind == float64Kind || p.kind == float32Kind) && printedFloatPattern.MatchString(p.text):
 		number, _ := strconv.ParseFloat(p.text, 64) // An overflow gives an infinity, which setCell rejects.
 		if math.IsNaN(number) {
 			return cells, nil
 		}
 		value := parquet.DoubleValue(number)
-		if p.dtype == "float32" {
+		if p.kind == float32Kind {
 			value = parquet.FloatValue(float32(number))
 		}
-		if destination.role.isText() || destination.role == int64Role {
+		if destination.role.isText() || destination.role == int64Role || isPayloadMember {
 			result.value = convertPrimitive(value)
 		}
 	case slices.Contains(ambiguousPartitions, p.text):
