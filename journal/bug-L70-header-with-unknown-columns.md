@@ -16,3 +16,9 @@ so `stock,2024,ID` below `id,price,seller` is still taken for one. That stays a 
 **Test.** `TestNoRowBelowAHeaderWithOtherColumnsIsImported` enumerates headers of two and three columns, and fails without the fix.
 
 **Cost.** Unless those rows have embeddings, a file with the language code `id`, or with `ID` below the header `ID` or in a row without numbers, needs the flag.
+
+**Attempt, undone.** Commit fdaa39b8 classified cells as digits, no digits or mixed. A line with `ID` and a valid int64 was a header if up
+to 100 cells below `ID` had the class of the earlier ids, and a column gained a class there. Of a tester's six concatenated files it stopped
+two ([L89](bug-L89-repeated-header-hides-first.md)). It also stopped 1 of 300 random valid files, and three written for the purpose, such as
+the models `Golf, ID, ID.3, ID.4` with ids like `m1`. No threshold separates the two: the valid rows `m2,5,ID` and `m3,5,ID.3` have the
+classes of the header `q1,2024,Id` and its row `x7,9,m2`. `TestIDIsAValueWhateverRowsFollow` fails with that commit.

@@ -12,5 +12,5 @@ other NumPy type or subclass of a container. A dataclass has the fields of `data
 
 **Test.** `test_dataclass_keeps_every_field` and `test_subclass_is_read_through_its_methods` fail without the fix.
 
-**Cost.** An attribute that is no declared field is no longer stored, as with `asdict`. A put with 64 dimensions and a small payload took 13 to 21 µs
+**Cost.** Undeclared attributes were lost, which [L93](bug-L93-python-drops-dataclass-attributes.md) corrects. A put with 64 dimensions and a small payload took 13 to 21 µs
 of CPU time to encode, against 23 to 26 µs before, in three alternating runs on a busy machine.

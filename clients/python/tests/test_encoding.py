@@ -123,6 +123,15 @@ def test_datetime_keeps_its_offset(client: Client) -> None:
     assert store_payload(client, values) == [value.isoformat() for value in values]
 
 
+def test_key_may_shadow_a_method_of_its_dictionary() -> None:
+    class AttributeDict(dict[str, int]):
+        pass
+
+    members = AttributeDict(items=1, keys=2)
+    members.__dict__ = members
+    assert encode_json({"payload": members}) == b'{"payload":{"items":1,"keys":2}}'
+
+
 def test_subclass_is_read_through_its_methods() -> None:
     class LazyList(list[int]):
         def __iter__(self) -> Iterator[int]:

@@ -130,7 +130,7 @@ def _convert_value(path: str, value: object) -> object:
 
 
 def _convert_mapping(path: str, value: Mapping[str, object]) -> dict[str, object]:
-    members = {key: _convert_value(f"{path}.{key}", member) for key, member in value.items()}
+    members = {key: _convert_value(f"{path}.{key}", value[key]) for key in value}
     if len(members) != len(value):
         raise InvalidArgumentError(f"{path} has a duplicate key, expected unique keys")
     return members
