@@ -28,7 +28,7 @@ var (
 	// javaExponentPattern matches a long integer that Spark holds as a float, such as 4.006381333931E12.
 	javaExponentPattern   = regexp.MustCompile(`^-?[1-9]\.\d+E\d+$`)
 	printedFloatPattern   = regexp.MustCompile(`^(?:-?(?:0|[1-9]\d*)(?:\.\d+)?(?:e[-+]\d+)?|-?inf|nan)$`)
-	printedBooleanPattern = regexp.MustCompile(`^(?:[Tt]rue|[Ff]alse)$`)
+	printedBooleanPattern = regexp.MustCompile(`^(?:true|false|True|False)$`)
 	jsonNumberPattern     = regexp.MustCompile(`^-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[Ee][-+]?\d+)?$`)
 )
 
