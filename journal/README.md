@@ -213,7 +213,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L77: the Python client drops fields of a dataclass payload](bug-L77-python-drops-dataclass-fields.md)
 - [L78: a restarted recovered copy retires the originals, although its own original ran after the copy](bug-L78-restarted-copy-retires-originals.md)
 - [L88: import skipped the rows of a partition such as `C#/.NET`](bug-L88-partition-taken-for-hidden-directory.md)
+- [L89: one cell without digits hides a later header](bug-L89-repeated-header-hides-first.md)
 - [L90: a replacement node in a recovered copy made an original set its data aside](bug-L90-replacement-in-copy-retires-original.md)
+- [L93: the Python client drops attributes of a dataclass that 0.4.0 stored](bug-L93-python-drops-dataclass-attributes.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
@@ -264,9 +266,13 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W48: the Python client stores a wrong `datetime.time`](bug-W48-python-stores-wrong-time.md)
 - [W49: import trims Unicode spaces from unquoted list elements](bug-W49-list-element-loses-unicode-space.md)
 - [W50: a query far from tightly grouped records has a recall@10 of 0.6](bug-W50-distant-query-loses-recall.md)
+- [W54: import changed CRLF inside a quoted CSV cell to LF](bug-W54-csv-cell-loses-carriage-return.md)
 - [W61: import split a list element at a line break between digits](bug-W61-list-element-split-at-line-break.md)
 - [W62: the Python client rounded a UTC offset](bug-W62-python-rounds-utc-offset.md)
 - [W63: import changed fastparquet's partition values](bug-W63-fastparquet-partition-is-unescaped.md)
+- [W64: a numeric or boolean partition becomes a string in the payload](bug-W64-numeric-partition-becomes-string.md)
+- [W71: the Python client ignores an enumeration member's value](bug-W71-python-ignores-enum-value.md)
+- [W73: a Hive partition stays escaped for a file of fastparquet](bug-W73-escaped-partition-stays-escaped.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
 - [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)
@@ -409,6 +415,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H106: a node with a full disk refused reads of records with many fields](bug-H106-wide-reads-on-full-disk.md)
 - [H107: a lost node that a moved survivor has invited waits for one that it has not](bug-H107-lost-node-awaits-uninvited-node.md)
 - [H108: a damaged lost node does not join a moved survivor whose `--join` gained it only after `recover`](bug-H108-damaged-lost-node-refuses-late-join.md)
+- [H113: on slow disks, `import --mode patch` never passed an absent id](bug-H113-patch-import-stops-on-slow-disks.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
@@ -469,6 +476,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R59: an HTTP batch with a malformed long string was applied](bug-R59-malformed-long-string.md)
 - [R60: nodes of earlier releases ignored new fields of `Init`](bug-R60-init-fields-ignored.md)
 - [R61: two long strings in nested JSON arrays failed a whole HTTP batch](bug-R61-array-element-counted-as-key.md)
+- [R69: import ignores pandas' Arrow types of a partition](bug-R69-arrow-text-partition-is-rejected.md)
+- [R76: the Python client refused a dictionary whose key shadows `items`](bug-R76-python-refuses-key-named-items.md)
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)
