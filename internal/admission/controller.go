@@ -33,6 +33,9 @@ type Controller struct {
 	// sharedFreeWeight is what the shard has added to sharedWindow, which may be nil.
 	sharedWindow     *SharedWindow
 	sharedFreeWeight int64
+	// waitingWeight and waitingCharge sum the requests that waitForWorkWindow has delayed since the last Update.
+	waitingWeight uint64
+	waitingCharge Charge
 	// pacer spaces all writes, and bulkDeletes only those.
 	pacer, bulkDeletes pacer
 
@@ -53,6 +56,7 @@ func (c *Controller) Update(now time.Time, leader LeaderState, reports []Report,
 		// Commands that are already admitted still need a limit.
 		c.policy.RecordLimit = previousRecordLimit
 	}
+	c.waitingWeight, c.waitingCharge = 0, Charge{}
 	c.laggards.update(now, leader.getAdmittedWeight(), reports, c.policy.DrainRate)
 	c.ledger.update(leader, c.policy.serving)
 	effectiveWeight := c.getEffectiveWeight(leader.getAdmittedWeight(), Work{})
@@ -114,7 +118,7 @@ func (c *Controller) applyRules(now time.Time, leader LeaderState, request Reque
 		return decision
 	}
 	if decision := c.checkWindow(now, c.getEffectiveWeight(admittedWeight, Work{}), request); decision.Action != Admit {
-		return decision
+		return c.waitForWorkWindow(decision, admittedWeight, request)
 	}
 	if needsSharedWindow {
 		if decision := c.checkSharedWindow(request); decision.Action != Admit {
@@ -123,7 +127,7 @@ func (c *Controller) applyRules(now time.Time, leader LeaderState, request Reque
 	}
 	paced := c.chargeRate(now, admittedWeight, request)
 	if paced.Action != Admit {
-		return paced
+		return c.waitForWorkWindow(paced, admittedWeight, request)
 	}
 	admitted.Delay = paced.Delay
 	if request.isBulkDelete() {

@@ -6,10 +6,10 @@ const (
 	// targetLagFraction of the lag bound may be filled with backlog. The rest is
 	// slack for a failover and for errors in the drain rate.
 	targetLagFraction = 0.3
-	// graphWindowFraction sizes the window of GraphWork for the costliest embeddings. A leader cannot
-	// tell which get an extended code, whose insert takes up to 6 times as long as the measured ones.
-	graphWindowFraction = 0.5
-	// entryWindowFraction does the same for the windows of changed entries and long keywords, whose
+	// A leader cannot tell the cost of an embedding, which varies by a factor of up to 80. With these
+	// factors, a window of GraphWork drains in 45% of the lag bound even if it holds only the costliest.
+	graphWindowFraction, maxGraphCostRatio = 0.5, 3
+	// entryWindowFraction shrinks the windows of changed entries and long keywords, whose
 	// time varies by a factor of about 4 with the values.
 	entryWindowFraction = 0.5
 	// minWindow keeps writes moving when the rate estimate is very low.

@@ -42,6 +42,13 @@ func (r WorkRates) Scale(factor float64) WorkRates {
 	return r
 }
 
+// LimitGraphRate returns the rates with that of GraphWork at most maxGraphCostRatio times costliestRate,
+// which is its rate for the costliest embeddings.
+func (r WorkRates) LimitGraphRate(costliestRate float64) WorkRates {
+	r[GraphWork] = min(r[GraphWork], maxGraphCostRatio*costliestRate)
+	return r
+}
+
 // WorkMeters holds a Meter for each kind.
 type WorkMeters [workKindCount]Meter
 

@@ -69,6 +69,13 @@ func TestGraphWindowOfExtendedCodesDrainsWithinTheLagBound(t *testing.T) {
 	require.Less(t, convertToDuration(window[GraphWork], extendedRate), testLagBound)
 }
 
+func TestGraphWindowOfTheCostliestEmbeddingsDrainsInHalfOfTheLagBound(t *testing.T) {
+	const cheapRate, costliestRate = 800_000, 10_000
+	rates := WorkRates{GraphWork: cheapRate}.LimitGraphRate(costliestRate)
+	window := ComputeWorkWindow(Load{LagBound: testLagBound, WorkRates: rates})
+	require.Less(t, convertToDuration(window[GraphWork], costliestRate), testLagBound/2)
+}
+
 func TestWorkMustFitTheWindowsOfAMajority(t *testing.T) {
 	request := Request{Weight: 1, Work: Work{GraphWork: 16}}
 	for expected, windows := range map[int][]uint64{8: {16, 128, 256}, 16: {16, 0, 256}, 1000: {16, 0, 0}} {

@@ -86,6 +86,7 @@ type Index struct {
 	// graphSampleCount is the number of inserts and searches that were metered as graph work.
 	graphSampleCount int
 	keywordSampler   keywordSampler
+	distanceSampler  distanceSampler
 }
 
 // New returns an empty index.

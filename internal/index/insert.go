@@ -120,6 +120,7 @@ func (x *Index) linkEmbeddings(changes []netChange) error {
 		return err
 	}
 	x.recordGraphWork(x.graph.GetStats().LiveCount-liveCount, time.Since(start))
+	x.sampleDistances(b.newSlots)
 	for i, slot := range b.newSlots {
 		changes[i].slot = slot
 	}

@@ -20,7 +20,9 @@ const (
 )
 
 // GetWorkRates returns the measured rate of each kind of work. Any goroutine may call it.
-func (x *Index) GetWorkRates() admission.WorkRates { return x.meters.GetRates() }
+func (x *Index) GetWorkRates() admission.WorkRates {
+	return x.meters.GetRates().LimitGraphRate(x.distanceSampler.meter.GetRate())
+}
 
 // HasCostlyKeywords reports whether a write may have to remove a keyword so long that its weight understates that.
 // Any goroutine may call it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"os"
 	"sync"
@@ -25,10 +26,12 @@ import (
 const (
 	lagBound      = 5 * time.Second
 	probeInterval = 20 * time.Millisecond
+	// In longPhaseDuration, writers can fill a window.
+	longPhaseDuration = 4 * time.Second
 )
 
 var (
-	isLong = flag.Bool("long", false, "run more and longer phases, and fail if a measured lag exceeds the bound")
+	isLong = flag.Bool("long", false, "run more and longer random phases, and count stalls of the machine as lag")
 	binary = flag.String("binary", "", "path of the nodes' executable, instead of this build")
 	seeds  = driver.SeedRange{First: 1, Last: 1}
 )
@@ -43,57 +46,81 @@ type run struct {
 	t        *testing.T
 	random   *rand.Rand
 	workload workload
+	// nodeEnvironment holds KEY=VALUE entries.
+	nodeEnvironment []string
 	// client retries, and loadClient does not.
 	client, loadClient *client.Client
 	probes             *probeSet
 }
 
-// TestAbruptChangesOfTheWorkload asserts the measured lag only with -long, because it depends on the machine's other load.
+func newRun(t *testing.T, random *rand.Rand) *run {
+	return &run{t: t, random: random, workload: generateWorkload(random)}
+}
+
 func TestAbruptChangesOfTheWorkload(t *testing.T) {
 	seeds.RunSubtests(t, func(t *testing.T, seed uint64) {
-		r := &run{t: t, random: rand.New(rand.NewPCG(seed, 0))}
-		r.workload = generateWorkload(r.random)
-		t.Logf("%+v", r.workload)
-		cluster := r.startCluster()
-		ctx, cancel := context.WithCancel(t.Context())
-		var searcher sync.WaitGroup
-		defer searcher.Wait()
-		defer cancel()
-		searcher.Go(func() {
-			for concurrent.Sleep(ctx, probeInterval) {
-				r.probes.searchPending(t.Context(), r.loadClient)
-			}
-		})
-
+		r := newRun(t, rand.New(rand.NewPCG(seed, 0)))
 		phaseCount, phaseDuration := 8, time.Second
 		if *isLong {
-			phaseCount, phaseDuration = 14, 4*time.Second
+			phaseCount, phaseDuration = 14, longPhaseDuration
 		}
-		var phaseNames []string
-		for i, current := 0, (phase{fullPuts, 4, 100, 3}); i < phaseCount; i++ {
-			phaseNames = append(phaseNames, r.runPhase(i, current, phaseDuration))
-			current = generatePhase(r.random, current)
-		}
-		assert.Eventually(t, func() bool { return len(r.probes.listPendingValues()) == 0 },
-			clustertest.WaitTimeout, clustertest.PollInterval, "a search returns every probe")
-		cancel()
-		searcher.Wait()
-
-		t.Logf("last error of a search: %v", r.probes.lastSearchError)
-		require.NotEmpty(t, r.probes.maxLags)
-		for _, name := range phaseNames {
-			t.Logf("%s: maximum lag %s", name, r.probes.maxLags[name].Round(time.Millisecond))
-			if *isLong {
-				assert.LessOrEqual(t, r.probes.maxLags[name], lagBound, name)
+		r.runAndCheckPhases(func(yield func(phase) bool) {
+			for i, current := 0, (phase{fullPuts, 4, 100, 3}); i < phaseCount && yield(current); i++ {
+				current = generatePhase(r.random, current)
 			}
-		}
-		clustertest.RequireMemoryWithinLimit(t, cluster)
+		}, phaseDuration)
 	})
+}
+
+// runAndCheckPhases starts a cluster, and checks its lags and its memory.
+func (r *run) runAndCheckPhases(phases iter.Seq[phase], phaseDuration time.Duration) {
+	t := r.t
+	t.Logf("%+v", r.workload)
+	cluster := r.startCluster()
+	ctx, cancel := context.WithCancel(t.Context())
+	var observers sync.WaitGroup
+	defer observers.Wait()
+	defer cancel()
+	observers.Go(func() {
+		for concurrent.Sleep(ctx, probeInterval) {
+			r.probes.searchPending(t.Context(), r.loadClient)
+		}
+	})
+	var stalls []interval
+	observers.Go(func() {
+		var err error
+		stalls, err = recordStalls(ctx, t.TempDir())
+		assert.NoError(t, err)
+	})
+
+	var phaseNames []string
+	for current := range phases {
+		phaseNames = append(phaseNames, r.runPhase(len(phaseNames), current, phaseDuration))
+	}
+	assert.Eventually(t, func() bool { return len(r.probes.listPendingValues()) == 0 },
+		clustertest.WaitTimeout, clustertest.PollInterval, "a search returns every probe")
+	cancel()
+	observers.Wait()
+
+	t.Logf("%d stalls of the machine, last error of a search: %v", len(stalls), r.probes.lastSearchError)
+	if *isLong {
+		stalls = nil
+	}
+	require.NotEmpty(t, r.probes.lags)
+	for _, name := range phaseNames {
+		var maxLag time.Duration
+		for _, lag := range r.probes.lags[name] {
+			maxLag = max(maxLag, lag.subtractStalls(stalls))
+		}
+		t.Logf("%s: maximum lag %s", name, maxLag.Round(time.Millisecond))
+		assert.LessOrEqual(t, maxLag, lagBound, name)
+	}
+	clustertest.RequireMemoryWithinLimit(t, cluster)
 }
 
 func (r *run) startCluster() *localcluster.Cluster {
 	cluster := clustertest.NewCluster(r.t, localcluster.Config{
-		Binary: *binary, NodeCount: 3, MemoryLimit: int64(r.workload.memoryMiB) << 20,
+		Binary: *binary, NodeCount: 3, MemoryLimit: int64(r.workload.memoryMiB) << 20, Environment: r.nodeEnvironment,
 	})
 	require.NoError(r.t, cluster.StartNodes())
 	_, err := cluster.Init(r.t.Context(), &lagboundv1.InitRequest{

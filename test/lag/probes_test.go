@@ -37,15 +37,15 @@ type probeSet struct {
 
 	mutex   sync.Mutex
 	pending map[int64]probe
-	// maxLags has an element for each phase with a returned probe.
-	maxLags         map[string]time.Duration
+	// lags has an interval for each returned probe, by the name of its phase.
+	lags            map[string][]interval
 	lastSearchError error
 }
 
 func createProbes(t *testing.T, connection *client.Client, embedding []float32) *probeSet {
 	p := &probeSet{
 		t: t, embedding: embedding, freeIDs: make(chan string, probeRecordCount),
-		pending: map[int64]probe{}, maxLags: map[string]time.Duration{},
+		pending: map[int64]probe{}, lags: map[string][]interval{},
 	}
 	request := &lagboundv1.WriteRequest{}
 	for i := range probeRecordCount {
@@ -108,7 +108,7 @@ func (p *probeSet) searchPending(ctx context.Context, connection *client.Client)
 		value := found.GetFields()["probe"].GetInt64()
 		returned, isPending := p.pending[value]
 		if assert.True(p.t, isPending, "the search for %v returned %d", values, value) {
-			p.maxLags[returned.phaseName] = max(p.maxLags[returned.phaseName], time.Since(returned.acknowledgedAt))
+			p.lags[returned.phaseName] = append(p.lags[returned.phaseName], interval{returned.acknowledgedAt, time.Now()})
 			delete(p.pending, value)
 			p.freeIDs <- returned.id
 		}

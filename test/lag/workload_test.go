@@ -61,6 +61,9 @@ const (
 	putsOfFields      writeKind = "puts without embeddings"
 	putsOfEmbeddings  writeKind = "puts of embeddings and a price"
 	repeatedEmbedding writeKind = "puts of one embedding"
+	lowRankEmbeddings writeKind = "puts of embeddings of rank 3"
+	offsetEmbeddings  writeKind = "puts of embeddings with a common offset"
+	outlierEmbeddings writeKind = "puts of embeddings with one large component"
 	pricePatches      writeKind = "price patches"
 	scalarPatches     writeKind = "patches of all scalars"
 	listPatches       writeKind = "patches of all lists"
@@ -113,7 +116,7 @@ func (g *generator) generateOperation() *lagboundv1.Operation {
 		Fields: client.Fields{"price": client.Int64(g.random.Int64())},
 	}
 	switch g.kind {
-	case fullPuts, putsOfFields, putsOfEmbeddings, repeatedEmbedding:
+	case fullPuts, putsOfFields, putsOfEmbeddings, repeatedEmbedding, lowRankEmbeddings, offsetEmbeddings, outlierEmbeddings:
 		g.convertToPut(operation)
 	case scalarPatches:
 		g.addScalars(operation.Fields)
@@ -171,6 +174,12 @@ func (g *generator) generateEmbedding() []float32 {
 	embedding := make([]float32, g.dimensions)
 	for i := range embedding {
 		embedding[i] = g.random.Float32() - 0.5
+		switch {
+		case g.kind == lowRankEmbeddings:
+			embedding[i] = embedding[i%3]
+		case g.kind == offsetEmbeddings, g.kind == outlierEmbeddings && i == 0:
+			embedding[i] += 50
+		}
 	}
 	return embedding
 }

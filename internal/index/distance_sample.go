@@ -1,0 +1,56 @@
+package index
+
+import (
+	"time"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/vector"
+)
+
+const (
+	// The costliest embeddings are isotropic and have extended codes. One insert then takes as long as
+	// costliestDistanceCount distances to decoded codes. See journal/bug-B36-costly-embeddings-exceed-lag-bound.md.
+	costliestDistanceCount = 3000
+	// A worker's share of a sample takes about a millisecond. The fixed cost of a distance is that of overheadComponents.
+	sampleItemsPerWorker, componentsPerSampleItem, overheadComponents = 8, 256 << 10, 64
+	// Each of the first initialSampleCount batches takes a sample. Then each worker links embeddingsPerSample between two.
+	initialSampleCount, embeddingsPerSample = 16, 512
+	// A sample is metered sampleScale times, so that a few replace the initial rate.
+	sampleScale = 8
+)
+
+// distanceSampler measures the rate of graph work that the costliest embeddings would have, whichever the index gets.
+type distanceSampler struct {
+	meter admission.Meter
+	// unsampledCount counts the embeddings since the last sample.
+	sampleCount, unsampledCount int
+}
+
+// sampleDistances follows the insertion of a batch's embeddings, which have the given slots.
+func (x *Index) sampleDistances(slots []uint32) {
+	sampler, pool, schema := &x.distanceSampler, x.GetWorkerPool(), x.config.Schema
+	workerCount := pool.GetWorkerCount()
+	sampler.unsampledCount += len(slots)
+	if sampler.sampleCount >= initialSampleCount && sampler.unsampledCount < embeddingsPerSample*workerCount {
+		return
+	}
+	sampler.sampleCount, sampler.unsampledCount = sampler.sampleCount+1, 0
+	itemLength := componentsPerSampleItem / (schema.Dimensions + overheadComponents)
+	loop := concurrent.Loop{Length: itemLength * sampleItemsPerWorker * workerCount, ItemLength: itemLength, MaxWorkers: workerCount}
+	codes, source, targets := x.graph.GetCodes(), make([]float32, schema.Dimensions), make([][]float32, workerCount)
+	codes.DecodeSlot(slots[0], source)
+	for i := range targets {
+		const cacheLineComponents = 16
+		targets[i] = make([]float32, schema.Dimensions, schema.Dimensions+cacheLineComponents)
+	}
+	startedAt := time.Now()
+	pool.Run(loop, func(workerIndex, start, end int) {
+		for i := start; i < end; i++ {
+			codes.DecodeSlot(slots[i%len(slots)], targets[workerIndex])
+			vector.ComputeDistance(schema.Metric, source, targets[workerIndex])
+		}
+	})
+	work := uint64(sampleScale*loop.Length) * admission.ComputeGraphWork(schema.Dimensions) / costliestDistanceCount
+	sampler.meter.Record(work, sampleScale*time.Since(startedAt))
+}
