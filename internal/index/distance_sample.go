@@ -12,10 +12,12 @@ const (
 	// The costliest embeddings are isotropic and have extended codes. One insert then takes as long as
 	// costliestDistanceCount distances to decoded codes. See journal/bug-B36-costly-embeddings-exceed-lag-bound.md.
 	costliestDistanceCount = 3000
-	// A worker's share of a sample takes about a millisecond. The fixed cost of a distance is that of overheadComponents.
-	sampleItemsPerWorker, componentsPerSampleItem, overheadComponents = 8, 256 << 10, 64
-	// Each of the first initialSampleCount batches takes a sample. Then each worker links embeddingsPerSample between two.
-	initialSampleCount, embeddingsPerSample = 16, 512
+	// A worker's share of a sample takes about 3 ms, which outweighs the time to wake it.
+	// The fixed cost of a distance is that of overheadComponents.
+	sampleItemsPerWorker, componentsPerSampleItem, overheadComponents = 24, 256 << 10, 64
+	// Each of the first initialSampleCount batches takes a sample. Later ones do after embeddingsPerSample
+	// for each worker, or after maxSampleInterval.
+	initialSampleCount, embeddingsPerSample, maxSampleInterval = 6, 1536, time.Second
 	// A sample is metered sampleScale times, so that a few replace the initial rate.
 	sampleScale = 8
 )
@@ -25,6 +27,7 @@ type distanceSampler struct {
 	meter admission.Meter
 	// unsampledCount counts the embeddings since the last sample.
 	sampleCount, unsampledCount int
+	sampledAt                   time.Time
 }
 
 // sampleDistances follows the insertion of a batch's embeddings, which have the given slots.
@@ -32,7 +35,8 @@ func (x *Index) sampleDistances(slots []uint32) {
 	sampler, pool, schema := &x.distanceSampler, x.GetWorkerPool(), x.config.Schema
 	workerCount := pool.GetWorkerCount()
 	sampler.unsampledCount += len(slots)
-	if sampler.sampleCount >= initialSampleCount && sampler.unsampledCount < embeddingsPerSample*workerCount {
+	if sampler.sampleCount >= initialSampleCount && sampler.unsampledCount < embeddingsPerSample*workerCount &&
+		time.Since(sampler.sampledAt) < maxSampleInterval {
 		return
 	}
 	sampler.sampleCount, sampler.unsampledCount = sampler.sampleCount+1, 0
@@ -44,7 +48,7 @@ func (x *Index) sampleDistances(slots []uint32) {
 		const cacheLineComponents = 16
 		targets[i] = make([]float32, schema.Dimensions, schema.Dimensions+cacheLineComponents)
 	}
-	startedAt := time.Now()
+	sampler.sampledAt = time.Now()
 	pool.Run(loop, func(workerIndex, start, end int) {
 		for i := start; i < end; i++ {
 			codes.DecodeSlot(slots[i%len(slots)], targets[workerIndex])
@@ -52,5 +56,5 @@ func (x *Index) sampleDistances(slots []uint32) {
 		}
 	})
 	work := uint64(sampleScale*loop.Length) * admission.ComputeGraphWork(schema.Dimensions) / costliestDistanceCount
-	sampler.meter.Record(work, sampleScale*time.Since(startedAt))
+	sampler.meter.Record(work, sampleScale*time.Since(sampler.sampledAt))
 }

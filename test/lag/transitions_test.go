@@ -23,6 +23,12 @@ var transitions = []transition{{
 	},
 	phases: []phase{{lowRankEmbeddings, 4, 100, 3}, {offsetEmbeddings, 8, 999, 3}},
 }, {
+	name: "costly embeddings after a light load",
+	adjustWorkload: func(w *workload, random *rand.Rand) {
+		w.dimensions, w.listCount, w.metric = chooseValue(random, 768, 1536), 0, "dot"
+	},
+	phases: []phase{{lowRankEmbeddings, 1, 10, 3}, {offsetEmbeddings, 16, 100, 3}},
+}, {
 	name: "embeddings after price patches",
 	adjustWorkload: func(w *workload, random *rand.Rand) {
 		w.dimensions, w.listCount = chooseValue(random, 768, 1536), 0
