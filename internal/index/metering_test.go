@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,13 +14,13 @@ import (
 
 func TestCheapChangesDoNotAffectTheRatesOfCostlyWork(t *testing.T) {
 	x, listing := newIndex(t, newConfig(t, 4, 16<<20)), newCatalog(100, 4).generateListing(0, true)
-	initial := x.GetWorkRates()
+	initial := x.meters.GetRates()
 	require.NoError(t, x.Apply([]Change{listing}))
-	measured := x.GetWorkRates()
+	measured := x.meters.GetRates()
 
 	require.NoError(t, x.Apply([]Change{listing}))
 	require.NoError(t, x.Apply([]Change{{Key: listing.Key, Fields: listing.Fields}}))
-	final := x.GetWorkRates()
+	final := x.meters.GetRates()
 	require.NotEqual(t, measured, final)
 	for _, kind := range []int{admission.GraphWork, admission.ChangedEntryWork} {
 		require.NotZero(t, measured[kind]-initial[kind], "kind %d", kind)
@@ -35,13 +36,25 @@ func TestLoadedIndexMeasuresGraphWorkOnRepeatedEmbeddings(t *testing.T) {
 	}
 	require.NoError(t, x.Apply(listings))
 	loaded := loadCheckpoint(t, newConfig(t, 4, 16<<20), writeCheckpoint(t, x, func() {}))
-	initialRate := loaded.GetWorkRates()[admission.GraphWork]
+	initialRate := loaded.meters.GetRates()[admission.GraphWork]
 
 	require.NoError(t, loaded.Apply(listings))
-	sampledRate := loaded.GetWorkRates()[admission.GraphWork]
+	sampledRate := loaded.meters.GetRates()[admission.GraphWork]
 	require.NotZero(t, sampledRate-initialRate)
 	require.NoError(t, loaded.Apply(listings))
-	require.Zero(t, loaded.GetWorkRates()[admission.GraphWork]-sampledRate, "sampling ends after one search for each slot")
+	require.Zero(t, loaded.meters.GetRates()[admission.GraphWork]-sampledRate, "sampling ends after one search for each slot")
+}
+
+func TestCheapEmbeddingsCannotRaiseTheGraphRateBeyondTheSampledLimit(t *testing.T) {
+	x := newIndex(t, newConfig(t, 4, 16<<20))
+	x.meters[admission.GraphWork].Record(1<<60, time.Millisecond)
+	initialRate := x.GetWorkRates()[admission.GraphWork]
+	require.NoError(t, x.Apply([]Change{newCatalog(100, 4).generateListing(0, true)}))
+	sampledRate := x.GetWorkRates()[admission.GraphWork]
+	require.NotZero(t, sampledRate-initialRate)
+
+	x.meters[admission.GraphWork].Record(1<<62, time.Millisecond)
+	require.Zero(t, x.GetWorkRates()[admission.GraphWork]-sampledRate)
 }
 
 func TestLoadedIndexMeasuresChangedScalars(t *testing.T) {
