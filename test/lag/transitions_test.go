@@ -41,6 +41,18 @@ var transitions = []transition{{
 	},
 	phases: []phase{{putsOfFields, 4, 100, 3}, {putsOfFields, 8, 100, 10_000_000}},
 }, {
+	name: "long keywords with a common prefix",
+	adjustWorkload: func(w *workload, _ *rand.Rand) {
+		w.listCount, w.listLength, w.keywordBytes = 1, 64, 256
+	},
+	phases: []phase{{unrelatedKeywords, 1, 1, 10_000_000}, {putsOfFields, 8, 30, 10_000_000}},
+}, {
+	name: "new short keywords",
+	adjustWorkload: func(w *workload, _ *rand.Rand) {
+		w.listCount, w.listLength, w.keywordBytes = 15, 64, 18
+	},
+	phases: []phase{{putsOfFields, 1, 1, 3}, {putsOfFields, 8, 30, 10_000_000}},
+}, {
 	name: "deletes of wide records",
 	adjustWorkload: func(w *workload, random *rand.Rand) {
 		w.listCount, w.listLength, w.keywordBytes = chooseValue(random, 15, 30), 64, 8

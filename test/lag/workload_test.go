@@ -64,6 +64,7 @@ const (
 	lowRankEmbeddings writeKind = "puts of embeddings of rank 3"
 	offsetEmbeddings  writeKind = "puts of embeddings with a common offset"
 	outlierEmbeddings writeKind = "puts of embeddings with one large component"
+	unrelatedKeywords writeKind = "puts of keywords without a common prefix"
 	pricePatches      writeKind = "price patches"
 	scalarPatches     writeKind = "patches of all scalars"
 	listPatches       writeKind = "patches of all lists"
@@ -116,7 +117,8 @@ func (g *generator) generateOperation() *lagboundv1.Operation {
 		Fields: client.Fields{"price": client.Int64(g.random.Int64())},
 	}
 	switch g.kind {
-	case fullPuts, putsOfFields, putsOfEmbeddings, repeatedEmbedding, lowRankEmbeddings, offsetEmbeddings, outlierEmbeddings:
+	case fullPuts, putsOfFields, putsOfEmbeddings, repeatedEmbedding,
+		lowRankEmbeddings, offsetEmbeddings, outlierEmbeddings, unrelatedKeywords:
 		g.convertToPut(operation)
 	case scalarPatches:
 		g.addScalars(operation.Fields)
@@ -142,12 +144,15 @@ func (g *generator) convertToPut(operation *lagboundv1.Operation) {
 	}
 	if g.kind == repeatedEmbedding {
 		operation.Embedding = g.getFixedEmbedding()
-	} else if g.kind != putsOfFields {
+	} else if g.kind != putsOfFields && g.kind != unrelatedKeywords {
 		operation.Embedding = g.generateEmbedding()
 	}
 }
 
 func (g *generator) generateKeyword() string {
+	if g.kind == unrelatedKeywords {
+		return fmt.Sprintf("%-*d", g.keywordBytes, g.random.IntN(g.valueCount))
+	}
 	return fmt.Sprintf("%0*d", g.keywordBytes, g.random.IntN(g.valueCount))
 }
 
