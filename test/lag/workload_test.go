@@ -61,6 +61,10 @@ const (
 	putsOfFields      writeKind = "puts without embeddings"
 	putsOfEmbeddings  writeKind = "puts of embeddings and a price"
 	repeatedEmbedding writeKind = "puts of one embedding"
+	lowRankEmbeddings writeKind = "puts of embeddings of rank 3"
+	offsetEmbeddings  writeKind = "puts of embeddings with a common offset"
+	outlierEmbeddings writeKind = "puts of embeddings with one large component"
+	unrelatedKeywords writeKind = "puts of keywords without a common prefix"
 	pricePatches      writeKind = "price patches"
 	scalarPatches     writeKind = "patches of all scalars"
 	listPatches       writeKind = "patches of all lists"
@@ -113,7 +117,8 @@ func (g *generator) generateOperation() *lagboundv1.Operation {
 		Fields: client.Fields{"price": client.Int64(g.random.Int64())},
 	}
 	switch g.kind {
-	case fullPuts, putsOfFields, putsOfEmbeddings, repeatedEmbedding:
+	case fullPuts, putsOfFields, putsOfEmbeddings, repeatedEmbedding,
+		lowRankEmbeddings, offsetEmbeddings, outlierEmbeddings, unrelatedKeywords:
 		g.convertToPut(operation)
 	case scalarPatches:
 		g.addScalars(operation.Fields)
@@ -139,12 +144,15 @@ func (g *generator) convertToPut(operation *lagboundv1.Operation) {
 	}
 	if g.kind == repeatedEmbedding {
 		operation.Embedding = g.getFixedEmbedding()
-	} else if g.kind != putsOfFields {
+	} else if g.kind != putsOfFields && g.kind != unrelatedKeywords {
 		operation.Embedding = g.generateEmbedding()
 	}
 }
 
 func (g *generator) generateKeyword() string {
+	if g.kind == unrelatedKeywords {
+		return fmt.Sprintf("%-*d", g.keywordBytes, g.random.IntN(g.valueCount))
+	}
 	return fmt.Sprintf("%0*d", g.keywordBytes, g.random.IntN(g.valueCount))
 }
 
@@ -171,6 +179,12 @@ func (g *generator) generateEmbedding() []float32 {
 	embedding := make([]float32, g.dimensions)
 	for i := range embedding {
 		embedding[i] = g.random.Float32() - 0.5
+		switch {
+		case g.kind == lowRankEmbeddings:
+			embedding[i] = embedding[i%3]
+		case g.kind == offsetEmbeddings, g.kind == outlierEmbeddings && i == 0:
+			embedding[i] += 50
+		}
 	}
 	return embedding
 }
