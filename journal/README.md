@@ -477,6 +477,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R60: nodes of earlier releases ignored new fields of `Init`](bug-R60-init-fields-ignored.md)
 - [R61: two long strings in nested JSON arrays failed a whole HTTP batch](bug-R61-array-element-counted-as-key.md)
 - [R69: import ignores pandas' Arrow types of a partition](bug-R69-arrow-text-partition-is-rejected.md)
+- [R71: writes of repeated long keywords were refused although the index kept up](bug-R71-cheap-work-is-refused.md)
 - [R76: the Python client refused a dictionary whose key shadows `items`](bug-R76-python-refuses-key-named-items.md)
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
@@ -516,6 +517,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [T6: the history checker timed out on a valid history](bug-T6-checker-times-out-on-purges.md)
 - [T7: the simulation's commit check skipped a leader, and failed a correct run](bug-T7-commit-check-skipped-a-leader.md)
 - [T8: three tests failed without a fault of the product](bug-T8-three-intermittent-tests.md)
+- [T9: release 0.4.0 passed the seeded test of workload changes](bug-T9-lag-test-passes-old-release.md)
 - [Lead: an empty or null feed cursor silently started at the present](bug-lead-empty-feed-cursor.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](bug-lead-slow-commit.md)
