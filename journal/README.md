@@ -267,6 +267,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W49: import trims Unicode spaces from unquoted list elements](bug-W49-list-element-loses-unicode-space.md)
 - [W50: a query far from tightly grouped records has a recall@10 of 0.6](bug-W50-distant-query-loses-recall.md)
 - [W54: import changed CRLF inside a quoted CSV cell to LF](bug-W54-csv-cell-loses-carriage-return.md)
+- [W55: the index of a TSV file became part of each id](bug-W55-tsv-index-becomes-part-of-id.md)
 - [W61: import split a list element at a line break between digits](bug-W61-list-element-split-at-line-break.md)
 - [W62: the Python client rounded a UTC offset](bug-W62-python-rounds-utc-offset.md)
 - [W63: import changed fastparquet's partition values](bug-W63-fastparquet-partition-is-unescaped.md)

@@ -44,17 +44,22 @@ func NewCSVReader(input io.Reader, options ReadOptions) (Reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	idIndex := -1
 	for _, delimiter := range csvDelimiters {
-		// A wrong delimiter may well make the header invalid.
-		if header, err := newCSVParser(strings.NewReader(line), delimiter).Read(); err == nil && findName(header, "id") >= 0 {
-			r.rows, r.header, r.lastLine = newCSVParser(&r.lines, delimiter), header, r.headerLine
-			if err := r.resolveHeader(options); err != nil {
-				return nil, fmt.Errorf("line %d: %w", r.headerLine, err)
-			}
-			return r, nil
+		// A wrong delimiter may well make the header invalid, or trim the tabs that precede id.
+		header, err := newCSVParser(strings.NewReader(line), delimiter).Read()
+		if index := findName(header, "id"); err == nil && index > idIndex {
+			r.rows, r.header, r.lastLine, idIndex = newCSVParser(&r.lines, delimiter), header, r.headerLine, index
 		}
 	}
-	return nil, fmt.Errorf("line %d is %.80q, expected a header with an id column, delimited by commas, semicolons, tabs or |", r.headerLine, line)
+	if idIndex < 0 {
+		return nil, fmt.Errorf("line %d is %.80q, expected a header with an id column, "+
+			"delimited by commas, semicolons, tabs or |", r.headerLine, line)
+	}
+	if err := r.resolveHeader(options); err != nil {
+		return nil, fmt.Errorf("line %d: %w", r.headerLine, err)
+	}
+	return r, nil
 }
 
 func newCSVParser(input io.Reader, delimiter rune) *csv.Reader {

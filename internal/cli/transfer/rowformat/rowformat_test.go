@@ -219,3 +219,12 @@ func TestTablesRefuseFieldWithoutColumn(t *testing.T) {
 	require.ErrorContains(t, NewCSVWriter(io.Discard, schema, ',').WriteRecords(records), "schema changed")
 	require.ErrorContains(t, NewParquetWriter(io.Discard, schema).WriteRecords(records), "schema changed")
 }
+
+func TestTabAfterAnUnnamedColumnIsADelimiter(t *testing.T) {
+	options := newOptions(t, nil)
+	options.IgnoredColumns = []string{"#1"}
+	records, err := readRecords(CSV, "\tid\n0\tm1\n", options)
+	require.NoError(t, err)
+	require.Len(t, records, 1)
+	require.Equal(t, "m1", records[0].Id)
+}
