@@ -90,21 +90,23 @@ func (s *fakeServer) Search(ctx context.Context, message *peerpb.SearchRequest) 
 			if !row.base.HasEmbedding {
 				return
 			}
-			candidate := rank{Position: record.Position{Key: key}, distance: computeDistance(message.Embedding, row.embedding)}
+			distance := computeDistance(message.Embedding, row.embedding)
 			if message.Exact {
-				candidate.distance -= float32(key[15])
+				distance -= float32(key[15])
 			} else {
-				candidate.distance += s.data.distanceNoise * (float32(key[15])/128 - 1)
+				distance += s.data.distanceNoise * (float32(key[15])/128 - 1)
 			}
+			candidate := rank{Position: record.Position{Key: key}, distance: float64(distance)}
 			if len(message.AfterKey) == 0 || compareRanks(candidate, rank{
-				Position: record.Position{Key: record.Key(message.AfterKey)}, distance: message.AfterDistance,
+				Position: record.Position{Key: record.Key(message.AfterKey)}, distance: float64(message.AfterDistance),
 			}) > 0 {
 				candidates = append(candidates, candidate)
 			}
 		})
 		slices.SortFunc(candidates, compareRanks)
 		for _, candidate := range candidates[:min(len(candidates), int(message.Limit))] {
-			response.Keys, response.Distances = append(response.Keys, candidate.Key[:]...), append(response.Distances, candidate.distance)
+			response.Keys = append(response.Keys, candidate.Key[:]...)
+			response.Distances = append(response.Distances, float32(candidate.distance))
 		}
 	})
 }

@@ -10,7 +10,7 @@ import (
 // A candidate's rank comes from an index, and may be stale or approximate.
 type rank struct {
 	record.Position
-	distance float32
+	distance float64
 	// errorMargin is peerpb.SearchResponse.ErrorMargin for a candidate.
 	errorMargin float32
 	group       record.Group

@@ -42,9 +42,9 @@ func newDistanceErrors() distanceErrors {
 	return distanceErrors{lowest: math.Inf(1), secondLowest: math.Inf(1), highest: math.Inf(-1)}
 }
 
-func (e *distanceErrors) addRecord(candidate rank, distance float32) {
+func (e *distanceErrors) addRecord(candidate rank, distance float64) {
 	const maxRoundingMargins = 4
-	value := float64(distance) - float64(candidate.distance)
+	value := distance - candidate.distance
 	e.count, e.lowest, e.secondLowest = e.count+1, min(e.lowest, value), min(e.secondLowest, max(e.lowest, value))
 	if value <= maxRoundingMargins*float64(candidate.errorMargin) {
 		e.highest = max(e.highest, value)
@@ -57,7 +57,7 @@ func (e *distanceErrors) addRecord(candidate rank, distance float32) {
 
 // isWithinMargin reports whether rounding may have put a record that is nearer than last behind the candidate next.
 func isWithinMargin(last, next rank, marginFactor float64) bool {
-	return next.errorMargin > 0 && float64(next.distance)-float64(last.distance) < marginFactor*float64(next.errorMargin)
+	return next.errorMargin > 0 && next.distance-last.distance < marginFactor*float64(next.errorMargin)
 }
 
 // isResultFinal reads on while the node's error margin, or the errors seen so far, could put an unread candidate
@@ -70,12 +70,12 @@ func (r *searchRanking) isResultFinal(last, frontier rank, progress readProgress
 		return true, nil
 	}
 	maxReadCount, seen := maxRerankFactor*r.rerankCount, &progress.distanceErrors
-	excess, lowError := float64(last.distance)-float64(frontier.distance), seen.secondLowest
+	excess, lowError := last.distance-frontier.distance, seen.secondLowest
 	// The candidates with the lowest errors come last, so a large error needs a margin.
-	isUnresolved := last.distance > 0 && lowError < -distanceTolerance*float64(last.distance) && excess > 2*lowError
+	isUnresolved := last.distance > 0 && lowError < -distanceTolerance*last.distance && excess > 2*lowError
 	switch {
 	case !isUnresolved && !r.isStillImproving(progress) && !r.mayMisorder(last, frontier, seen):
-		return excess <= min(lowError, distanceTolerance*math.Abs(float64(frontier.distance))) ||
+		return excess <= min(lowError, distanceTolerance*math.Abs(frontier.distance)) ||
 			progress.readCount >= maxReadCount, nil
 	case seen.count < maxReadCount+maxReadsPerEf*cmp.Or(r.Ef, planner.DefaultEf):
 		return false, nil
@@ -96,7 +96,7 @@ func (r *searchRanking) mayMisorder(last, next rank, seen *distanceErrors) bool 
 // computeMarginFactor returns the multiple of the error margin by which frontier must follow last. The margin assumes
 // independent errors. They may be aligned instead, as when all components that matter are rounded to 0.
 func (r *searchRanking) computeMarginFactor(last, frontier rank, seen *distanceErrors) float64 {
-	if float64(frontier.errorMargin) > distanceTolerance*math.Abs(float64(last.distance)) ||
+	if float64(frontier.errorMargin) > distanceTolerance*math.Abs(last.distance) ||
 		seen.count < maxReadsPerLargeError*seen.largeErrorCount {
 		return vector.ComputeAlignedMarginFactor(r.dimensions)
 	}

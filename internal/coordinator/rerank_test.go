@@ -72,7 +72,7 @@ func TestOnlyFrequentLargeErrorsWidenTheMargin(t *testing.T) {
 	readUntilFinal := func(largeErrorCount int) (readCount int, err error) {
 		progress := readProgress{distanceErrors: newDistanceErrors()}
 		for isFinal := false; !isFinal && err == nil && progress.readCount < maxReadCount; {
-			distance := frontier.distance + float32(progress.readCount%2)*1e-5
+			distance := frontier.distance + float64(progress.readCount%2)*1e-5
 			if progress.readCount < largeErrorCount {
 				distance -= 0.008
 			}

@@ -51,8 +51,8 @@ func (s scan) decodeSearchResponse(message *peerpb.SearchRequest, response *peer
 	distances := response.Distances[:min(len(response.Distances), s.maxLength)]
 	reply := scanReply{scan: s, startToken: response.StartToken, candidates: make([]rank, len(distances))}
 	for i, distance := range distances {
-		reply.candidates[i].Key, reply.candidates[i].distance = record.Key(response.Keys[i*record.KeySize:]), distance
-		reply.candidates[i].errorMargin = response.ErrorMargin
+		reply.candidates[i].Key = record.Key(response.Keys[i*record.KeySize:])
+		reply.candidates[i].distance, reply.candidates[i].errorMargin = vector.ExpandDistance(distance), response.ErrorMargin
 	}
 	err := reply.assignGroups(message.Grouping, response.Groups[:min(len(response.Groups), s.maxLength)])
 	return reply, err
@@ -67,7 +67,8 @@ func (r *searchRanking) compareRanks(a, b rank) int {
 
 func (r *searchRanking) rankRecord(key record.Key, base record.Record, stored *peerpb.StoredRecord) (rank, bool) {
 	matches := base.HasEmbedding && (r.LikeID == "" || key != r.likeKey) && r.Filter.Matches(key, base.Fields)
-	return rank{Position: record.Position{Key: key}, distance: stored.Distance, group: r.Grouping.FindGroup(base.Fields)}, matches
+	distance := cmp.Or(stored.PreciseDistance, float64(stored.Distance))
+	return rank{Position: record.Position{Key: key}, distance: distance, group: r.Grouping.FindGroup(base.Fields)}, matches
 }
 
 // newSearchRanking validates message, and looks up the embedding of like_id.
@@ -156,7 +157,7 @@ func (c *Coordinator) Search(ctx context.Context, message *lagboundv1.SearchRequ
 	}
 	distances := make([]float32, len(response.Records))
 	for i, found := range response.Records {
-		distances[i] = collector.hits[i].distance
+		distances[i] = vector.RoundDistance(collector.hits[i].distance)
 		found.Distance = &distances[i]
 	}
 	return response, nil

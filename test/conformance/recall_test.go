@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -203,10 +204,10 @@ func (c *testClient) measureClassRecall(d distribution, embeddings [][]float32, 
 	random, foundCount := rand.New(rand.NewPCG(3, 4)), 0
 	for range queryCount {
 		query := d.generateEmbedding(random, random.Float64())
-		var distances []float32
+		var distances []float64
 		for i, embedding := range embeddings {
 			if i%100 < percent {
-				distances = append(distances, vector.ComputeDistance(d.metric, query, embedding))
+				distances = append(distances, vector.ComputePreciseDistance(d.metric, query, embedding))
 			}
 		}
 		slices.Sort(distances)
@@ -215,7 +216,9 @@ func (c *testClient) measureClassRecall(d distribution, embeddings [][]float32, 
 			request["filter"] = object{"price": object{"lt": percent}}
 		}
 		for _, found := range c.requireSuccess("POST /v1/search", request).Records {
-			if float32(*found.Distance) <= distances[k-1] {
+			index, err := strconv.Atoi(found.ID)
+			require.NoError(c.t, err)
+			if vector.ComputePreciseDistance(d.metric, query, embeddings[index]) <= distances[k-1] {
 				foundCount++
 			}
 		}

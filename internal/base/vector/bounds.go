@@ -19,8 +19,9 @@ type Query struct {
 	absoluteSum   float64 // sum of the embedding's magnitudes
 	// centerID is not originID if plain codes cannot resolve the query's neighbors.
 	centerID uint8
-	// isCoarse means that Code has lost most components, so distances are computed from embedding.
-	isCoarse bool
+	// Code is too coarse for the plain codes whose scale is below minScale, so their distances are computed from
+	// embedding. It is 0 if the table has no such code.
+	minScale float32
 	// lowersDistances means that the query's neighbors may have codes of very unequal steps.
 	lowersDistances bool
 	// embeddingSquaredNorm is set for Dot.
@@ -38,7 +39,7 @@ func (t *CodeTable) EncodeQuery(query *Query, embedding []float32) error {
 		return err
 	}
 	query.centerID = t.findCenter(&query.Code, embedding)
-	query.isCoarse = t.isCodeCoarse(&query.Code, embedding)
+	query.minScale = t.computeMinScale(&query.Code, embedding)
 	// An embedding that preceded its center has a plain code. Under Dot, one of any length may be a neighbor.
 	query.lowersDistances = query.centerID != originID || t.metric == Dot && t.steps.isUnequal()
 	if t.metric == Dot {
@@ -73,7 +74,7 @@ func (t *CodeTable) computeErrorTerms(query *Query) {
 // exact distance from the query to any embedding with that slot's code.
 func (t *CodeTable) ComputeLowerBounds(query *Query, slots []uint32, bounds []float32) {
 	t.computePlainBounds(query, slots, bounds)
-	t.measureDecodedSlots(slots, false, bounds, func(slot uint32, values []float32) float32 {
+	t.measureDecodedSlots(slots, 0, bounds, func(slot uint32, values []float32) float32 {
 		return t.computeDecodedBound(query, values, float64(t.GetStep(slot)))
 	})
 }
@@ -108,7 +109,7 @@ func (t *CodeTable) computePlainBounds(query *Query, slots []uint32, bounds []fl
 			product := float64(products[i]) + query.errorNorm*math.Sqrt(float64(t.squaredNorms.Items[slot]))
 			bound = -scale / maxComponent * (product*queryScale/maxComponent + maxComponentError*query.absoluteSum)
 		}
-		bounds[i] = clampToFloat32(bound)
+		bounds[i] = roundLowerBound(bound)
 	}
 }
 
@@ -121,11 +122,11 @@ func (t *CodeTable) computeDecodedBound(query *Query, values []float32, step flo
 	switch t.metric {
 	case Cosine:
 		chord := max(0, math.Sqrt(2*max(0, distance))-boundChord(errorNorm))
-		return float32(chord * chord / 2)
+		return roundLowerBound(chord * chord / 2)
 	case L2:
-		return float32(max(0, distance-errorNorm))
+		return roundLowerBound(max(0, distance-errorNorm))
 	default:
-		return clampToFloat32(distance - (componentError+roundingNorm)*query.absoluteSum)
+		return roundLowerBound(distance - (componentError+roundingNorm)*query.absoluteSum)
 	}
 }
 

@@ -61,16 +61,16 @@ func (t *CodeTable) getStep(code *Code) float32 {
 }
 
 // measureDecodedSlots replaces the result of each of slots with the value of measure for its decoded code.
-// Unless includesPlain, it skips plain codes.
+// It skips the plain codes whose scale is at least minScale.
 func (t *CodeTable) measureDecodedSlots(
-	slots []uint32, includesPlain bool, results []float32, measure func(uint32, []float32) float32,
+	slots []uint32, minScale float32, results []float32, measure func(uint32, []float32) float32,
 ) {
-	if !includesPlain && !t.hasExtendedCodes.Load() {
+	if minScale == 0 && !t.hasExtendedCodes.Load() {
 		return
 	}
 	var buffers *decodeBuffers
 	for i, slot := range slots {
-		if !includesPlain && !t.isSlotExtended(slot) {
+		if !t.needsDecoding(slot, minScale) {
 			continue
 		}
 		if buffers == nil {
@@ -82,6 +82,10 @@ func (t *CodeTable) measureDecodedSlots(
 	if buffers != nil {
 		t.buffers.Put(buffers)
 	}
+}
+
+func (t *CodeTable) needsDecoding(slot uint32, minScale float32) bool {
+	return t.isSlotExtended(slot) || minScale > 0 && t.scales.Items[slot] < minScale
 }
 
 func (t *CodeTable) isSlotExtended(slot uint32) bool {

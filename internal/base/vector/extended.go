@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
-	"slices"
 )
 
 // An extended code represents an embedding that int8 components resolve badly, in
@@ -131,10 +130,7 @@ func (t *CodeTable) extend(code *Code, embedding []float32, centerID uint8) {
 
 // extractOutlier subtracts the outlier that approximates the largest of values, and returns it.
 func extractOutlier(values []float32, indexMask uint32) uint32 {
-	largestBits := findLargestBits(values)
-	index := slices.IndexFunc(values, func(value float32) bool {
-		return math.Float32bits(value)&math.MaxInt32 == largestBits
-	})
+	index := findLargestIndex(values)
 	outlier := math.Float32bits(values[index])&^indexMask | uint32(index)
 	values[index] -= math.Float32frombits(outlier)
 	return outlier

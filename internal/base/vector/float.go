@@ -1,6 +1,9 @@
 package vector
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // The functions of this file define the results of their SIMD versions. Each of
 // those processes a prefix whose length is a multiple of laneCount, and returns
@@ -44,6 +47,14 @@ func findLargestBits(values []float32) uint32 {
 		largestBits = max(largestBits, math.Float32bits(value)&math.MaxInt32)
 	}
 	return largestBits
+}
+
+// findLargestIndex returns the index of the first value with the largest magnitude.
+func findLargestIndex(values []float32) int {
+	largestBits := findLargestBits(values)
+	return slices.IndexFunc(values, func(value float32) bool {
+		return math.Float32bits(value)&math.MaxInt32 == largestBits
+	})
 }
 
 // quantize rounds each value times multiplier, which is at most maxComponent in magnitude.

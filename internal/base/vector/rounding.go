@@ -34,7 +34,24 @@ func (r *stepRange) addStep(step float32) {
 }
 
 func (r *stepRange) isUnequal() bool {
-	return math.Float32frombits(r.maxBits.Load()) > maxStepRatio*math.Float32frombits(^r.invertedMinBits.Load())
+	return math.Float32frombits(r.maxBits.Load()) > maxStepRatio*r.getMinimum()
+}
+
+// getMinimum returns NaN before the first step.
+func (r *stepRange) getMinimum() float32 { return math.Float32frombits(^r.invertedMinBits.Load()) }
+
+// computeMinScale returns Query.minScale for embedding, whose code is plain.
+func (t *CodeTable) computeMinScale(plain *Code, embedding []float32) float32 {
+	switch {
+	case t.isCodeCoarse(plain, embedding):
+		return float32(math.Inf(1))
+	case t.metric == L2 && t.getStep(plain) > maxStepRatio*t.steps.getMinimum():
+		// The rounding of a long query adds nearly the same error to its distances from all short plain codes, and
+		// none to those from extended codes.
+		return plain.scale / maxStepRatio
+	default:
+		return 0
+	}
 }
 
 // isCodeCoarse reports whether a few components of embedding leave most nonzero ones at most two steps of plain.
@@ -58,14 +75,16 @@ func (t *CodeTable) isCodeCoarse(plain *Code, embedding []float32) bool {
 func (t *CodeTable) EstimateErrorMargin(query *Query, slot uint32, distance float32) float32 {
 	// Equal codes have a distance of 0, but their embeddings differ by two rounding errors.
 	estimate, errorNorm := float64(distance), float64(t.GetStep(slot))*math.Sqrt(float64(t.dimensions)/6)
+	// Far from the query, the rounding of the distance itself may exceed the error of the codes.
+	resolution := float32Epsilon*math.Abs(estimate) + math.SmallestNonzeroFloat32
 	switch t.metric {
 	case Cosine:
-		estimate = max(estimate, errorNorm*errorNorm/2)
+		estimate, resolution = max(estimate, errorNorm*errorNorm/2), resolution+cosineError
 	case L2:
 		estimate = max(estimate, errorNorm)
 	case Dot:
 	}
-	return clampToFloat32(estimate - t.lowerDistance(query, slot, estimate, marginErrors) + math.SmallestNonzeroFloat32)
+	return clampToFloat32(estimate - t.lowerDistance(query, slot, estimate, marginErrors) + resolution)
 }
 
 // ComputeAlignedMarginFactor returns the multiple of EstimateErrorMargin that half a step in every dimension amounts to.
@@ -84,7 +103,7 @@ func (t *CodeTable) subtractRoundingErrors(query *Query, slots []uint32, distanc
 func (t *CodeTable) lowerDistance(query *Query, slot uint32, distance, errorCount float64) float64 {
 	dimensions, step := float64(t.dimensions), float64(t.GetStep(slot))
 	var queryVariance float64
-	if !query.isCoarse && !t.isSlotExtended(slot) {
+	if !t.needsDecoding(slot, query.minScale) {
 		if !query.hasErrorTerms {
 			t.computeErrorTerms(query)
 		}

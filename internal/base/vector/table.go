@@ -180,7 +180,7 @@ func PrefetchRows[T any](table []T, rowLength int, rows []uint32) {
 // in the units of ComputeDistance. Slots must be below the table's maxSlots.
 func (t *CodeTable) ComputeDistances(query *Query, slots []uint32, distances []float32) {
 	t.computePlainDistances(&query.Code, slots, distances)
-	t.measureDecodedSlots(slots, query.isCoarse, distances, func(_ uint32, values []float32) float32 {
+	t.measureDecodedSlots(slots, query.minScale, distances, func(_ uint32, values []float32) float32 {
 		return ComputeDistance(t.metric, query.embedding, values)
 	})
 	if query.lowersDistances {

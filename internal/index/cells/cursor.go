@@ -127,7 +127,18 @@ func (c *Cursor) computeMaxScore(maxDistance float32) float32 {
 		excess *= excess
 	case vector.Dot:
 	}
-	return float32(max(min(excess*c.scoreFactor, math.MaxFloat32), -math.MaxFloat32)) + 2*c.getSquaredRoundingError()
+	score := excess * c.scoreFactor
+	if !c.ranking.isProduct {
+		score += c.estimateScoreError(score)
+	}
+	return float32(max(min(score, math.MaxFloat32), -math.MaxFloat32)) + 2*c.getSquaredRoundingError()
+}
+
+// estimateScoreError returns by how much the rounding of the query may change the squared distance score. The error
+// grows with the distance, and is nearly the same for all rows that are far from the query and near each other.
+func (c *Cursor) estimateScoreError(score float64) float64 {
+	const standardErrors = 4
+	return 2 * standardErrors * float64(c.query.step) * math.Sqrt(score/12)
 }
 
 // Prefer makes the cells of rows the next to be scanned, wherever their centroids are. It overwrites rows.

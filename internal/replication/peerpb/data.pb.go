@@ -746,11 +746,13 @@ func (x *ReadRequest) GetStartToken() []byte {
 type StoredRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the record is absent or its key is in a refused range.
-	Record        []byte  `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	Embedding     []byte  `protobuf:"bytes,2,opt,name=embedding,proto3" json:"embedding,omitempty"`
-	Distance      float32 `protobuf:"fixed32,3,opt,name=distance,proto3" json:"distance,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Record    []byte  `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Embedding []byte  `protobuf:"bytes,2,opt,name=embedding,proto3" json:"embedding,omitempty"`
+	Distance  float32 `protobuf:"fixed32,3,opt,name=distance,proto3" json:"distance,omitempty"`
+	// distance before it was rounded and clamped to a float. Releases before 0.5.0 send 0.
+	PreciseDistance float64 `protobuf:"fixed64,4,opt,name=precise_distance,json=preciseDistance,proto3" json:"precise_distance,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoredRecord) Reset() {
@@ -800,6 +802,13 @@ func (x *StoredRecord) GetEmbedding() []byte {
 func (x *StoredRecord) GetDistance() float32 {
 	if x != nil {
 		return x.Distance
+	}
+	return 0
+}
+
+func (x *StoredRecord) GetPreciseDistance() float64 {
+	if x != nil {
+		return x.PreciseDistance
 	}
 	return 0
 }
@@ -2839,11 +2848,12 @@ const file_lagbound_peer_v1_data_proto_rawDesc = "" +
 	"\rdistance_from\x18\x03 \x01(\fR\fdistanceFrom\x12\x1b\n" +
 	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\x12\x1f\n" +
 	"\vstart_token\x18\x05 \x01(\fR\n" +
-	"startToken\"`\n" +
+	"startToken\"\x8b\x01\n" +
 	"\fStoredRecord\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12\x1c\n" +
 	"\tembedding\x18\x02 \x01(\fR\tembedding\x12\x1a\n" +
-	"\bdistance\x18\x03 \x01(\x02R\bdistance\"\x7f\n" +
+	"\bdistance\x18\x03 \x01(\x02R\bdistance\x12)\n" +
+	"\x10precise_distance\x18\x04 \x01(\x01R\x0fpreciseDistance\"\x7f\n" +
 	"\fReadResponse\x128\n" +
 	"\arecords\x18\x01 \x03(\v2\x1e.lagbound.peer.v1.StoredRecordR\arecords\x125\n" +
 	"\brefusals\x18\x02 \x03(\v2\x19.lagbound.peer.v1.RefusalR\brefusals\"\xac\x01\n" +

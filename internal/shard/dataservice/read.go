@@ -153,7 +153,8 @@ func (r *recordReader) readRecord(view *store.View, key record.Key, stored *peer
 		if r.values = embedding.Decode(r.values[:0]); len(r.values) != len(r.query) {
 			return newMalformedError("distance_from", fmt.Errorf("%d dimensions, expected %d", len(r.query), len(r.values)))
 		}
-		stored.Distance = vector.ComputeDistance(r.metric, r.query, r.values)
+		stored.PreciseDistance = vector.ComputePreciseDistance(r.metric, r.query, r.values)
+		stored.Distance = vector.RoundDistance(stored.PreciseDistance)
 	}
 	return nil
 }
