@@ -59,6 +59,7 @@ func (c *cellSearch) openCursor(neighbors []hnsw.Neighbor) {
 	c.partition, c.movePosition = x.cells.partition, x.cells.moves.position
 	c.cursor = c.partition.NewCursor(c.distances, c.matcher.ListTagConditions())
 	if c.cursor != nil {
+		c.cursor.ScaleMissRate(c.plan.ComputeMissFactor())
 		// These cells may have distant centroids, as when few records have the embeddings of a new model.
 		c.cursor.Prefer(c.listFirstRows(neighbors))
 		c.offerRows(c.matcher.Filter(c.matcher.AppendNamedRows(nil)))

@@ -68,17 +68,30 @@ func addTimestamp(_ *rand.Rand, progress float64, point []float64) {
 	point[0] = 1.8e9 + 30_000*progress
 }
 
+// newPrice returns a transform that draws component 0 from the range between low and high.
+func newPrice(low, high float64) pointTransform {
+	return func(random *rand.Rand, _ float64, point []float64) { point[0] = low + (high-low)*random.Float64() }
+}
+
+func makeTightGroup(random *rand.Rand, _ float64, point []float64) {
+	for i := range point {
+		point[i] = 1000 + random.NormFloat64()
+	}
+}
+
 func scaleFirstRecords(random *rand.Rand, progress float64, point []float64) {
 	if progress < 0.3 {
 		newScaling(5e37, 1, 1)(random, progress, point)
 	}
 }
 
-// In these cases, int8 codes lose what the query depends on, or some records are far larger than the query's neighbors.
-var scaleCases = []struct {
+type scaleCase struct {
 	records        distribution
 	transformQuery pointTransform
-}{
+}
+
+// In these cases, int8 codes lose what the query depends on, or some records are far larger than the query's neighbors.
+var scaleCases = []scaleCase{
 	{distribution{"weighted_flag", vector.Dot, 64, newFlag(1, 0.5)}, newFlag(1000, 1)},
 	{distribution{"dominant_flag", vector.Dot, 64, newFlag(1, 0.5)}, newFlag(1e5, 1)},
 	{distribution{"rare_small_flag", vector.Dot, 64, newFlag(0.005, 0.01)}, newFlag(1e4, 1)},
@@ -109,6 +122,33 @@ var scaleCases = []struct {
 	{distribution{"huge_query", vector.Dot, 64, newScaling(1e-10, 1, 1)}, newScaling(5e37, 1, 1)},
 	{distribution{"tiny_query", vector.Dot, 64, keepPoint}, newScaling(1e-42, 1, 1)},
 	{distribution{"tiny", vector.L2, 64, newScaling(1e-43, 1, 1)}, newScaling(1e-43, 1, 1)},
+	// The rounding of a distant query changes its distances by more than they differ.
+	{distribution{"tight_group", vector.L2, 64, makeTightGroup}, makeIsotropic},
+	{distribution{"tight_group", vector.Cosine, 64, makeTightGroup}, makeIsotropic},
+	{distribution{"price", vector.Cosine, 64, newPrice(1e4, 1e5)}, makeIsotropic},
+	{distribution{"price_and_long_query", vector.L2, 64, newPrice(1, 1000)}, newScaling(1e4, 1, 1)},
+}
+
+// In float32, the distances of these cases overflow, underflow or tie.
+func TestSearchRanksBeyondFloat32(t *testing.T) {
+	for _, test := range []scaleCase{
+		{distribution{"overflow", vector.Dot, 64, newScaling(1e20, 1, 1)}, newScaling(1e20, 1, 1)},
+		{distribution{"overflow", vector.L2, 384, newScaling(5e37, 1, 1)}, newScaling(5e37, 1, 1)},
+		{distribution{"underflow", vector.Dot, 64, newScaling(1e-25, 1, 1)}, newScaling(1e-25, 1, 1)},
+		{distribution{"timestamp", vector.Cosine, 64, addTimestamp}, addTimestamp},
+		{distribution{"long_query", vector.L2, 64, keepPoint}, newScaling(1e8, 1, 1)},
+		{distribution{"common_term", vector.Dot, 64, newFlag(1e5, 1)}, newFlag(1e5, 1)},
+	} {
+		d, queries := test.records, test.records
+		queries.transform = test.transformQuery
+		t.Run(fmt.Sprint(d.name, "_", d.metric), func(t *testing.T) {
+			t.Parallel()
+			c, embeddings := d.loadCluster(t, *recallRecordCount)
+			for _, class := range []searchClass{{k: 10, percent: 100}, {k: 10, percent: 100, isExact: true}} {
+				assert.InDelta(t, 1, c.measureClassRecall(queries, embeddings, class, 4), 0, "%+v", class)
+			}
+		})
+	}
 }
 
 func TestRecallWithUnequalScales(t *testing.T) {

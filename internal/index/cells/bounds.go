@@ -10,6 +10,11 @@ import (
 // candidateErrors is how many standard errors a row's estimated distance may exceed the limit by.
 const candidateErrors = 2.3
 
+// ScaleMissRate multiplies the share of the rows within the limit that the bounds exclude by factor, which is in (0, 1].
+func (c *Cursor) ScaleMissRate(factor float64) {
+	c.errorCount = float32(math.Sqrt(candidateErrors*candidateErrors - 2*math.Log(factor)))
+}
+
 // joinedPositions numbers the records that boundRecords joins at a time.
 var joinedPositions = func() (positions [64]uint32) {
 	for i := range positions {
@@ -56,7 +61,7 @@ func (c *Cursor) keepPositions(maxScore float32, bound func(scored entry, start,
 }
 
 func (c *Cursor) boundWholeHeads(scored entry, start, end int) {
-	estimator := c.ranking.newEstimator(scored.getScore(), candidateErrors)
+	estimator := c.ranking.newEstimator(scored.getScore(), c.errorCount)
 	estimateScores(c.query.components, c.partition.records.heads.Items, c.positions[start:], c.bounds[start:end], estimator)
 }
 
@@ -77,12 +82,12 @@ func (c *Cursor) boundHeads(scored entry, start, end int) {
 	weight *= extrapolation * difference.step
 	estimateScores(difference.components, p.records.heads.Items, c.positions[start:], c.bounds[start:end], estimator{
 		base: scored.getScore(), sumWeight: 2 * weight, squareWeight: squareWeight,
-		scaleWeight: -weight*float32(difference.sumComponents()) - candidateErrors*deviation,
+		scaleWeight: -weight*float32(difference.sumComponents()) - c.errorCount*deviation,
 	})
 }
 
 func (c *Cursor) boundRecords(scored entry, start, end int) {
-	estimator := c.ranking.newEstimator(scored.getScore(), candidateErrors)
+	estimator := c.ranking.newEstimator(scored.getScore(), c.errorCount)
 	for ; start < end; start += len(joinedPositions) {
 		count, joined := min(len(joinedPositions), end-start), c.joined[:0]
 		for _, position := range c.positions[start:][:count] {

@@ -31,6 +31,8 @@ type Cursor struct {
 	ranking    ranking
 	// A distance's score is scoreFactor times its excess over distanceOrigin, squared for L2.
 	scoreFactor, distanceOrigin float64
+	// errorCount standard errors are subtracted from the estimate of each row's score.
+	errorCount float32
 
 	// preferred holds the cells that precede the ranking.
 	preferred   entryHeap
@@ -68,6 +70,7 @@ func (p *Partition) NewCursor(query []float32, conditions []Condition) *Cursor {
 	c := cursors.Get().(*Cursor)
 	c.partition, c.conditions, c.progress, c.lowestScore = p, conditions, Progress{}, math.MaxFloat32
 	c.preferred, c.candidates, c.visited = c.preferred[:0], c.candidates[:0], c.visited[:0]
+	c.errorCount = candidateErrors
 	c.setQuery(query)
 	if c.query.isOutOfRange || 2*computeRoot(c.query.squaredNorm) > maxMagnitude || p.space.unit <= minUnit {
 		c.Release()

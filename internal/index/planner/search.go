@@ -30,7 +30,7 @@ const sparseDivisor = 16
 
 // The error model of a scan of cells: it misses about as many if at most toleratedShare of its nearest rows came
 // from the second half of its work. minCellWork, in nanoseconds, precedes both halves.
-const toleratedShare, minCellWork = 0.072, 130_000
+const toleratedShare, minCellWork = 0.06, 130_000
 
 // That test takes findingsPerResult rows per result, and at least minFindings.
 const findingsPerResult, minFindings = 4, 32
@@ -38,6 +38,10 @@ const findingsPerResult, minFindings = 4, 32
 // A widened beam is often widened again or given up, so in data of referenceDimension its expected cost is this
 // multiple of one step.
 const wideningFactor = 2
+
+// Measuring every match is worth this multiple of a traversal's cost. It also finds an outlier that was inserted early,
+// and that none of its later neighbors links to.
+const collectionPreference = 2
 
 // Method is a way to find candidates.
 type Method uint8
@@ -171,6 +175,7 @@ func (s *Search) PlanFirstStep() Step {
 	if uncorrelatedCount := float64(s.Limit) / s.getSelectivity(); uncorrelatedCount > width {
 		cost += min(s.estimateCellScan(), s.estimateTraversal(s.computeWidth(uncorrelatedCount, referenceDimension)))
 	}
+	cost = max(cost, collectionPreference*s.estimateTraversal(width))
 	// A wasted traversal is worth its cost if a correlation may save far more.
 	if collection := s.estimateCollection(); collection <= min(cost, 4*s.estimateTraversal(width)) {
 		return Step{Method: Collect}
@@ -217,6 +222,13 @@ type Finding struct {
 // CountFindings returns the number of findings that IsCellWorkSufficient needs.
 func (s *Search) CountFindings() int { return max(findingsPerResult*s.Limit, minFindings) }
 
+// ComputeMissFactor scales the share of its results that a scan of cells may miss. It falls with the depth of a page,
+// which lacks every row that was missed before it.
+func (s *Search) ComputeMissFactor() float64 {
+	const minPageShare = 0.001
+	return min(1, max(minPageShare, 1-s.SkippedShare))
+}
+
 // IsCellWorkSufficient reports whether a scan of cells that has Limit results may end. findings are the
 // nearest CountFindings rows that it has measured.
 func (s *Search) IsCellWorkSufficient(work float64, findings []Finding) bool {
@@ -228,7 +240,7 @@ func (s *Search) IsCellWorkSufficient(work float64, findings []Finding) bool {
 				lateCount++
 			}
 		}
-		return float64(lateCount) <= toleratedShare*float64(len(sample))
+		return float64(lateCount) <= toleratedShare*s.ComputeMissFactor()*float64(len(sample))
 	}
 	// The results are a small sample. The larger one lacks late rows, which were measured only if they might be results.
 	return deadline > 0 && areFewLate(findings[:min(len(findings), s.Limit)]) && areFewLate(findings)

@@ -1,0 +1,51 @@
+package index
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/vector"
+)
+
+// Each row that a search misses among the nearest 1,000 is one that page 100 lacks.
+func TestCellsKeepRecallOfDeepPages(t *testing.T) {
+	t.Parallel()
+	const queryCount, pageLength, depth, dimensions = 30, 10, 1000, 512
+	c := newCatalog(20_000, dimensions)
+	embeddings := c.generateAround([][]float32{make([]float32, dimensions)}, 1, c.rowCount)
+	x, missedCount := newRecallFixture(t, vector.Cosine, embeddings[queryCount:]).index, 0
+	for _, query := range embeddings[:queryCount] {
+		request := SearchRequest{
+			Scope: fullScope, Embedding: query, Limit: depth * 9 / 8, SkippedShare: 1 - float64(pageLength)/depth,
+		}
+		found := searchWithCells(editingContext{t.Context(), func() {}}, t, x, request)
+		for _, expected := range scanAllMatches(t, x, request)[:depth] {
+			if !slices.Contains(found, expected) {
+				missedCount++
+			}
+		}
+	}
+	require.GreaterOrEqual(t, 1-float64(missedCount)/(queryCount*pageLength), 0.95)
+}
+
+func TestSmallIndexFindsOutlierThatTraversalMisses(t *testing.T) {
+	t.Parallel()
+	const dimensions, intrinsicDimensions = 64, 8
+	config, c := newConfig(t, dimensions, 64<<20), newCatalog(4000, dimensions)
+	config.Workers = 1
+	f := recallFixture{t: t, index: newIndex(t, config)}
+	embeddings := c.generateAround([][]float32{make([]float32, intrinsicDimensions)}, 1, c.rowCount)
+	for i := range embeddings {
+		embeddings[i] = slices.Repeat(embeddings[i], dimensions/intrinsicDimensions)
+		// The later rows link to each other rather than to these outliers.
+		if i < 200 {
+			scaleVector(embeddings[i], 2)
+		}
+		putEmbedding(t, f.index, i, embeddings[i])
+	}
+	for i, embedding := range embeddings {
+		require.Equal(t, getKey(i), f.findCandidates(embedding, 0)[0].Key, "embedding %d", i)
+	}
+}
