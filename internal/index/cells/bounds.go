@@ -10,9 +10,13 @@ import (
 // candidateErrors is how many standard errors a row's estimated distance may exceed the limit by.
 const candidateErrors = 2.3
 
+// sharedErrors is that number for an error that may be the same in all neighbors, as when a distant query sees them
+// in one direction.
+const sharedErrors = 4
+
 // ScaleMissRate multiplies the share of the rows within the limit that the bounds exclude by factor, which is in (0, 1].
 func (c *Cursor) ScaleMissRate(factor float64) {
-	c.errorCount = float32(math.Sqrt(candidateErrors*candidateErrors - 2*math.Log(factor)))
+	c.errorCount = float32(math.Sqrt(float64(c.errorCount*c.errorCount) - 2*math.Log(factor)))
 }
 
 // joinedPositions numbers the records that boundRecords joins at a time.

@@ -12,6 +12,8 @@ const (
 	// A step scans about stepMatches codes, and at most stepBlocks blocks of tags, so that
 	// their cache misses overlap.
 	stepMatches, stepBlocks = 1024, 512
+	// A point lies outside most rows if it is longer than maxInteriorLength. Their root mean square length is about 1.
+	maxInteriorLength = 2
 )
 
 // Progress describes what a Cursor has read.
@@ -70,8 +72,10 @@ func (p *Partition) NewCursor(query []float32, conditions []Condition) *Cursor {
 	c := cursors.Get().(*Cursor)
 	c.partition, c.conditions, c.progress, c.lowestScore = p, conditions, Progress{}, math.MaxFloat32
 	c.preferred, c.candidates, c.visited = c.preferred[:0], c.candidates[:0], c.visited[:0]
-	c.errorCount = candidateErrors
 	c.setQuery(query)
+	if c.errorCount = candidateErrors; c.ranking.productWeight > 0 {
+		c.errorCount = sharedErrors
+	}
 	if c.query.isOutOfRange || 2*computeRoot(c.query.squaredNorm) > maxMagnitude || p.space.unit <= minUnit {
 		c.Release()
 		return nil
@@ -93,11 +97,12 @@ func (c *Cursor) setQuery(query []float32) {
 		c.query, c.difference = newPoint(s.getLength()), newPoint(c.partition.records.getHeadBits())
 	}
 	unit := float64(s.unit)
-	c.ranking.isProduct, c.distanceOrigin = s.metric == vector.Dot, 0
+	c.ranking.isProduct, c.ranking.productWeight, c.distanceOrigin = s.metric == vector.Dot, 0, 0
 	if !c.ranking.isProduct {
 		copy(c.query.values, query)
 		s.transform(c.query)
 		c.scoreFactor = 1 / (unit * unit)
+		c.ranking.productWeight = 2 * max(0, computeRoot(c.query.squaredNorm)-maxInteriorLength)
 		return
 	}
 	// A product does not depend on the query's length, and the origin adds the same to all of them.
@@ -140,8 +145,7 @@ func (c *Cursor) computeMaxScore(maxDistance float32) float32 {
 // estimateScoreError returns by how much the rounding of the query may change the squared distance score. The error
 // grows with the distance, and is nearly the same for all rows that are far from the query and near each other.
 func (c *Cursor) estimateScoreError(score float64) float64 {
-	const standardErrors = 4
-	return 2 * standardErrors * float64(c.query.step) * math.Sqrt(score/12)
+	return 2 * sharedErrors * float64(c.query.step) * math.Sqrt(score/12)
 }
 
 // Prefer makes the cells of rows the next to be scanned, wherever their centroids are. It overwrites rows.
@@ -204,7 +208,9 @@ func (c *Cursor) selectStep() {
 func (c *Cursor) examineScore(selected *cell, score float32) float32 {
 	if !c.ranking.isProduct {
 		score = max(0, score-c.ranking.computePenalty(selected))
-		c.progress.IsUnresolved = score < 4*c.getSquaredRoundingError()
+		c.lowestScore = min(c.lowestScore, score)
+		c.progress.IsUnresolved = score < 4*c.getSquaredRoundingError() || c.ranking.productWeight > 0 &&
+			float64(score-c.lowestScore) < 2*c.estimateScoreError(float64(score))
 		return score
 	}
 	// This is 3.5 standard errors of the product, from the rounding of the query. That of the centroid is as large.

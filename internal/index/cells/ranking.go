@@ -21,6 +21,9 @@ type ranking struct {
 	// isProduct ranks by the negated dot product instead of the squared distance.
 	isProduct    bool
 	componentSum int32
+	// productWeight is the factor of the dot product in the squared distance from a query that lies outside the rows.
+	// It is 0 for other queries.
+	productWeight float32
 
 	ids    []uint32
 	bounds []float32
@@ -51,8 +54,8 @@ func (r *ranking) begin(p *Partition, query *point, conditions []Condition, isEl
 		originScore = 0
 	}
 	estimateScores(query.components, p.centroidRecords.Items, r.ids, r.bounds, r.newEstimator(originScore, rankingErrors))
-	for i := 0; r.isProduct && i < len(r.ids); i++ {
-		r.bounds[i] += r.computePenalty(&p.cells[r.ids[i]])
+	for i := 0; (r.isProduct || r.productWeight > 0) && i < len(r.ids); i++ {
+		r.bounds[i] += min(0, r.computePenalty(&p.cells[r.ids[i]]))
 	}
 	r.cutoffs = r.cutoffs[:0]
 	for i := 0; i < len(r.bounds); i += len(r.bounds)/cutoffCount + 4 {
@@ -120,6 +123,7 @@ func (s *scaleSummary) estimateGeometricMean(rowCount int32) float32 {
 
 // computePenalty is added to the score of a cell's centroid. In many dimensions, the centroid of a diffuse cell is
 // nearer to every query than its rows are. The largest product, however, is some deviations above the centroid's.
+// The distances from a query far outside the rows are ordered like products.
 func (r *ranking) computePenalty(c *cell) float32 {
 	const squaredRadiusWeight, productDeviations = 0.35, 2.5
 	deviation := lengthPerScale * float32(c.scales.sum) / float32(c.rowCount+1)
@@ -128,7 +132,8 @@ func (r *ranking) computePenalty(c *cell) float32 {
 	}
 	// A few distant rows must not delay the visit to the others.
 	deviation = min(deviation, c.scales.estimateGeometricMean(c.rowCount))
-	return squaredRadiusWeight * deviation * deviation * float32(len(r.query.values))
+	return squaredRadiusWeight*deviation*deviation*float32(len(r.query.values)) -
+		r.productWeight*productDeviations*deviation
 }
 
 // findNearestCell requires that some cell is open.

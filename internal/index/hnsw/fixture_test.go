@@ -182,7 +182,7 @@ func (f *fixture) computeLimits(queries [][]float32) []float32 {
 func (f *fixture) selectReranked(neighbors []Neighbor) []Neighbor {
 	count := min(rerankCount, len(neighbors))
 	for f.clientEf > 0 && f.clientEf < planner.DefaultEf && count > resultCount &&
-		!vector.IsNearTie(neighbors[resultCount-1].Distance, neighbors[count-1].Distance) {
+		!vector.IsNearTie(float64(neighbors[resultCount-1].Distance), float64(neighbors[count-1].Distance)) {
 		count--
 	}
 	return neighbors[:count]

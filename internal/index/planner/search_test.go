@@ -75,6 +75,8 @@ func TestCellScanEndsOnceFindingsAreRare(t *testing.T) {
 	require.False(t, s.IsCellWorkSufficient(minCellWork, nil))
 	require.False(t, s.IsCellWorkSufficient(300_000, findings))
 	findings[0].Work = 400_000
+	require.False(t, s.IsCellWorkSufficient(400_000, findings), "one of 14 results is late")
+	findings[0], findings[s.Limit] = findings[s.Limit], findings[0]
 	require.True(t, s.IsCellWorkSufficient(400_000, findings))
 	s.Ef = 2 * DefaultEf
 	require.False(t, s.IsCellWorkSufficient(400_000, findings))
