@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/planner"
 )
 
 // Each row that a search misses among the nearest 1,000 is one that page 100 lacks.
@@ -28,6 +29,32 @@ func TestCellsKeepRecallOfDeepPages(t *testing.T) {
 		}
 	}
 	require.GreaterOrEqual(t, 1-float64(missedCount)/(queryCount*pageLength), 0.95)
+}
+
+func TestCellsKeepRecallOfDistantQueries(t *testing.T) {
+	t.Parallel()
+	c, origin := newCatalog(60_000, 64), [][]float32{make([]float32, 64)}
+	embeddings := c.generateAround(origin, 1, c.rowCount)
+	for _, embedding := range embeddings {
+		embedding[0] = 500 + 1000*c.Float32()
+	}
+	recall := measureCellRecall(t, newRecallFixture(t, vector.L2, embeddings).index, 60, func() SearchRequest {
+		return SearchRequest{Scope: fullScope, Embedding: c.generateAround(origin, 1e4, 1)[0], Limit: rerankCount}
+	})
+	require.GreaterOrEqual(t, recall, 0.99)
+}
+
+func TestNearlySparseQueryMeasuresEveryMatchAmongPlainCodes(t *testing.T) {
+	t.Parallel()
+	for year, expected := range map[float32]planner.Method{0: planner.Collect, 2020: planner.Traverse} {
+		embeddings := newCatalog(10_000, 64).generateAround([][]float32{make([]float32, 64)}, 1, 10_000)
+		query := slices.Clone(embeddings[0])
+		query[0] = 2020
+		for _, embedding := range embeddings {
+			embedding[0] += year
+		}
+		require.Equal(t, expected, newRecallFixture(t, vector.L2, embeddings).planSearch(query).plan.PlanFirstStep().Method)
+	}
 }
 
 func TestSmallIndexFindsOutlierThatTraversalMisses(t *testing.T) {

@@ -126,11 +126,7 @@ func (s *search) makePlans() error {
 			Dimensions: len(s.request.Embedding), RowCount: s.index.table.GetRowCount(),
 			MatchCount: matchCount, ListingNanoseconds: s.collection.cost * walkRowNanoseconds,
 			Limit: s.request.Limit, Ef: s.request.Ef, SkippedShare: s.request.SkippedShare, HasCells: s.canUseCells(),
-		}
-		for _, value := range s.request.Embedding {
-			if value != 0 {
-				s.plan.NonzeroCount++
-			}
+			NonzeroCount: s.countQueryComponents(),
 		}
 		return nil
 	})

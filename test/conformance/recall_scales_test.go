@@ -167,6 +167,18 @@ func TestRecallWithUnequalScales(t *testing.T) {
 	}
 }
 
+// Only some groups get a center. The codes of the others round component 0 to 0.
+func TestRecallWithDominantComponentAndMixedCodes(t *testing.T) {
+	t.Parallel()
+	d := distribution{"many_groups", vector.L2, 64, newGroupOffsets(300)}
+	c, embeddings := d.loadCluster(t, 60_000)
+	d.transform = func(random *rand.Rand, progress float64, point []float64) {
+		newScaling(1000, 1, 1)(random, progress, point)
+		point[0] = 1e6
+	}
+	require.GreaterOrEqual(t, c.measureClassRecall(d, embeddings, searchClass{k: 10, percent: 30}, 20), 0.95)
+}
+
 // The first records of each group are indexed before it has a center.
 func TestSearchFindsRecordsThatPrecedeTheirCenter(t *testing.T) {
 	for _, d := range []distribution{

@@ -41,7 +41,9 @@ func (t *CodeTable) EncodeQuery(query *Query, embedding []float32) error {
 	query.centerID = t.findCenter(&query.Code, embedding)
 	query.minScale = t.computeMinScale(&query.Code, embedding)
 	// An embedding that preceded its center has a plain code. Under Dot, one of any length may be a neighbor.
-	query.lowersDistances = query.centerID != originID || t.metric == Dot && t.steps.isUnequal()
+	// A dominant component of the query may be one that only the fine codes resolve.
+	hasDominantComponent := query.minScale > math.MaxFloat32
+	query.lowersDistances = query.centerID != originID || (t.metric == Dot || hasDominantComponent) && t.steps.isUnequal()
 	if t.metric == Dot {
 		query.embeddingSquaredNorm = ComputeProduct(embedding, embedding)
 	}

@@ -88,6 +88,16 @@ func (t *CodeTable) needsDecoding(slot uint32, minScale float32) bool {
 	return t.isSlotExtended(slot) || minScale > 0 && t.scales.Items[slot] < minScale
 }
 
+// CountExtendedCodes returns how many of slots have an extended code.
+func (t *CodeTable) CountExtendedCodes(slots []uint32) (count int) {
+	for _, slot := range slots {
+		if t.isSlotExtended(slot) {
+			count++
+		}
+	}
+	return count
+}
+
 func (t *CodeTable) isSlotExtended(slot uint32) bool {
 	return isExtended(t.components.Items[int(slot)*t.stride:])
 }

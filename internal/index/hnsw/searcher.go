@@ -119,6 +119,12 @@ func (s *Searcher) SampleFarDistance() float32 {
 	return slices.Max(append(t.computeDistances(t.sampleSlots()), -math.MaxFloat32))
 }
 
+// AreMostCodesExtended examines a few live slots.
+func (s *Searcher) AreMostCodesExtended() bool {
+	slots := s.traversal.sampleSlots()
+	return 2*s.traversal.graph.codes.CountExtendedCodes(slots) > len(slots)
+}
+
 // ComputeDistances stores the approximate distance to each of slots.
 func (s *Searcher) ComputeDistances(slots []uint32, distances []float32) {
 	s.scanSlots(slots, func(start, end int) {

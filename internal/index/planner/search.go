@@ -66,7 +66,7 @@ type Step struct {
 
 // Search describes one search of one index.
 type Search struct {
-	// NonzeroCount of the query's Dimensions are not 0.
+	// NonzeroCount of the query's Dimensions are neither 0 nor negligible.
 	Dimensions, NonzeroCount int
 	RowCount                 int
 	// MatchCount is an estimate, and ListingNanoseconds the cost of enumerating the matches.
@@ -161,10 +161,15 @@ func computeDifficulty(dimension float64) float64 {
 	return dimension * dimension / (referenceDimension * referenceDimension)
 }
 
+// IsSparse reports whether a query with nonzeroCount components must measure every match.
+func IsSparse(nonzeroCount, dimensions int) bool {
+	return nonzeroCount > 0 && nonzeroCount*sparseDivisor <= dimensions
+}
+
 // PlanFirstStep starts with a traversal, unless the matches are few. A filter may correlate with the embeddings,
 // so only the query's neighborhood shows what share of it matches. It also shows the cells where to start.
 func (s *Search) PlanFirstStep() Step {
-	if s.NonzeroCount > 0 && s.NonzeroCount*sparseDivisor <= s.Dimensions && s.getEffort() >= 1 {
+	if IsSparse(s.NonzeroCount, s.Dimensions) && s.getEffort() >= 1 {
 		return Step{Method: Collect}
 	}
 	width := s.computeWidth(float64(s.Limit), referenceDimension)
