@@ -14,3 +14,4 @@ components below a 64th of the largest, unless most codes are extended, as when 
 **Test.** `TestRecallWithDominantComponentAndMixedCodes` and `TestNearlySparseQueryMeasuresEveryMatchAmongPlainCodes` fail without the fix.
 
 **Cost.** The first case went from 70 to 570 ms per search, including the test's own scan. The second measures every match. W50 has the cost for ordinary searches.
+Under `cosine`, with a price of up to 100,000 in 20,000 records and in the query, all these fixes took a search from 6-11 to 13-15 ms, again including the test's scan.
