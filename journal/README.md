@@ -265,13 +265,17 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W47: a float in a partition's path becomes a keyword](bug-W47-partition-float-becomes-keyword.md)
 - [W48: the Python client stores a wrong `datetime.time`](bug-W48-python-stores-wrong-time.md)
 - [W49: import trims Unicode spaces from unquoted list elements](bug-W49-list-element-loses-unicode-space.md)
-- [W50: a query far from tightly grouped records has a recall@10 of 0.6](bug-W50-distant-query-loses-recall.md)
+- [W50: a query far from tightly grouped records had a recall@10 of 0.6](bug-W50-distant-query-loses-recall.md)
 - [W54: import changed CRLF inside a quoted CSV cell to LF](bug-W54-csv-cell-loses-carriage-return.md)
 - [W55: the index of a TSV file became part of each id](bug-W55-tsv-index-becomes-part-of-id.md)
 - [W61: import split a list element at a line break between digits](bug-W61-list-element-split-at-line-break.md)
 - [W62: the Python client rounded a UTC offset](bug-W62-python-rounds-utc-offset.md)
 - [W63: import changed fastparquet's partition values](bug-W63-fastparquet-partition-is-unescaped.md)
 - [W64: a numeric or boolean partition becomes a string in the payload](bug-W64-numeric-partition-becomes-string.md)
+- [W67: distances that float32 cannot tell apart gave wrong results, even with `exact`](bug-W67-distances-beyond-float32.md)
+- [W68: under `cosine`, a price in one dimension and an unrelated query gave a recall of 0.5 to 0.8](bug-W68-cosine-with-price.md)
+- [W69: a search of a small index missed a record by its own embedding](bug-W69-small-index-misses-outlier.md)
+- [W70: queries with a few dominant components had a recall of 0.84 to 0.90](bug-W70-dominant-components-with-plain-codes.md)
 - [W71: the Python client ignores an enumeration member's value](bug-W71-python-ignores-enum-value.md)
 - [W73: a Hive partition stays escaped for a file of fastparquet](bug-W73-escaped-partition-stays-escaped.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)

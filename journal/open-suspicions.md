@@ -10,8 +10,6 @@ Model testers collected these from the documents, the journal and the code of 0.
 
 ## Seen once on later code
 
-- Under `dot`, products beyond the range of float32 gave wrong results, even with `exact`.
-- Under `cosine`, with a price in one dimension and an unrelated query, recall was 0.77.
 - The change feed had no success for 6 s in a run with restored and empty disks.
 
 ## Documents that disagree
