@@ -14,6 +14,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/callstart"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
@@ -37,7 +38,8 @@ type endpoint struct {
 	// readSlots has an element for each read in progress.
 	readSlots chan struct{}
 	// shedder keeps most of the writes that the node would refuse off the network.
-	shedder admission.Shedder
+	shedder       admission.Shedder
+	clockReadings callstart.Readings
 
 	isDown       atomic.Bool
 	isProbing    atomic.Bool

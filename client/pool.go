@@ -93,7 +93,8 @@ func (p *endpointPool) dial(address string) (*endpoint, error) {
 		return nil, fmt.Errorf("endpoint %q: %w", address, ErrUnencryptedToken)
 	}
 	target := &endpoint{address: address, readSlots: make(chan struct{}, record.MaxCallsPerConnection)}
-	options := append(slices.Clip(p.dialOptions), grpc.WithChainUnaryInterceptor(p.binding.newInterceptor(target)))
+	interceptors := grpc.WithChainUnaryInterceptor(target.sendCallStart, p.binding.newInterceptor(target))
+	options := append(slices.Clip(p.dialOptions), interceptors)
 	var connections [2]*grpc.ClientConn
 	for i := range connections {
 		connection, err := grpc.NewClient("passthrough:///"+address, options...)

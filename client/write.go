@@ -55,6 +55,7 @@ func (w *writeCall) run(ctx context.Context, operations []*lagboundv1.Operation,
 	defer cancelDefault()
 	ctx, cancel := context.WithTimeout(ctx, MaxWriteTimeout)
 	defer cancel()
+	ctx = context.WithValue(ctx, callStartKey{}, time.Now())
 
 	w.operations, w.startedAt = make([]operationState, len(operations)), time.Now().Round(0)
 	for stageIndex, stage := range w.planStages(operations) {

@@ -4,18 +4,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/callstart"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-const (
-	// writeLifetime is how long after its arrival a write with an idempotency key may enter a log. With the
-	// wait in a socket, it is within the margin by which saved results outlast the promised 10 minutes.
-	writeLifetime = 30 * time.Second
-	// clockDriftDivisor allows for monotonic clocks whose rates differ by 4%.
-	clockDriftDivisor = 25
-)
+// writeLifetime is how long after its arrival a write with an idempotency key may enter a log. With the
+// wait in a socket, it is within the margin by which saved results outlast the promised 10 minutes.
+const writeLifetime = 30 * time.Second
 
 // leaderClocks expresses this node's deadlines on the monotonic clocks of other nodes. A relative
 // timeout would start again after a wait in a socket, a relay or a paused process.
@@ -44,8 +40,6 @@ func (c *leaderClocks) convertDeadline(node transport.NodeID, deadline time.Time
 		return &peerpb.Deadline{}
 	}
 	reading := stored.(clockReading)
-	// A reading from after a suspend of this machine must not extend an earlier deadline.
-	offset := -concurrent.GetElapsedTime(deadline, reading.receivedAt)
-	offset -= offset.Abs() / clockDriftDivisor
+	offset := callstart.ComputeOffset(reading.receivedAt, deadline)
 	return &peerpb.Deadline{StartToken: reading.startToken, OffsetMs: offset.Milliseconds()}
 }

@@ -411,10 +411,12 @@ func (IndexState) EnumDescriptor() ([]byte, []int) {
 }
 
 type Error struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=lagbound.v1.ErrorCode" json:"code,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	RetryAfterMs  uint32                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Code         ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=lagbound.v1.ErrorCode" json:"code,omitempty"`
+	Message      string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	RetryAfterMs uint32                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// A reading of the node's clock, as "CLOCK:MILLISECONDS", if it refused a write for its lagbound-call-start.
+	NodeTime      string `protobuf:"bytes,4,opt,name=node_time,json=nodeTime,proto3" json:"node_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +470,13 @@ func (x *Error) GetRetryAfterMs() uint32 {
 		return x.RetryAfterMs
 	}
 	return 0
+}
+
+func (x *Error) GetNodeTime() string {
+	if x != nil {
+		return x.NodeTime
+	}
+	return ""
 }
 
 // Value is a field's value. In a patch, a Value with no kind clears the field.
@@ -5651,11 +5660,12 @@ var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
 
 const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\n" +
-	"\x1alagbound/v1/lagbound.proto\x12\vlagbound.v1\"s\n" +
+	"\x1alagbound/v1/lagbound.proto\x12\vlagbound.v1\"\x90\x01\n" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.lagbound.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\x82\x01\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x1b\n" +
+	"\tnode_time\x18\x04 \x01(\tR\bnodeTime\"\x82\x01\n" +
 	"\x05Value\x12\x1a\n" +
 	"\akeyword\x18\x01 \x01(\tH\x00R\akeyword\x12\x16\n" +
 	"\x05int64\x18\x02 \x01(\x03H\x00R\x05int64\x12=\n" +

@@ -50,6 +50,8 @@ type Error struct {
 	Message string
 	// RetryAfter is how long to wait before a retry, or 0.
 	RetryAfter time.Duration
+	// NodeTime is a reading of the node's clock, if it refused a write for its lagboundv1.CallStartHeader.
+	NodeTime string
 	// TooLarge marks an InvalidArgument that exceeds a limit in bytes.
 	TooLarge bool
 	// DependsOnSchema marks an error that a newer schema may not give. It is not sent.
@@ -82,6 +84,7 @@ func (e *Error) ToProto() *lagboundv1.Error {
 		Code:         e.Code,
 		Message:      strings.ToValidUTF8(e.Message, "\uFFFD"),
 		RetryAfterMs: uint32(e.RetryAfter.Milliseconds()),
+		NodeTime:     e.NodeTime,
 	}
 }
 
@@ -91,6 +94,7 @@ func FromProto(message *lagboundv1.Error) *Error {
 		Code:       message.GetCode(),
 		Message:    message.GetMessage(),
 		RetryAfter: time.Duration(message.GetRetryAfterMs()) * time.Millisecond,
+		NodeTime:   message.GetNodeTime(),
 	}
 }
 

@@ -2,6 +2,7 @@ package inflight
 
 import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/callstart"
 	"github.com/lagbound/lagbound/internal/base/memory"
 )
 
@@ -33,6 +34,15 @@ func GetClass(rpcName string) Class {
 	default:
 		return Control
 	}
+}
+
+// CheckCallStart refuses a change to records whose call may be outdated, by the values of its
+// lagboundv1.CallStartHeader. A server calls it after it has read the request, whose end may be delayed too.
+func (c Class) CheckCallStart(values []string) error {
+	if !c.isMutation() {
+		return nil
+	}
+	return callstart.CheckHeader(values)
 }
 
 // ConvertError returns the client's view of an error from the service. An error

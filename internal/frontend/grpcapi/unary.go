@@ -107,7 +107,12 @@ func (s *server) getClusterID() string {
 }
 
 func (m unaryMethod) invoke(ctx context.Context, service any, c *call) (*encodedResponse, error) {
-	decode := func(message any) error { return c.readRequest(ctx, message.(proto.Message)) }
+	decode := func(message any) error {
+		if err := c.readRequest(ctx, message.(proto.Message)); err != nil {
+			return err
+		}
+		return m.class.CheckCallStart(metadata.ValueFromIncomingContext(ctx, lagboundv1.CallStartHeader))
+	}
 	response, err := m.handler(service, request.WithEncodedRecords(ctx), decode, nil)
 	switch {
 	case err == nil:

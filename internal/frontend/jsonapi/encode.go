@@ -54,6 +54,9 @@ func appendError(buffer []byte, err *lagboundv1.Error) []byte {
 	if err.GetRetryAfterMs() > 0 || err.GetCode() == apierror.Overloaded {
 		buffer = strconv.AppendUint(append(buffer, `,"retry_after_ms":`...), uint64(err.GetRetryAfterMs()), 10)
 	}
+	if err.GetNodeTime() != "" {
+		buffer = appendString(append(buffer, `,"node_time":`...), err.GetNodeTime())
+	}
 	return append(buffer, "}}"...)
 }
 

@@ -31,9 +31,9 @@ func (m *Metrics) NewRequests(protocol, method string) *Requests {
 }
 
 // Record counts a request that began at start. For a nil failure, it neither
-// allocates nor takes a lock.
+// allocates nor takes a lock. It omits the refusal by which a client reads the node's clock.
 func (r *Requests) Record(start time.Time, failure *apierror.Error) {
-	if r == nil {
+	if r == nil || failure != nil && failure.NodeTime != "" {
 		return
 	}
 	r.getDurations().Observe(time.Since(start).Seconds())

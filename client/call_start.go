@@ -1,0 +1,42 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+)
+
+// callStartKey is the context key of the time.Time at which a write began.
+type callStartKey struct{}
+
+// sendCallStart is an interceptor that adds lagboundv1.CallStartHeader to a write. A refusal with
+// a new reading of a node's clock is part of the attempt, which then sends the request again.
+func (e *endpoint) sendCallStart(
+	ctx context.Context, method string, request, reply any,
+	connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	startedAt, isWrite := ctx.Value(callStartKey{}).(time.Time)
+	if !isWrite {
+		return invoke(ctx, method, request, reply, connection, options...)
+	}
+	var clockIDs []string
+	for {
+		header := e.clockReadings.FormatHeader(startedAt)
+		callContext := metadata.AppendToOutgoingContext(ctx, lagboundv1.CallStartHeader, header)
+		err := invoke(callContext, method, request, reply, connection, options...)
+		if err == nil {
+			return nil
+		}
+		clockID := e.clockReadings.RecordTime(apierror.From(err, OutcomeUnknown).NodeTime)
+		if clockID == "" || slices.Contains(clockIDs, clockID) {
+			return err
+		}
+		clockIDs = append(clockIDs, clockID)
+	}
+}

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/callstart"
+	"github.com/lagbound/lagbound/internal/coordinator/inflight/edgetest"
+	"github.com/lagbound/lagbound/internal/frontend/httpapi"
+)
+
+func TestNodeRefusesAnAttemptOfAnExpiredCall(t *testing.T) {
+	headers := make(chan []string, 4)
+	servers := edgetest.Start(t, httpapi.Config{Service: &edgetest.Service{
+		OnWrite: func(ctx context.Context, _ *lagboundv1.WriteRequest) {
+			headers <- metadata.ValueFromIncomingContext(ctx, lagboundv1.CallStartHeader)
+		},
+	}})
+	client := newTestClient(t, Config{DisableRetries: true}, servers.GRPCAddress)
+	require.NoError(t, GetFirstError(writeOperations(t, client, newPut("a", "1"))))
+	require.Len(t, <-headers, 1)
+
+	ctx := context.WithValue(t.Context(), callStartKey{}, time.Now().Add(-callstart.MaxAge-time.Second))
+	_, err := lagboundv1.NewLagboundClient(client.pool.configured[0].connection).Write(ctx, &lagboundv1.WriteRequest{})
+	require.ErrorContains(t, err, "the write may be outdated")
+	require.Empty(t, headers)
+}
+
+func TestWritesThroughARoundRobinBalancerReadEachClockOnce(t *testing.T) {
+	const nodeCount = 5
+	store := newFakeStore()
+	var refusalCount atomic.Int64
+	balancer := (&fakeNode{store: store, onWrite: func(
+		ctx context.Context, attempt int64, request *lagboundv1.WriteRequest,
+	) (*lagboundv1.WriteResponse, error) {
+		prefix := fmt.Sprintf("CLOCK%d:", attempt%nodeCount)
+		header := strings.Join(metadata.ValueFromIncomingContext(ctx, lagboundv1.CallStartHeader), ",")
+		if !strings.Contains(header, prefix) {
+			refusalCount.Add(1)
+			return nil, &apierror.Error{Code: Unavailable, NodeTime: prefix + "0"}
+		}
+		return store.applyWrite(request, nil), nil
+	}}).start(t)
+	client := newTestClient(t, Config{DisableRetries: true}, balancer.address)
+	for range 2 * nodeCount {
+		require.NoError(t, GetFirstError(writeOperations(t, client, newPut("a", "1"))))
+	}
+	require.EqualValues(t, nodeCount, refusalCount.Load())
+}

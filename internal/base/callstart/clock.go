@@ -1,0 +1,77 @@
+// Package callstart bounds the age of a write on its way from a client to a node, without synchronized clocks.
+//
+// A time has the form "CLOCK:MILLISECONDS", where CLOCK identifies the monotonic clock of one node process.
+// In lagboundv1.CallStartHeader, a client states when its call began on each clock that it has read at the endpoint.
+// A node that finds no recent time of its own clock there refuses the write, and returns a reading.
+package callstart
+
+import (
+	"crypto/rand"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+)
+
+// MaxAge covers the 5 minutes for which a client retries, and its allowance for drift. A call may be a repeat after
+// 10 minutes, and an accepted write enters a log within 45 s. The sum is the 16 minutes for which results are saved.
+const MaxAge = 5*time.Minute + 15*time.Second
+
+// clockIDLength gives 60 random bits.
+const clockIDLength = 12
+
+// clock counts a suspend of the machine, and never steps back.
+type clock struct {
+	id string
+
+	mutex   sync.Mutex
+	readAt  time.Time
+	elapsed time.Duration
+}
+
+var processClock = newClock()
+
+func newClock() *clock { return &clock{id: rand.Text()[:clockIDLength], readAt: time.Now()} }
+
+func (c *clock) readMilliseconds() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	c.elapsed += concurrent.GetElapsedTime(c.readAt, now)
+	c.readAt = now
+	return c.elapsed.Milliseconds()
+}
+
+// CheckHeader refuses a write unless values, those of its lagboundv1.CallStartHeader, are absent or show
+// that its call began within MaxAge.
+func CheckHeader(values []string) error { return processClock.checkHeader(values) }
+
+func (c *clock) checkHeader(values []string) error {
+	if len(values) == 0 {
+		return nil
+	}
+	now := c.readMilliseconds()
+	for text := range strings.SplitSeq(strings.Join(values, ","), ",") {
+		clockID, start, isValid := parseTime(text)
+		if isValid && clockID == c.id && start >= now-MaxAge.Milliseconds() && start <= now {
+			return nil
+		}
+	}
+	err := apierror.New(apierror.Unavailable,
+		"Lagbound-Call-Start has no time of the last %s on clock %s, so the write may be outdated", MaxAge, c.id)
+	err.NodeTime = formatTime(c.id, now)
+	return err
+}
+
+func formatTime(clockID string, milliseconds int64) string {
+	return clockID + ":" + strconv.FormatInt(milliseconds, 10)
+}
+
+func parseTime(text string) (clockID string, milliseconds int64, isValid bool) {
+	clockID, digits, _ := strings.Cut(strings.TrimSpace(text), ":")
+	milliseconds, err := strconv.ParseInt(digits, 10, 64)
+	return clockID, milliseconds, err == nil
+}
