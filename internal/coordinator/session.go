@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
@@ -91,11 +92,12 @@ func (s *session) runCovers(
 	if err := s.router.GetTable().State.CheckFilterSupport(selection.Filter); err != nil {
 		return nil, err
 	}
-	shardMemory := reservation{budget: s.memory.budget}
-	defer shardMemory.release()
-	if err := shardMemory.reserveHeadroom(fanOutBytes + shardBytes*len(s.router.GetTable().Shards)); err != nil {
+	shardCount := int64(len(s.router.GetTable().Shards))
+	release, err := inflight.ReserveFanOut(ctx, s.memory.budget, fanOutBytes+shardBytes*shardCount)
+	if err != nil {
 		return nil, err
 	}
+	defer release()
 	allowPartial, fanOut := selection.AllowPartial, s.fanOut.bounded
 	if selection.Strong {
 		fanOut = s.fanOut.strong

@@ -26,6 +26,8 @@ const (
 	// A large write waits while other writes hold writeBacklogShare. Each is copied twice
 	// more on its way to the log, and more of them would only lengthen its queue.
 	writeBacklogShare = 8
+	// A secondary read leaves primaryShare free, for the reads of connections that have no other.
+	primaryShare = 1
 )
 
 const (
@@ -52,7 +54,9 @@ type Limiter struct {
 
 	budget       *memory.Budget
 	waiterCounts [memory.ClassCount]atomic.Int32
-	lastShortage atomic.Pointer[time.Time]
+	// Secondary reads have a queue of their own.
+	secondaryWaiterCount atomic.Int32
+	lastShortage         atomic.Pointer[time.Time]
 
 	connections           *ConnectionSet
 	connectionBytes       int64
@@ -91,6 +95,8 @@ type Reservation struct {
 	share   *memory.Share
 	// chargedBytes is what the request uses, and reservedBytes what it holds.
 	chargedBytes, reservedBytes int64
+	// isSecondary is set by AdmitSecondaryRead, and isFanOut by ReserveFanOut.
+	isSecondary, isFanOut bool
 }
 
 // Admit reserves the fixed cost of a request, or returns an Overloaded error.
@@ -100,8 +106,19 @@ func (l *Limiter) Admit(ctx context.Context, class Class) (*Reservation, error) 
 			return nil, err
 		}
 	}
+	return l.reserveCall(ctx, class, false)
+}
+
+// AdmitSecondaryRead is Admit for a read whose connection has another in progress. Such reads cannot take
+// the last of the memory, so the concurrent calls of one client do not exclude the other clients.
+func (l *Limiter) AdmitSecondaryRead(ctx context.Context) (*Reservation, error) {
+	return l.reserveCall(ctx, Read, true)
+}
+
+func (l *Limiter) reserveCall(ctx context.Context, class Class, isSecondary bool) (*Reservation, error) {
 	reservation := &Reservation{
 		limiter: l, ctx: ctx, class: class, share: l.budget.GetShare(memory.Class(class)), chargedBytes: callBytes,
+		isSecondary: isSecondary,
 	}
 	if err := reservation.ReserveHeadroom(initialBytes); err != nil {
 		return nil, err
@@ -112,7 +129,10 @@ func (l *Limiter) Admit(ctx context.Context, class Class) (*Reservation, error) 
 // ReserveHeadroom reserves room for size more bytes of charges. Reserving a large request
 // in one step keeps several from each getting part of what they need.
 func (r *Reservation) ReserveHeadroom(size int64) error {
-	total := min(r.chargedBytes+size, r.limiter.getShare(maxReservationShare))
+	return r.growTo(min(r.chargedBytes+size, r.limiter.getShare(maxReservationShare)))
+}
+
+func (r *Reservation) growTo(total int64) error {
 	if total <= r.reservedBytes || r.tryGrow(total) || r.waitToGrow(total) {
 		return nil
 	}
@@ -145,6 +165,7 @@ func (r *Reservation) SwitchToResponse(size int64) error {
 	r.chargedBytes = callBytes + size
 	r.ReleaseUnused()
 	if r.class == Read {
+		r.isSecondary = false // A refusal would waste the finished work.
 		return r.ReserveHeadroom(0)
 	}
 	if r.chargedBytes > r.reservedBytes {
@@ -170,7 +191,9 @@ func (r *Reservation) Release() {
 
 func (r *Reservation) getCeiling(total int64) int64 {
 	switch {
-	case total > largeBytes:
+	case r.isFanOut && !r.isSecondary:
+		return r.limiter.budget.Limit()
+	case total > largeBytes && !r.isFanOut:
 		return r.limiter.getShare(largeCeilingShare)
 	case r.class.isMutation():
 		return r.limiter.getShare(writeCeilingShare)
@@ -186,7 +209,11 @@ func (r *Reservation) tryGrow(total int64) bool {
 		r.share.Used() > r.limiter.getShare(writeBacklogShare) {
 		return false
 	}
-	if !r.share.TryReserveBelow(total-r.reservedBytes, r.getCeiling(total)) {
+	growth, ceiling := total-r.reservedBytes, r.getCeiling(total)
+	if r.isSecondary && !r.share.HasRoom(growth+r.limiter.getShare(primaryShare), r.limiter.getShare(readCeilingShare)) {
+		return false
+	}
+	if !r.share.TryReserveBelow(growth, ceiling) {
 		return false
 	}
 	r.reservedBytes = total
@@ -198,6 +225,9 @@ func (r *Reservation) tryGrow(total int64) bool {
 func (r *Reservation) waitToGrow(total int64) bool {
 	r.limiter.recordShortage()
 	waiterCount := &r.limiter.waiterCounts[r.class]
+	if r.isSecondary {
+		waiterCount = &r.limiter.secondaryWaiterCount
+	}
 	defer waiterCount.Add(-1)
 	if waiterCount.Add(1) > maxWaiterCount {
 		return false

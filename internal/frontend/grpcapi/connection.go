@@ -102,6 +102,8 @@ type connection struct {
 	// endHandshake is called when readBytes reaches prefaceBytes, or at Close.
 	endHandshake func()
 	readBytes    int
+	// activeReadCount counts the running handlers of reads.
+	activeReadCount atomic.Int32
 	// hasBacklog is set if the latest read filled its buffer.
 	hasBacklog bool
 	// needsGoAway is set by a call, and hasSentGoAway by the one goroutine that writes.

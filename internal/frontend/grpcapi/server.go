@@ -73,6 +73,7 @@ type server struct {
 	config      Config
 	limiter     *inflight.Limiter
 	streamCount atomic.Int64
+	startQueue  startQueue
 }
 
 // NewServer returns a server with all its services registered. The caller must stop it.
@@ -80,10 +81,12 @@ func NewServer(config Config) *grpc.Server {
 	size := inflight.GetConnectionBytes(connectionBytes, config.TLS != nil)
 	s := &server{config: config, limiter: inflight.NewLimiter(config.Budget, config.Connections, size)}
 	s.limiter.AdmitWrite = config.AdmitWrite
+	s.startQueue = make(startQueue, maxUnstartedCalls)
 	ctx, cancel := context.WithCancel(context.Background())
 	grpcServer := grpc.NewServer(
 		grpc.Creds(newCredentials(ctx, config.TLS, s.limiter)),
 		grpc.ForceServerCodecV2(newCodec()),
+		grpc.InTapHandle(s.startQueue.addCall),
 		grpc.StreamInterceptor(s.interceptStream),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
@@ -146,6 +149,7 @@ func (s *server) authorize(ctx context.Context, role auth.Role) error {
 // interceptStream admits a streaming call. Such calls may last indefinitely, so
 // their number is limited and each is charged a full window.
 func (s *server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	s.startQueue.removeCall(stream.Context())
 	serviceName, rpcName, _ := strings.Cut(strings.TrimPrefix(info.FullMethod, "/"), "/")
 	role, _ := getPolicy(serviceName, rpcName)
 	if err := s.authorize(stream.Context(), role); err != nil {

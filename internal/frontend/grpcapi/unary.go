@@ -37,6 +37,7 @@ type call struct {
 }
 
 func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
+	m.server.startQueue.removeCall(stream.Context())
 	start := time.Now()
 	var failure *apierror.Error
 	err := m.dispatch(service, stream)
@@ -78,12 +79,18 @@ func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
 	if isAdministrative {
 		ctx = request.WithAdminKeys(ctx, metadata.ValueFromIncomingContext(ctx, lagboundv1.IdempotencyKeyHeader))
 	}
-	reservation, err := m.server.limiter.Admit(ctx, m.class)
+	isSecondaryRead := false
+	if m.class == inflight.Read {
+		activeReadCount := &getConnection(ctx).activeReadCount
+		isSecondaryRead = activeReadCount.Add(1) > 1
+		defer activeReadCount.Add(-1)
+	}
+	reservation, err := m.admitCall(ctx, isSecondaryRead)
 	if err != nil {
 		return err
 	}
 	c := &call{server: m.server, connection: getConnection(ctx), reservation: reservation}
-	response, err := m.invoke(ctx, service, c)
+	response, err := m.invoke(inflight.WithReservation(ctx, reservation), service, c)
 	if err != nil {
 		if isAdministrative {
 			c.connection.drainIfPaused(ctx, err)
@@ -97,6 +104,13 @@ func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
 		response.abandon()
 	}
 	return err
+}
+
+func (m unaryMethod) admitCall(ctx context.Context, isSecondaryRead bool) (*inflight.Reservation, error) {
+	if isSecondaryRead {
+		return m.server.limiter.AdmitSecondaryRead(ctx)
+	}
+	return m.server.limiter.Admit(ctx, m.class)
 }
 
 func (s *server) getClusterID() string {

@@ -51,7 +51,7 @@ func (e *exchange) protectConnection() {
 
 // newCallContext returns the context of the service's call, in which a read may spill.
 func (e *exchange) newCallContext() context.Context {
-	ctx := e.request.Context()
+	ctx := inflight.WithReservation(e.request.Context(), e.reservation)
 	if e.class == inflight.Control {
 		ctx = request.WithAdminKeys(ctx, e.request.Header.Values(lagboundv1.IdempotencyKeyHeader))
 	}
