@@ -92,12 +92,12 @@ func TestMalformedJSONAppliesNothing(t *testing.T) {
 		c.runSubtest(fmt.Sprintf("%.40q", body), func(c *testClient) { c.requireError("PUT /v1/records/malformed", body, 400) })
 	}
 	valid := `{"operations": [{"op": "put", "id": "malformed"}`
-	for _, suffix := range []string{``, `]`, `,]}`, `]} x`, `], "unknown": 1}`, ", {\"op\": \"put\", \"id\": \"\xff\"}]}"} {
+	for _, suffix := range []string{``, `]`, `,]}`, `]} x`, `], "unknown": 1}`, ", {\"op\": \"put\", \"id\": \xff}]}"} {
 		c.requireError("POST /v1/write", valid+suffix, 400)
 	}
 	c.requireError("POST /v1/write", valid+`, {"op": "put", "id": "a", "payload": `+quoteText(3<<20)+`}]`, 400)
-	c.requireError("POST /v1/write", valid+`, {"op": "put", "id": "a", "payload": `+strings.Repeat("1", 3<<20)+`}]}`, 413)
-	for _, suffix := range []string{`\x`, "\xff"} {
+	c.requireError("POST /v1/write", valid+`, {"op": "put", "id": "a", "payload": `+strings.Repeat("1", 3<<20)+`.}]}`, 400)
+	for _, suffix := range []string{`\x`, "\n"} {
 		c.requireError("POST /v1/write", valid+`, {"op": "put", "id": "a", "payload": "`+strings.Repeat("x", 3<<20)+suffix+`"}]}`, 400)
 	}
 	c.requireError("POST /v1/write", valid+"]}"+strings.Repeat(" ", 16<<20), 413, "16")
@@ -114,6 +114,17 @@ func TestLongValueFailsAlone(t *testing.T) {
 	require.Contains(t, reply.body, "operations[0].payload is longer than the limit")
 	c.requireError("GET /v1/records/long-value", "", 404)
 	c.requireSuccess("GET /v1/records/after-long-value", "")
+}
+
+func TestInvalidUTF8OrLongNumberFailsOnlyItsID(t *testing.T) {
+	c := connectShared(t)
+	for index, payload := range []string{"\"\xff\"", strings.Repeat("1", 3<<20)} {
+		otherID := fmt.Sprint("after-undecodable-", index)
+		c.requireSuccess("POST /v1/write", `{"operations": [{"op": "put", "payload": `+payload+`, "id": "undecodable"},
+			{"op": "put", "id": "undecodable"}, {"op": "put", "id": "`+otherID+`"}]}`)
+		c.requireError("GET /v1/records/undecodable", "", 404)
+		c.requireSuccess("GET /v1/records/"+otherID, "")
+	}
 }
 
 func TestInvalidRequestsNameTheParameter(t *testing.T) {

@@ -1,6 +1,7 @@
 package grpcapi
 
 import (
+	"cmp"
 	"errors"
 	"io"
 
@@ -87,6 +88,8 @@ func (m *messageMeter) measureRequestFields(request protoreflect.MessageDescript
 			length = len(data) - offset
 		}
 		switch {
+		case length > maxFieldBytes && request.Name() == "WriteRequest" && field.number == operationsNumber:
+			return offset, cmp.Or(m.countElement(field), errLongOperation)
 		case length > maxFieldBytes:
 			return 0, newOversizedFieldError(field.descriptor)
 		case isIncomplete:

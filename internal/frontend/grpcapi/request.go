@@ -3,6 +3,8 @@ package grpcapi
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"slices"
 
 	"google.golang.org/grpc"
@@ -13,6 +15,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
+	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
 const (
@@ -101,9 +104,10 @@ func (c *call) readMessage(stream transportStream, transfer *inflight.Transfer, 
 			return err
 		}
 	}
-	if len(decoder.pending) > 0 {
+	if len(decoder.pending) > 0 || decoder.invalid.remainingBytes > 0 {
 		return errMalformedMessage
 	}
+	c.operationErrors = decoder.operationErrors
 	return nil
 }
 
@@ -116,6 +120,9 @@ type chunkDecoder struct {
 	pending          []byte
 	peakPendingBytes int
 	meter            messageMeter
+	// invalid is the latest operation in operationErrors.
+	invalid         invalidOperation
+	operationErrors jsonapi.OperationErrors
 }
 
 func (d *chunkDecoder) decodeChunk(chunk mem.BufferSlice) error {
@@ -128,19 +135,38 @@ func (d *chunkDecoder) decodeChunk(chunk mem.BufferSlice) error {
 		}
 		d.pending = data
 	}
+	for {
+		length, err := d.decodeFields(data)
+		if err != nil {
+			return err
+		}
+		if data = data[length:]; length == 0 || len(data) == 0 {
+			break
+		}
+	}
+	pendingGrowth := max(0, len(data)-d.peakPendingBytes)
+	d.peakPendingBytes += pendingGrowth
+	d.pending = append(d.pending[:0], data...)
+	return d.reservation.Charge(int64(pendingGrowth))
+}
+
+// decodeFields consumes a prefix of data and returns its length, which is 0 if it needs more data.
+func (d *chunkDecoder) decodeFields(data []byte) (int, error) {
+	if d.invalid.remainingBytes > 0 {
+		return d.invalid.discardBytes(data)
+	}
 	previousHeapBytes := d.meter.heapBytes
 	length, err := d.meter.measureRequestFields(d.request.ProtoReflect().Descriptor(), data)
-	if err != nil {
-		return err
+	isLongOperation := errors.Is(err, errLongOperation)
+	if err != nil && !isLongOperation {
+		return 0, err
 	}
-	pendingGrowth := max(0, len(data)-length-d.peakPendingBytes)
-	d.peakPendingBytes += pendingGrowth
-	if err := d.reservation.Charge(d.meter.heapBytes - previousHeapBytes + int64(pendingGrowth)); err != nil {
-		return err
+	if err := d.reservation.Charge(d.meter.heapBytes - previousHeapBytes); err != nil {
+		return 0, err
 	}
-	if err := (proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}).Unmarshal(data[:length], d.request); err != nil {
-		return apierror.New(apierror.InvalidArgument, "the request message is invalid: %v", err)
+	if err := d.mergeFields(data[:length]); err != nil || !isLongOperation {
+		return length, err
 	}
-	d.pending = append(d.pending[:0], data[length:]...)
-	return nil
+	count, err := d.failOperation(data[length:], fmt.Errorf("it is longer than the limit of %d bytes", maxFieldBytes))
+	return length + count, err
 }

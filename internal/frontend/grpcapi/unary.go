@@ -14,6 +14,7 @@ import (
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/frontend/auth"
+	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 	"github.com/lagbound/lagbound/internal/frontend/metrics"
 )
 
@@ -34,6 +35,8 @@ type call struct {
 	connection  *connection
 	reservation *inflight.Reservation
 	isProtected bool
+	// operationErrors has the operations of a batch that could not be decoded.
+	operationErrors jsonapi.OperationErrors
 }
 
 func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
@@ -130,6 +133,9 @@ func (m unaryMethod) invoke(ctx context.Context, service any, c *call) (*encoded
 	response, err := m.handler(service, request.WithEncodedRecords(ctx), decode, nil)
 	switch {
 	case err == nil:
+		if batch, isBatch := response.(*lagboundv1.WriteResponse); isBatch {
+			c.operationErrors.Apply(batch)
+		}
 		return c.encodeResponse(response.(proto.Message))
 	case m.role == auth.Anonymous:
 		// The health protocol defines its own status codes.

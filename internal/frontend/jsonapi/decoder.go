@@ -29,7 +29,7 @@ type decoder struct {
 	// chargedBytes is the sum that chargeFunc has received.
 	chargedBytes int
 	fatalError   error
-	// skipsLongValues makes a value above maxValueBytes an error after which reading can resume.
+	// skipsLongValues makes a value above maxValueBytes, or invalid UTF-8, an error after which reading can resume.
 	skipsLongValues bool
 	// text and floats are scratch space.
 	text   []byte
@@ -154,8 +154,8 @@ func (d *decoder) newSyntaxError(length int, err error) error {
 	return d.convertError(&jsontext.SyntacticError{JSONPointer: d.tokens.StackPointer(), ByteOffset: offset, Err: err})
 }
 
-// readValueText returns the text of the next value, which is UTF-8. It is valid until the next read.
-func (d *decoder) readValueText() ([]byte, error) {
+// readValueBytes returns the next value, which is valid until the next read.
+func (d *decoder) readValueBytes() ([]byte, error) {
 	d.source.isInterruptible = d.skipsLongValues
 	text, err := d.tokens.ReadValue()
 	d.source.isInterruptible = false
@@ -164,15 +164,27 @@ func (d *decoder) readValueText() ([]byte, error) {
 	} else if err != nil {
 		return nil, d.abort(err)
 	}
+	return text, nil
+}
+
+// readValueText is readValueBytes for a value that must be UTF-8.
+func (d *decoder) readValueText() ([]byte, error) {
+	text, err := d.readValueBytes()
+	if err != nil {
+		return nil, err
+	}
 	if !utf8.Valid(text) {
-		return nil, d.abort(d.newSyntaxError(len(text), errInvalidUTF8))
+		if err = d.newSyntaxError(len(text), errInvalidUTF8); !d.skipsLongValues {
+			err = d.abort(err)
+		}
+		return nil, err
 	}
 	return text, nil
 }
 
 func (d *decoder) skipToken() error {
-	if d.tokens.PeekKind() == '"' {
-		_, _ = d.readValueText() // A long string is skipped, and any other error is d.fatalError.
+	if kind := d.tokens.PeekKind(); kind == '"' || kind == '0' {
+		_, _ = d.readValueBytes() // A long value is skipped, and any other error is d.fatalError.
 		return d.fatalError
 	}
 	if _, err := d.tokens.ReadToken(); err != nil {

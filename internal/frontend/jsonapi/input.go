@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxValueBytes bounds the text of one string, number, embedding or payload,
-	// which the tokenizer buffers whole, together with source.stackBytes. No valid value comes near it.
+	// which the tokenizer buffers whole. No valid value comes near it.
 	maxValueBytes = 1 << 20
 	// maxReadBytes bounds how far the tokenizer's buffer can exceed maxValueBytes.
 	maxReadBytes = 64 << 10
@@ -65,9 +65,9 @@ type source struct {
 	whitespaceRun     whitespaceRun
 	// stackBytes is what the tokenizer holds for the open containers of a value that is being skipped.
 	stackBytes int64
-	// discardedBytes is the length by which discardString has shortened the document.
+	// discardedBytes is the length by which replaceRest has shortened the document.
 	discardedBytes int64
-	// isInterruptible allows errLongValue, and isTerminating lets stringTerminator exceed maxValueBytes.
+	// isInterruptible allows errLongValue, and isTerminating lets a terminator exceed maxValueBytes.
 	isInterruptible, isTerminating bool
 }
 
@@ -123,14 +123,17 @@ func (s *source) Read(buffer []byte) (int, error) {
 
 // chargeBuffer accounts for the tokenizer's buffer and stack, which grow by doubling.
 func (s *source) chargeBuffer() error {
-	bufferedBytes := s.deliveredBytes - s.decoder.tokens.InputOffset() + s.stackBytes
+	valueBytes := s.deliveredBytes - s.decoder.tokens.InputOffset()
+	bufferedBytes := valueBytes + s.stackBytes
 	switch {
-	case bufferedBytes <= s.peakBufferedBytes || s.isTerminating:
+	case s.isTerminating:
 		return nil
-	case bufferedBytes > maxValueBytes && s.isInterruptible && s.stackBytes < maxValueBytes/2:
+	case valueBytes > maxValueBytes && s.isInterruptible:
 		return errLongValue
-	case bufferedBytes > maxValueBytes:
+	case valueBytes > maxValueBytes:
 		return s.decoder.abort(newLongValueError(s.decoder.getInputOffset()))
+	case bufferedBytes <= s.peakBufferedBytes:
+		return nil
 	}
 	growth := bufferedBytes - s.peakBufferedBytes
 	s.peakBufferedBytes = bufferedBytes

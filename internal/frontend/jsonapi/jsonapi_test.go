@@ -69,11 +69,6 @@ func TestPayloadKeepsUnpairedSurrogates(t *testing.T) {
 	require.Equal(t, payload, actual.Payload) //nolint:testifylint // The text must be equal, not only its value.
 }
 
-func TestInvalidUTF8InASkippedValueFailsTheBatch(t *testing.T) {
-	_, _, err := DecodeWriteRequest(NewInput([]byte("{\"operations\":[{\"unknown\":[\"\xff\"]}]}")))
-	require.ErrorContains(t, err, "invalid UTF-8")
-}
-
 func TestInvalidPutNamesPathAndValue(t *testing.T) {
 	for body, expected := range map[string]string{
 		`{"field":{}}`:                              "field is an unknown key, expected one of: fields,",

@@ -9,7 +9,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 )
@@ -23,12 +24,11 @@ const stringTerminator = `b0000"`
 // skipLongValue discards the value that errLongValue has interrupted, and returns its error.
 func (d *decoder) skipLongValue() error {
 	offset := d.getInputOffset()
-	switch d.tokens.PeekKind() {
+	switch kind := d.tokens.PeekKind(); kind {
 	case '{', '[':
 		_ = d.skipValue() // Any error is d.fatalError.
-	case '"':
-		_, delivered, _ := bytes.Cut(d.tokens.UnreadBuffer(), []byte(`"`))
-		if err := d.source.discardString(delivered); err != nil {
+	case '"', '0':
+		if err := d.source.discardScalar(kind == '"', d.tokens.UnreadBuffer()); err != nil {
 			return d.abort(err)
 		}
 		d.source.isTerminating = true
@@ -47,23 +47,35 @@ func (d *decoder) skipLongValue() error {
 
 func newLongValueError(offset int64) error {
 	return apierror.NewTooLarge(
-		"the JSON value after byte offset %d, with the keys that enclose it, is longer than the limit of %d bytes", offset, maxValueBytes)
+		"the JSON value after byte offset %d is longer than the limit of %d bytes", offset, maxValueBytes)
 }
 
-// discardString validates an open string, and replaces its rest with stringTerminator.
-// delivered is the part after the opening quote that the tokenizer has received.
-func (s *source) discardString(delivered []byte) error {
+// discardScalar shortens the open string or number in unread, the tokenizer's buffer.
+func (s *source) discardScalar(isString bool, unread []byte) error {
+	delivered := bytes.TrimLeft(unread, whitespace+":,")
+	switch {
+	case isString:
+		return s.replaceRest(delivered[1:], skipStringContent, stringTerminator)
+	case isDigit(delivered[len(delivered)-1]):
+		return s.replaceRest(delivered, skipNumber, "")
+	default:
+		return s.replaceRest(delivered, skipNumber, "0")
+	}
+}
+
+// replaceRest validates an open value with skip, and replaces the part after delivered with terminator.
+func (s *source) replaceRest(delivered []byte, skip func(*bufio.Reader) (int64, error), terminator string) error {
 	reader := bufio.NewReader(io.MultiReader(bytes.NewReader(delivered), unfilteredSource{s}))
-	length, err := skipStringContent(reader)
+	length, err := skip(reader)
 	if errors.Is(err, io.EOF) {
-		return errors.New("invalid JSON: the document ends inside a string")
+		return errors.New("invalid JSON: the document ends inside a string or number")
 	} else if err != nil {
 		return err
 	}
 	buffered, _ := reader.Peek(reader.Buffered())
-	s.prefix = slices.Concat([]byte(stringTerminator), buffered, s.prefix)
-	s.discardedBytes += length - int64(len(delivered)+len(stringTerminator))
-	// The closing quote has ended any run of whitespace.
+	s.prefix = slices.Concat([]byte(terminator), buffered, s.prefix)
+	s.discardedBytes += length - int64(len(delivered)+len(terminator))
+	// The end of the value has ended any run of whitespace.
 	s.whitespaceRun = whitespaceRun{}
 	return nil
 }
@@ -93,8 +105,6 @@ func skipStringContent(reader *bufio.Reader) (length int64, err error) {
 		switch {
 		case err != nil:
 			return 0, err
-		case character == utf8.RuneError && size == 1:
-			return 0, fmt.Errorf("invalid JSON: a string has %w", errInvalidUTF8)
 		case character < ' ':
 			return 0, errors.New("invalid JSON: a string has an unescaped control character")
 		case isEscaped && character == 'u':
@@ -111,4 +121,29 @@ func skipStringContent(reader *bufio.Reader) (length int64, err error) {
 			isEscaped = character == '\\'
 		}
 	}
+}
+
+func isDigit(character byte) bool { return '0' <= character && character <= '9' }
+
+// skipNumber validates a number, and returns its length. Two digits of each run decide its validity.
+func skipNumber(reader *bufio.Reader) (length int64, err error) {
+	var shortened jsontext.Value
+	for digitCount := 0; len(shortened) <= len("-12.12e+12"); length++ {
+		character, err := reader.ReadByte()
+		if err != nil {
+			return 0, err
+		}
+		if isDigit(character) {
+			digitCount++
+		} else if digitCount = 0; strings.IndexByte("+-.eE", character) < 0 {
+			break
+		}
+		if digitCount <= 2 {
+			shortened = append(shortened, character)
+		}
+	}
+	if !shortened.IsValid() {
+		return 0, errors.New("invalid JSON: a number is malformed")
+	}
+	return length, reader.UnreadByte()
 }

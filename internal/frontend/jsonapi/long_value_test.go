@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -18,6 +19,15 @@ func TestLongValueFailsOnlyItsOperation(t *testing.T) {
 		`"payload":[` + text + `,{"a":` + text + `}]`, `"payload":[` + text + `,[` + text + `]]`,
 		`"embedding":[` + strings.Repeat("0.12345,", valueBytes/8) + `1]`,
 	}
+	digits, spaces := strings.Repeat("1", valueBytes), strings.Repeat(" \n", valueBytes/2)
+	members = append(members,
+		`"payload":`+digits, `"if_version":-0.`+digits+`e+`+digits, `"embedding":[1,`+digits+`]`, `"unknown":`+digits,
+		text+`:{"a":[1]}`, `"fields":{`+text+`:[1]}`, `"payload":{`+text+`:{`+text+`:[`+text+`]}}`,
+		`"unknown"`+spaces+`:`+spaces+text, `"payload":{`+text+`:[`+spaces+digits+`]}`,
+		`"payload":"`+strings.Repeat(" ", valueBytes)+text[1:],
+		"\"payload\":\"\xff\"", "\"payload\":\"\xff"+text[1:], "\"\xff\":1", "\"unknown\":[\"\xff\"]",
+		"\"fields\":{\"\xff\":1}", "\"fields\":{\"a\":[\"\xff\"]}",
+	)
 	// The tokenizer is interrupted at each byte of the pattern.
 	const pattern = `\\\"\u00e9é`
 	for padding := range len(pattern) {
@@ -37,7 +47,7 @@ func TestLongValueFailsOnlyItsOperation(t *testing.T) {
 		require.Len(t, request.Operations, 3, index)
 		require.Equal(t, "a", request.Operations[1].Id, index)
 		require.Equal(t, `"\""`, request.Operations[2].Payload, index)
-		require.Less(t, chargedBytes, int64((bufferGrowthFactor+1)*maxValueBytes), index)
+		require.Less(t, chargedBytes, int64((bufferGrowthFactor+1)*maxValueBytes*(1+strings.Count(member, `x":`))), index)
 	}
 }
 
@@ -49,7 +59,6 @@ func TestMalformedJSONAroundALongValueFailsTheBatch(t *testing.T) {
 		`\x"}]}`:     "invalid escape",
 		`\u12"}]}`:   "invalid escape",
 		`\u123g"}]}`: "invalid escape",
-		"\xff\"}]}":  "invalid UTF-8",
 		`"}, nul]}`:  "invalid JSON",
 		`"}, ?]}`:    fmt.Sprintf("byte offset %d", len(prefix)+4),
 	} {
@@ -58,10 +67,32 @@ func TestMalformedJSONAroundALongValueFailsTheBatch(t *testing.T) {
 	}
 }
 
-func TestInvalidUTF8AtTheStartOfALongStringFailsTheBatch(t *testing.T) {
-	body := `{"operations":[{"op":"put","id":"a","payload":"` + "\xff" + strings.Repeat("x", 2*maxValueBytes) + `"}]}`
-	_, _, err := DecodeWriteRequest(NewInput([]byte(body)))
-	require.ErrorContains(t, err, "invalid UTF-8")
+func TestLongNumberIsValidatedWhereverItIsInterrupted(t *testing.T) {
+	const tailBytes = 8
+	head := `{"operations":[{"op":"put","if_version":` + strings.Repeat("1", maxValueBytes-tailBytes)
+	for suffix, isValid := range map[string]bool{".5e+123": true, "": true, ".": false, "e+": false, ".1.1": false} {
+		for padding := range 2 * tailBytes {
+			tail := strings.NewReader(strings.Repeat("1", padding) + suffix + `,"id":"a"}]}`)
+			reader := io.MultiReader(strings.NewReader(head), iotest.OneByteReader(tail))
+			request, operationErrors, err := DecodeWriteRequest(Input{Reader: reader})
+			if !isValid {
+				require.ErrorContains(t, err, "invalid JSON")
+				continue
+			}
+			require.NoError(t, err)
+			require.Len(t, operationErrors, 1)
+			require.Equal(t, "a", request.Operations[0].Id)
+		}
+	}
+}
+
+func TestLongWhitespaceBetweenTokensFailsNothing(t *testing.T) {
+	body := strings.ReplaceAll(`{"operations":[_{"op"_:_"put"_,_"id":"a","embedding":[1_,_2]}_]}`,
+		"_", strings.Repeat(" \r\n", maxValueBytes/2))
+	request, operationErrors, err := DecodeWriteRequest(NewInput([]byte(body)))
+	require.NoError(t, err)
+	require.Empty(t, operationErrors)
+	require.Equal(t, []float32{1, 2}, request.Operations[0].Embedding)
 }
 
 func TestWhitespaceInALongStringDoesNotAffectLaterOperations(t *testing.T) {

@@ -30,7 +30,7 @@ func TestSkippedNestingIsChargedAndLimited(t *testing.T) {
 		require.NoError(t, err)
 		require.Less(t, chargedBytes, int64(10*nameBytes), "closed objects hold no memory")
 
-		_, err = decodeValue(nestObjects(400))
-		require.ErrorContains(t, err, "with the keys that enclose it", prefix)
+		_, err = decodeValue(nestObjects(1500))
+		require.ErrorContains(t, err, "the decoded request exceeds the limit", prefix)
 	}
 }
