@@ -25,6 +25,7 @@ func TestLongValueFailsOnlyItsOperation(t *testing.T) {
 		text+`:{"a":[1]}`, `"fields":{`+text+`:[1]}`, `"payload":{`+text+`:{`+text+`:[`+text+`]}}`,
 		`"unknown"`+spaces+`:`+spaces+text, `"payload":{`+text+`:[`+spaces+digits+`]}`,
 		`"payload":"`+strings.Repeat(" ", valueBytes)+text[1:],
+		`"payload":`+strings.Repeat(`{`+spaces+`"x":`, 5)+text+`}}}}}`,
 		"\"payload\":\"\xff\"", "\"payload\":\"\xff"+text[1:], "\"\xff\":1", "\"unknown\":[\"\xff\"]",
 		"\"fields\":{\"\xff\":1}", "\"fields\":{\"a\":[\"\xff\"]}",
 	)

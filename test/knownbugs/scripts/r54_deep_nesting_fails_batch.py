@@ -1,6 +1,6 @@
-"""Invalid UTF-8 in the payload of one operation fails the other operations of its batch.
+"""A payload that is nested over 10,000 deep fails the other operations of its batch.
 
---control sends the escape of an unpaired surrogate in a keyword, which fails only its operation."""
+--control nests it 9,000 deep, which fails only its operation."""
 
 # Deterministic.
 
@@ -10,7 +10,8 @@ from cluster import BASE_PORT, Cluster
 from support import exit_with_verdict, write_all
 
 if __name__ == "__main__":
-    member = rb'"fields": {"seller": "\ud83d"}' if "--control" in sys.argv else b'"payload": "\xff"'
+    depth = 9000 if "--control" in sys.argv else 10_001
+    member = b'"payload": ' + b"[" * depth + b"]" * depth
     body = b'{"operations": [{"op": "put", "id": "a", ' + member + b'}, {"op": "put", "id": "b"}]}'
     with Cluster(sys.argv[1], BASE_PORT, node_count=1, init_flags=["--replicas", "1"]) as cluster:
         write_all(cluster, [{"op": "put", "id": "first"}])
