@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import threading
+import time
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -14,6 +15,7 @@ from conftest import Cluster
 
 import lagbound
 from lagbound import Client
+from lagbound._call_start import Instant
 
 
 class FaultProxy(ThreadingHTTPServer):
@@ -21,7 +23,8 @@ class FaultProxy(ThreadingHTTPServer):
 
     def __init__(self, target: str) -> None:
         super().__init__(("127.0.0.1", 0), FaultHandler)
-        self.target = target
+        self.targets = itertools.cycle([target])
+        self.statuses: list[int] = []
         self.address = f"127.0.0.1:{self.server_port}"
         self.faults = ["forward"]
         self.client_ports: list[int] = []
@@ -59,7 +62,7 @@ class FaultHandler(BaseHTTPRequestHandler):
             assert all(self.server.health_checks.acquire(timeout=30) for _ in range(2))
         status, data = 429, b'{"error":{"code":"OVERLOADED","message":"x","retry_after_ms":20}}'
         if fault != "overload":
-            url = f"http://{self.server.target}{self.path}"
+            url = f"http://{next(self.server.targets)}{self.path}"
             response = urllib3.request(self.command, url, body=body, headers=dict(self.headers))
             status, data = response.status, response.data
         if fault == "drop_response":
@@ -69,6 +72,7 @@ class FaultHandler(BaseHTTPRequestHandler):
             data = data.replace(b'shards":[]', b'shards":[2],"missing_shards_unconfirmed":true')
         if fault == "bad_gateway":
             status, data = 502, b"<html>"
+        self.server.statuses.append(status)
         self.send_response(status)
         self.send_header("Content-Length", str(len(data)))
         if fault == "slow":
@@ -97,8 +101,9 @@ def refusing_address() -> Iterator[str]:
 
 
 def test_lost_response_is_settled_by_retry(client: Client, proxy: FaultProxy) -> None:
-    proxy.faults = ["overload", "drop_response", "bad_gateway", "overload", "forward"]
     with Client(proxy.address) as proxied:
+        proxied.delete("a")  # Reads the node's clock, so that the node applies the next request.
+        proxy.faults = ["overload", "drop_response", "bad_gateway", "overload", "forward"]
         assert proxied.put("a", if_version=0) == client.get("a").version
     assert proxy.faults == ["forward"]
 
@@ -132,6 +137,39 @@ def test_write_is_not_retried_after_suspend(
     monkeypatch.setattr("time.time", lambda: 3600.0 * len(proxy.client_ports))
     with Client(proxy.address) as proxied, pytest.raises(lagbound.OutcomeUnknownError):
         proxied.put("a")
+
+
+def test_node_refuses_an_attempt_of_an_expired_call(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    start = Instant(time.monotonic() - 316, time.time() - 316)
+    monkeypatch.setattr("lagbound._transport.read_clocks", lambda: start)
+    monkeypatch.setattr("lagbound._writer._MAX_WRITE_TIMEOUT", 3.0)
+    with pytest.raises(lagbound.LagboundError):
+        client.put("a")
+    assert client.read(["a"]) == [None]
+
+
+@pytest.mark.parametrize("step", [-1e9, 1e9])
+def test_client_with_a_wrong_wall_clock_writes(
+    client: Client, proxy: FaultProxy, monkeypatch: pytest.MonkeyPatch, step: float
+) -> None:
+    with Client(proxy.address) as proxied:
+        proxied.delete("a")
+        monkeypatch.setattr("time.time", lambda: time.time_ns() / 1e9 + step)
+        versions = [proxied.put("a") for _ in range(5)]
+    assert client.get("a").version == versions[-1]
+    assert proxy.statuses.count(428) == (2 if step < 0 else 1)
+
+
+def test_write_through_a_round_robin_balancer_reads_each_clock_once(
+    client: Client, cluster: Cluster, proxy: FaultProxy
+) -> None:
+    proxy.targets = itertools.cycle(cluster.http_addresses)
+    with Client(proxy.address) as proxied:
+        versions = [proxied.put("a") for _ in range(10)]
+    assert client.get("a").version == versions[-1]
+    assert proxy.statuses.count(428) == len(cluster.http_addresses)
 
 
 def test_refusal_after_lost_response_stays_unknown(proxy: FaultProxy) -> None:

@@ -15,6 +15,7 @@ from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from urllib.parse import urlsplit
 
 from lagbound._binding import CLUSTER_HEADER
+from lagbound._call_start import ClockReadings
 
 _MAX_IDLE_CONNECTIONS = 32
 # Unlike select, poll accepts any descriptor, and unlike epoll it needs no system call to set up.
@@ -47,6 +48,7 @@ class Endpoint:
         self._is_closed = False
         self._process_id = os.getpid()
         self.failed_at = -math.inf
+        self.clock_readings = ClockReadings()
 
     def is_confidential(self) -> bool:
         """Report whether requests are encrypted or stay on this machine."""

@@ -13,6 +13,7 @@ from http.client import HTTPException
 from typing import Any, TypeAlias
 
 from lagbound._binding import ClusterBinding
+from lagbound._call_start import CALL_START_HEADER, Instant, read_clocks
 from lagbound._endpoint import Endpoint
 from lagbound._errors import (
     InvalidArgumentError,
@@ -143,23 +144,37 @@ class Transport:
         affinity: Affinity | None = None,
         monitored_timeout: float | None = None,
         started_at: float,
+        write_start: Instant | None = None,
     ) -> dict[str, Any]:
-        """Make one attempt of the call that began at `started_at`, or raise LagboundError."""
+        """Make one attempt of the call that began at `started_at`, or raise LagboundError.
+
+        With `write_start`, a refusal with a new reading of a node's clock is part of the attempt,
+        which then sends the request again.
+        """
         endpoint = self._select_endpoint(affinity, started_at)
         if affinity:
             affinity.endpoint = endpoint
         is_mutation = policy in (Policy.IDEMPOTENT, Policy.AT_MOST_ONCE)
         all_headers = {**self._headers, **self._binding.headers, **(headers or {})}
         request = (method, path, body, all_headers)
-        connection = None
+        connection, readings = None, endpoint.clock_readings
+        clock_ids: set[str] = set()
         try:
-            connection = endpoint.acquire_connection(timeout)
-            if wait:
-                # A silent node takes one interval and one health check.
-                timeout, monitored_timeout = timeout / 2, timeout + wait
-            status, data, cluster_id = endpoint.send_request(
-                connection, request, timeout, monitored_timeout=monitored_timeout
-            )
+            while True:
+                connection = endpoint.acquire_connection(timeout)
+                if wait:
+                    # A silent node takes one interval and one health check.
+                    timeout, monitored_timeout = timeout / 2, timeout + wait
+                if write_start:
+                    all_headers[CALL_START_HEADER] = readings.format_header(write_start)
+                status, data, cluster_id = endpoint.send_request(
+                    connection, request, timeout, monitored_timeout=monitored_timeout
+                )
+                clock_id = readings.record_time(data) if status == 428 else None
+                if clock_id is None or clock_id in clock_ids:
+                    break
+                clock_ids.add(clock_id)
+                connection = None
         except (OSError, HTTPException) as error:
             endpoint.failed_at = time.monotonic()
             is_unknown = is_mutation and connection is not None
@@ -248,7 +263,8 @@ class RetrySchedule:
         self._transport = transport
         self._timeout = timeout
         self.retry_after = 0.0
-        self.started_at = time.monotonic()
+        self.start = read_clocks()
+        self.started_at = self.start.monotonic
 
     def __iter__(self) -> Iterator[float]:
         start, wall_start = time.monotonic(), time.time()

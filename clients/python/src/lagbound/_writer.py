@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from itertools import chain, islice
 from typing import Any
 
+from lagbound._call_start import Instant
 from lagbound._errors import (
     InvalidArgumentError,
     LagboundError,
@@ -147,9 +148,7 @@ class Writer:
         timeout = min(self._transport.timeouts.total, _MAX_WRITE_TIMEOUT)
         schedule = RetrySchedule(self._transport, timeout)
         for attempt_timeout in schedule:
-            request_error = self._attempt_entries(
-                key, entries, attempt_timeout, schedule.started_at
-            )
+            request_error = self._attempt_entries(key, entries, attempt_timeout, schedule.start)
             first_errors: dict[str, LagboundError] = {}
             for entry in entries:
                 if entry.result.error is not None:
@@ -164,7 +163,7 @@ class Writer:
         self._fatal_error = self._fatal_error or request_error
 
     def _attempt_entries(
-        self, key: str, entries: list[_Entry], timeout: float, started_at: float
+        self, key: str, entries: list[_Entry], timeout: float, start: Instant
     ) -> LagboundError | None:
         """Record one attempt in `entries`, and return its error if the whole request failed."""
         body = self._prefix + b",".join([entry.encoded for entry in entries]) + b"]}"
@@ -177,7 +176,8 @@ class Writer:
                 Policy.IDEMPOTENT,
                 timeout,
                 {"Idempotency-Key": key},
-                started_at=started_at,
+                started_at=start.monotonic,
+                write_start=start,
             ).get("results", [])
             if len(outcomes) != len(entries):
                 raise OutcomeUnknownError(f"{len(outcomes)} results for {len(entries)} operations")
