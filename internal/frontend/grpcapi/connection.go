@@ -43,18 +43,21 @@ type limitingCredentials struct {
 	credentials.TransportCredentials
 	limiter *inflight.Limiter
 	// ctx ends when the server begins to stop.
-	ctx context.Context
+	ctx        context.Context
+	startQueue *startQueue
 }
 
-func newCredentials(ctx context.Context, tlsConfig *tls.Config, limiter *inflight.Limiter) limitingCredentials {
+func newCredentials(
+	ctx context.Context, tlsConfig *tls.Config, limiter *inflight.Limiter, queue *startQueue,
+) limitingCredentials {
 	if tlsConfig == nil {
-		return limitingCredentials{insecure.NewCredentials(), limiter, ctx}
+		return limitingCredentials{insecure.NewCredentials(), limiter, ctx, queue}
 	}
-	return limitingCredentials{credentials.NewTLS(tlsConfig), limiter, ctx}
+	return limitingCredentials{credentials.NewTLS(tlsConfig), limiter, ctx, queue}
 }
 
 func (c limitingCredentials) Clone() credentials.TransportCredentials {
-	return limitingCredentials{c.TransportCredentials.Clone(), c.limiter, c.ctx}
+	return limitingCredentials{c.TransportCredentials.Clone(), c.limiter, c.ctx, c.startQueue}
 }
 
 func (c limitingCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -80,7 +83,7 @@ func (c limitingCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 	}
 	connection := &connection{
 		Conn: securedSocket, AuthInfo: authInfo, socket: socket,
-		slot: slot, limiter: c.limiter, endHandshake: endHandshake, serverContext: c.ctx,
+		slot: slot, limiter: c.limiter, endHandshake: endHandshake, serverContext: c.ctx, startQueue: c.startQueue,
 	}
 	connection.ctx, connection.cancel = context.WithCancel(context.Background())
 	return connection, connection, nil
@@ -91,9 +94,10 @@ type connection struct {
 	net.Conn
 	credentials.AuthInfo
 	// socket is the connection below TLS. Closing it never blocks.
-	socket  net.Conn
-	slot    *inflight.Connection
-	limiter *inflight.Limiter
+	socket     net.Conn
+	slot       *inflight.Connection
+	limiter    *inflight.Limiter
+	startQueue *startQueue
 	// ctx ends when the connection is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -130,6 +134,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 			c.endHandshake()
 		}
 	}
+	c.startQueue.waitForRoom() // This wait must not count toward handshakeTimeout.
 	return count, err
 }
 

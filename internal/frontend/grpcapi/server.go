@@ -73,7 +73,7 @@ type server struct {
 	config      Config
 	limiter     *inflight.Limiter
 	streamCount atomic.Int64
-	startQueue  startQueue
+	startQueue  *startQueue
 }
 
 // NewServer returns a server with all its services registered. The caller must stop it.
@@ -81,10 +81,10 @@ func NewServer(config Config) *grpc.Server {
 	size := inflight.GetConnectionBytes(connectionBytes, config.TLS != nil)
 	s := &server{config: config, limiter: inflight.NewLimiter(config.Budget, config.Connections, size)}
 	s.limiter.AdmitWrite = config.AdmitWrite
-	s.startQueue = make(startQueue, maxUnstartedCalls)
+	s.startQueue = newStartQueue()
 	ctx, cancel := context.WithCancel(context.Background())
 	grpcServer := grpc.NewServer(
-		grpc.Creds(newCredentials(ctx, config.TLS, s.limiter)),
+		grpc.Creds(newCredentials(ctx, config.TLS, s.limiter, s.startQueue)),
 		grpc.ForceServerCodecV2(newCodec()),
 		grpc.InTapHandle(s.startQueue.addCall),
 		grpc.StreamInterceptor(s.interceptStream),
