@@ -1,4 +1,4 @@
-# B24: gRPC calls take memory before their admission (open)
+# B24: gRPC calls take memory before their admission
 
 **Found by** a model developer who checked [K42](bug-K42-memory-without-a-budget.md).
 
@@ -7,14 +7,17 @@
 **Cause.** grpc-go allocates a stream, a context and a goroutine for each call before the server can refuse it. Only the limits of 256 calls
 per connection and of connections bound them. The input throttle counts bytes, and these calls have few.
 
-**Fix.** None. Three attempts failed:
+**Fix.** The server counts the calls whose handlers have not started. While there are 64, no connection delivers input to grpc-go, so further calls
+stay in their sockets. That wait needs only CPU time, and refuses nothing. Four other attempts failed:
 
 | attempt | result |
 |---|---|
 | Each admission passes the input throttle. | Blocked handlers keep their stacks: 142 MiB with 5,000 searches. |
 | A connection's reader counts 16 KiB for each new call. | 142 MiB with 20,000 gets. With 5,000, connections were reset, and successes fell from 6,001 to 838. |
 | `InTapHandle` refuses reads while the queue of waiters is full. | Up to 278 MiB. grpc-go does not cancel the context of a call that it aborts there, so each stays until its deadline. |
+| `InTapHandle` itself waits for room. | 110 to 114 MiB, but grpc-go holds a mutex there that the connection's writer needs for each response. |
 
-A limit of calls per connection that depends on `--memory-limit` was not tried. It would lower a documented limit.
+**Tests.** `TestBurstOfCallsStaysInItsSockets` has about 10,000 to 14,000 goroutines without the fix. `TestCallsWithoutAHandlerLeaveTheStartQueue`.
+With 50,000 concurrent gets on a busy machine, a full node peaked at 115, 118 and 122 MiB, against 144 before.
 
-**Test.** `test/knownbugs/scripts/b24_grpc_calls_exceed_memory_limit.py`, as an expected failure. It peaked at 136 to 144 MiB in four runs, and its control at 99.
+**Cost.** Each call takes a `context.AfterFunc` and two atomic additions. It was not measured.

@@ -16,6 +16,9 @@ The nodes at the first two endpoints have the same disks and addresses in both r
 messages, whatever the protocol. A client that follows them in the first run also does in the second, where it acknowledges writes that the
 running original never gets. That is L4. The present client waits for n2 there, and continues with the original.
 
+A second review found no flaw in that argument. Following a majority of the endpoints, or any timeout, is the same choice in both runs.
+Only an operator's statement that the original has ended could separate them, and restarting the program is such a statement.
+
 Both clients now name this cause in the error of the endpoint that is down, which used to be only a refused connection.
 
 **Tests.** `test/knownbugs/scripts/h33_client_refused_after_move.py`, as an expected failure. `TestDownEndpointThatBlocksAMoveIsExplained` covers the error.

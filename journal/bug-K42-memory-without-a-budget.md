@@ -2,7 +2,7 @@
 
 **Found by** model testers who read the documents. A model developer tried it on three nodes, with each load sent to one node for 6 s, once.
 
-**Outcome.** Two parts reproduce: [B23](bug-B23-index-query-goroutines.md), which is fixed, and [B24](bug-B24-grpc-calls-before-admission.md), which is open.
+**Outcome.** Two parts reproduce: [B23](bug-B23-index-query-goroutines.md), which is fixed, and [B24](bug-B24-grpc-calls-before-admission.md), which is fixed too.
 The other loads stayed below the limit:
 
 | nodes | load | highest VmHWM, MiB |

@@ -21,11 +21,18 @@ and a command in a leader's queue.
 
 Rejected: an expiry time from the client, which plain HTTP clients do not send and a wrong wall clock breaks; and a longer retention, which only needs a longer pause.
 
-**What remains.** A proxy that holds a request for over 10 minutes and then opens a new connection sends the same bytes as a client that reuses an expired key.
-Only keys that are never forgotten could tell them apart. [L72](bug-L72-write-after-a-suspend.md) covers a suspend.
-Since [L60](bug-L60-repeat-outlives-key.md) that takes over 16 minutes, and `l2_proxy_delivers_expired_write.py` shows it.
-The clients could state when a call began on a node's clock. That was not built: a proxy may deliver the request to any node, or to a restarted one, which cannot
-read another process's monotonic clock. It needs a clock of the whole cluster, a round trip before a client's first write, and new fields in both protocols.
+**Through a proxy.** A proxy that held a request for over [16 minutes](bug-L60-repeat-outlives-key.md) and then opened a new connection still made it apply again.
+The clients now send `Lagbound-Call-Start`: when the call began, on the monotonic clock of each node process that they have read at that endpoint.
+A node refuses a write unless its own clock is listed with a time of the last 315 s, and returns a reading. So another node, or a restarted one, refuses it too,
+and no clock of the whole cluster is needed. The reading is in the error's body, because a proxy may drop response headers. The check follows the end of the request.
+With a hold of 20 real minutes, the earlier binary restored a deleted record from the Python client's attempt, and this one answered HTTP 428.
+`TestCallIsAcceptedOnlyUntilMaxAge`, `TestNodeRefusesAnAttemptOfAnExpiredCall`, `TestWriteNeedsARecentCallStartIfItHasTheHeader` and
+`test_node_refuses_an_attempt_of_an_expired_call` cover it, and others cover wrong clocks and a round-robin balancer.
+A client sends its first writes to each node process twice, and again after about two hours. That cost was not measured.
+
+**What remains.** A delayed request without that header has the same bytes as that of a client that reuses an expired key.
+Only keys that are never forgotten could tell them apart. `l2_proxy_delivers_expired_write.py` shows it. Nodes before 0.5.0 ignore the header.
+[L72](bug-L72-write-after-a-suspend.md) covers a suspend.
 
 **Tests.** `TestWritesThatWaitedInTheSocketsOfAPausedNodeAreNotApplied`, `TestConnectionThatWaitedThroughASlowStartIsOutdated`,
 `TestPeerCallAfterItsDeadlineIsNotApplied`, `TestAdmittedWriteAfterItsDeadlineIsNotLogged`,

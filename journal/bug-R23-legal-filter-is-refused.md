@@ -13,6 +13,16 @@ A full node then answered 9.8 MB, and a nearly empty one 15.6 MB, but the latter
 `Service` repeats a request with the same message, which would then have no filter. A full node has room for 32 MB, or two copies of the largest filter.
 That needs a decoder that produces the encoding directly, and a peer call that sends it without copying.
 
+Two more prototypes had no charge, and ran on nodes with 85,000 records. Both collected garbage after encoding the filter, and kept the peer message out of the buffer pool.
+
+| prototype | peak with 64,000 values | peak with 128,000 values, during writes |
+|---|---|---|
+| The keywords of the message and of the parsed filter alias the encoding. | 136 MiB | 143 MiB |
+| Both are dropped, and the socket's backlog does not copy the peer message. | 118 MiB | 126 MiB |
+
+The first exceeds the limit. The second shows that a fix is possible, but is wrong as built: repeats and the validation of candidates need the filter.
+It needs those to use the encoding, and a transport that takes ownership of a buffer. It was not measured with TLS, whose backlog holds a copy.
+
 **Test.** `test/knownbugs/scripts/r23_legal_filter_is_refused.py`, as an expected failure.
 
 **Cost.** This is a cost of the fix of B12.

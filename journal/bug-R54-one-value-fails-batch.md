@@ -17,8 +17,17 @@ now covers. Both replacements follow a valid operation, and the test still requi
 
 **Cost.** A node reads the rest of such a request, up to 16 MiB.
 
-**Open.** These still fail the whole request:
+**Other values.** Invalid UTF-8, a JSON number of over 1 MiB, long keys or [white space](bug-R61-array-element-counted-as-key.md) around a nested value, and a gRPC operation of
+over 1 MiB still failed the batch. Each now fails only its operation and the later ones on its id.
 
-- Invalid UTF-8. Such a body is neither JSON nor a protocol buffer, and its other text is probably
-  [misencoded too](bug-K48-surrogate-fails-batch.md), so applying it could store wrong values. `r54_invalid_utf8_fails_batch.py` shows it.
-- A JSON number of over 1 MiB, a key of that length before a nested object or array, and a gRPC operation of over 1 MiB. No fix was tried. The Go client fails such an operation alone, before it sends the others.
+- The JSON decoder validates and discards a long number like a long string. The keys that enclose a skipped value are charged, and no longer count toward its 1 MiB.
+- The gRPC decoder discards a long operation as it arrives, except for its id. If a run of operations does not decode, it decodes them singly.
+- The other operations of a misencoded batch are valid UTF-8, and apply as they would alone.
+
+`TestUndecodableOperationFailsAlone`, `TestInvalidUTF8OrLongNumberFailsOnlyItsID`, `TestLongNumberIsValidatedWhereverItIsInterrupted` and
+`TestLongWhitespaceBetweenTokensFailsNothing` are new. The cases that expected a whole batch to fail for these values moved to
+`TestLongValueFailsOnlyItsOperation`, and `TestMalformedJSONAppliesNothing` has a malformed variant of each of its three.
+`TestSkippedNestingIsChargedAndLimited` now reaches the limit of a decoded request. A full 128 MiB node peaked at 121 MiB with 15.6 MB of nested keys.
+
+**Open.** JSON that is nested over 10,000 deep exceeds a constant of the tokenizer, and fails the whole request. No fix was tried: it needs a second
+parser for skipped values. `r54_deep_nesting_fails_batch.py` shows it. Over about 10 MB of nested keys exceed the documented 32 MiB of a decoded request.

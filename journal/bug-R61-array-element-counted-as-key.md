@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Remains of R54.** White space before a key counts toward its length. So runs of 300 KiB before four nested keys, around a long string, still fail the batch with HTTP 413.
+**Later fixed with R54.** White space before a key counted toward its length. So runs of 300 KiB before four nested keys, around a long string, still failed the batch with HTTP 413.
