@@ -159,3 +159,13 @@ func TestIDIsAValueOnlyWithEvidence(t *testing.T) {
 	require.Len(t, records, 2)
 	require.Equal(t, []string{"a", "b"}, []string{records[0].Id, records[1].Id})
 }
+
+func TestIDIsAValueWhateverRowsFollow(t *testing.T) {
+	for _, rows := range []string{
+		"m1,5,Golf\nm2,5,ID\nm3,5,ID.3\nm4,5,ID.4\n", "m1,5,US\nm2,5,ID\nm3,5,A1\n", "1,5,CA\n2,5,ID\n3,5,75\n",
+	} {
+		records, err := readRecords(CSV, "id,price,category\n"+rows, newOptions(t, record.DefaultFieldTypes))
+		require.NoError(t, err, rows)
+		require.Len(t, records, strings.Count(rows, "\n"))
+	}
+}

@@ -120,7 +120,7 @@ func trimCells(cells []string) (isBlank bool) {
 func (r *csvReader) ReadRow() (Row, error) {
 	for {
 		r.limit.N = maxRowBytes
-		cells, err := r.rows.Read()
+		cells, err := r.lines.readCells(r.rows)
 		if r.limit.N <= 0 {
 			return Row{}, fmt.Errorf("the row after line %d exceeds the limit of %d bytes: check it for an unclosed quote", r.lastLine, maxRowBytes)
 		}
