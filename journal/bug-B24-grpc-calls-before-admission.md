@@ -18,6 +18,7 @@ stay in their sockets. That wait needs only CPU time, and refuses nothing. Four 
 | `InTapHandle` itself waits for room. | 110 to 114 MiB, but grpc-go holds a mutex there that the connection's writer needs for each response. |
 
 **Tests.** `TestBurstOfCallsStaysInItsSockets` has about 10,000 to 14,000 goroutines without the fix. `TestCallsWithoutAHandlerLeaveTheStartQueue`.
-With 50,000 concurrent gets on a busy machine, a full node peaked at 115, 118 and 122 MiB, against 144 before.
+With 50,000 concurrent gets on a busy machine, a full node peaked at 115 to 122 MiB in four runs, against 144 before.
 
 **Cost.** Each call takes a `context.AfterFunc` and two atomic additions. It was not measured.
+On a node whose backlog of calls needs over 10 s of CPU time, a new connection can reach the timeout of its handshake.

@@ -134,7 +134,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 			c.endHandshake()
 		}
 	}
-	c.startQueue.waitForRoom() // This wait must not count toward handshakeTimeout.
+	c.startQueue.waitForRoom()
 	return count, err
 }
 
