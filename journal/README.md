@@ -302,7 +302,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B21: `index drop` stopped the index for longer than the lag bound](bug-B21-column-drop-stall.md)
 - [B22: during an outage a Go `Batcher` exceeded `MaxPendingBytes`](bug-B22-batcher-memory-during-outage.md)
 - [B23: the goroutines of index queries were in no budget](bug-B23-index-query-goroutines.md)
-- [B24: gRPC calls take memory before their admission (open)](bug-B24-grpc-calls-before-admission.md)
+- [B24: gRPC calls take memory before their admission](bug-B24-grpc-calls-before-admission.md)
 - [B27: a restore into 1,024 shards exceeded the memory limit, and stored nothing](bug-B27-probe-for-each-shard.md)
 - [B28: leaders admitted keywords that a smaller voter that was down could not hold](bug-B28-keywords-beyond-a-down-voter.md)
 - [B29: batches in key order exceeded the lag bound on a node with many shards](bug-B29-key-ordered-batches.md)
@@ -501,7 +501,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [K32: a purge waited for a full index, and failing checkpoints retained the change log](bug-K32-full-index-purge-and-change-log.md)
 - [K35: a large entry does not commit over slow peer links (fixed in part)](bug-K35-large-entry-on-a-slow-link.md)
 - [K37: a killed Parquet export blocked the next one](bug-K37-killed-parquet-export-blocks-next.md)
-- [K39: one client's calls make another's reads fail (open)](bug-K39-calls-crowd-out-reads.md)
+- [K39: one client's calls make another's reads fail](bug-K39-calls-crowd-out-reads.md)
 - [K40: a slow replica's index lags without limit (open)](bug-K40-slow-replica-lags.md)
 - [K41: reads that fail in a 3x burst (not reproduced)](bug-K41-reads-in-a-burst.md)
 - [K42: memory without a budget](bug-K42-memory-without-a-budget.md)

@@ -11,6 +11,7 @@ Model testers collected these from the documents, the journal and the code of 0.
 ## Seen once on later code
 
 - The change feed had no success for 6 s in a run with restored and empty disks.
+- From reading: administrative calls send no `Lagbound-Call-Start`, so one that a proxy holds through 256 later ones could apply again.
 
 ## Documents that disagree
 
