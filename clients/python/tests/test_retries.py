@@ -318,3 +318,38 @@ def test_fails_over_from_refusing_and_paused_nodes(cluster: Cluster, refusing_ad
                 assert client.put(f"m{index}", if_version=0) == client.get(f"m{index}").version
     finally:
         os.kill(cluster.pids[0], signal.SIGCONT)
+
+
+@pytest.mark.parametrize("key", [None, "load"])
+def test_only_a_write_with_a_key_ends_after_five_minutes(
+    client: Client, monkeypatch: pytest.MonkeyPatch, key: str | None
+) -> None:
+    read_wall_clock = time.time
+
+    def generate_late_put() -> Iterator[lagbound.Put]:
+        monkeypatch.setattr(time, "time", lambda: read_wall_clock() + 301)
+        yield lagbound.Put("late")
+
+    (result,) = client.write(generate_late_put(), idempotency_key=key, raise_on_error=False)
+    assert isinstance(result.error, lagbound.InvalidArgumentError) == bool(key)
+    assert (client.read(["late"]) == [None]) == bool(key)
+
+
+def test_purge_leaves_an_endpoint_that_accepts_no_connection(proxy: FaultProxy) -> None:
+    # The listener never completes a TLS handshake.
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        endpoints = [f"https://127.0.0.1:{listener.getsockname()[1]}", proxy.address]
+        with Client(endpoints, timeout=10, attempt_timeout=0.2) as mixed:
+            assert len({mixed.create_purge({"price": price}) for price in (-1, -2)}) == 2
+
+
+def test_timeout_closes_the_other_idle_connections(proxy: FaultProxy) -> None:
+    with Client(proxy.address, attempt_timeout=0.5) as proxied:
+        proxied.read(["a"])
+        (endpoint,) = proxied._transport._endpoints
+        connections = [endpoint.acquire_connection(30) for _ in range(3)]
+        idle_ports = {connection.sock.getsockname()[1] for connection in connections}
+        endpoint._idle.extend(connections)
+        proxy.faults = ["silent", "forward"]
+        proxied.read(["a"])
+    assert proxy.client_ports[-1] not in idle_ports

@@ -98,7 +98,8 @@ class Client(Administration):
         Operations on one id apply in order, and once one fails, so do the later ones. Any
         failure raises BatchError, unless `raise_on_error` is off. An `elastic` write uses only
         the capacity that other writes leave. Repeating a call with the same `idempotency_key`
-        within 10 minutes applies only what was not yet applied.
+        within 10 minutes applies only what was not yet applied. A call with that key sends nothing
+        after 5 minutes.
         """
         results = Writer(self._transport, idempotency_key, elastic).write_operations(operations)
         if raise_on_error and any(result.error is not None for result in results):

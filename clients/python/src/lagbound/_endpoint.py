@@ -150,6 +150,10 @@ class Endpoint:
                 self.failed_at = time.monotonic()
             is_reusable = is_sent and not response.will_close
             return response.status, data, response.getheader(CLUSTER_HEADER)
+        except OSError:
+            # A firewall that has dropped this connection has probably dropped the idle ones too.
+            self._close_idle()
+            raise
         finally:
             if is_reusable and not self._is_closed and len(self._idle) < _MAX_IDLE_CONNECTIONS:
                 self._idle.append(connection)

@@ -13,7 +13,7 @@ from http.client import HTTPException
 from typing import Any, TypeAlias
 
 from lagbound._binding import ClusterBinding
-from lagbound._call_start import CALL_START_HEADER, Instant, read_clocks
+from lagbound._call_start import CALL_START_HEADER, Instant
 from lagbound._endpoint import Endpoint
 from lagbound._errors import (
     InvalidArgumentError,
@@ -162,6 +162,9 @@ class Transport:
         try:
             while True:
                 connection = endpoint.acquire_connection(timeout)
+                if policy is Policy.AT_MOST_ONCE:
+                    # A request that cannot be repeated gets all the time.
+                    timeout = self.timeouts.total
                 if wait:
                     # A silent node takes one interval and one health check.
                     timeout, monitored_timeout = timeout / 2, timeout + wait
@@ -218,9 +221,7 @@ class Transport:
         headers = {"Idempotency-Key": uuid.uuid4().hex} if policy is Policy.IDEMPOTENT else None
         for timeout in schedule:
             try:
-                # An attempt that cannot be repeated gets all the time.
-                is_single = policy is Policy.AT_MOST_ONCE
-                limit = self.timeouts.total if is_single else timeout
+                limit = timeout
                 monitored_timeout = math.inf if policy is Policy.LONG_RUNNING else None
                 if awaits_index and needs_monitor:
                     remaining = schedule.started_at + self.timeouts.total - time.monotonic()
@@ -243,7 +244,7 @@ class Transport:
                 failure, schedule.retry_after = error, error.retry_after
             needs_monitor = needs_monitor or isinstance(failure.__cause__, TimeoutError)
             may_be_applied = may_be_applied or isinstance(failure, OutcomeUnknownError)
-            if not failure.is_retryable or (may_be_applied and is_single):
+            if not failure.is_retryable or (may_be_applied and policy is Policy.AT_MOST_ONCE):
                 break
         raise mark_unknown(failure) if may_be_applied else failure
 
@@ -263,8 +264,7 @@ class RetrySchedule:
         self._transport = transport
         self._timeout = timeout
         self.retry_after = 0.0
-        self.start = read_clocks()
-        self.started_at = self.start.monotonic
+        self.started_at = time.monotonic()
 
     def __iter__(self) -> Iterator[float]:
         start, wall_start = time.monotonic(), time.time()

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from itertools import chain, islice
 from typing import Any
 
-from lagbound._call_start import Instant
+from lagbound._call_start import Instant, read_clocks
 from lagbound._errors import (
     InvalidArgumentError,
     LagboundError,
@@ -26,7 +26,7 @@ MAX_BATCH_SIZE = 1000
 _MAX_BATCH_BYTES = 2 << 20
 _MAX_CONCURRENCY = 4
 # The cluster keeps an idempotency key for this long beyond the 10 minutes in which a call may be
-# repeated, so no retry outlives its key.
+# repeated, so no request of a repeat outlives its key.
 _MAX_WRITE_TIMEOUT = 300.0
 
 
@@ -57,6 +57,7 @@ class Writer:
         key = idempotency_key or secrets.token_hex(16)
         self._key = hashlib.sha256(key.encode()).hexdigest()
         self._is_repeatable = bool(idempotency_key)
+        self._start = read_clocks()
         self._prefix = b'{"elastic":true,"operations":[' if elastic else b'{"operations":['
         self._results: list[WriteResult] = []
         self._errors_by_id: dict[str, LagboundError] = {}
@@ -145,10 +146,21 @@ class Writer:
 
     def _send_entries(self, key: str, entries: list[_Entry]) -> None:
         """A retry resends every operation of an id, since the cluster counts their positions."""
-        timeout = min(self._transport.timeouts.total, _MAX_WRITE_TIMEOUT)
+        now = read_clocks()
+        # Any call with the caller's key may be a repeat, so its requests share one limit.
+        start = self._start if self._is_repeatable else now
+        elapsed = max(now.monotonic - start.monotonic, now.wall - start.wall)
+        if elapsed >= _MAX_WRITE_TIMEOUT:
+            for entry in entries:
+                entry.result.error = InvalidArgumentError(
+                    f"not sent, because a write with idempotency_key has lasted {elapsed:.0f} s, "
+                    f"expected under {_MAX_WRITE_TIMEOUT:.0f} s: use several calls and keys"
+                )
+            return
+        timeout = min(self._transport.timeouts.total, _MAX_WRITE_TIMEOUT - elapsed)
         schedule = RetrySchedule(self._transport, timeout)
         for attempt_timeout in schedule:
-            request_error = self._attempt_entries(key, entries, attempt_timeout, schedule.start)
+            request_error = self._attempt_entries(key, entries, attempt_timeout, start)
             first_errors: dict[str, LagboundError] = {}
             for entry in entries:
                 if entry.result.error is not None:
