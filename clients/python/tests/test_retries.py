@@ -143,7 +143,7 @@ def test_node_refuses_an_attempt_of_an_expired_call(
     client: Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     start = Instant(time.monotonic() - 316, time.time() - 316)
-    monkeypatch.setattr("lagbound._transport.read_clocks", lambda: start)
+    monkeypatch.setattr("lagbound._writer.read_clocks", lambda: start)
     monkeypatch.setattr("lagbound._writer._MAX_WRITE_TIMEOUT", 3.0)
     with pytest.raises(lagbound.LagboundError):
         client.put("a")
