@@ -212,6 +212,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L76: DuckDB's null partition overwrites a field with the text `NULL`](bug-L76-null-partition-becomes-keyword.md)
 - [L77: the Python client drops fields of a dataclass payload](bug-L77-python-drops-dataclass-fields.md)
 - [L78: a restarted recovered copy retires the originals, although its own original ran after the copy](bug-L78-restarted-copy-retires-originals.md)
+- [L82: a long repeat of a Python write outlives its idempotency key](bug-L82-long-python-repeat-outlives-key.md)
 - [L88: import skipped the rows of a partition such as `C#/.NET`](bug-L88-partition-taken-for-hidden-directory.md)
 - [L89: one cell without digits hides a later header](bug-L89-repeated-header-hides-first.md)
 - [L90: a replacement node in a recovered copy made an original set its data aside](bug-L90-replacement-in-copy-retires-original.md)
@@ -420,6 +421,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H106: a node with a full disk refused reads of records with many fields](bug-H106-wide-reads-on-full-disk.md)
 - [H107: a lost node that a moved survivor has invited waits for one that it has not](bug-H107-lost-node-awaits-uninvited-node.md)
 - [H108: a damaged lost node does not join a moved survivor whose `--join` gained it only after `recover`](bug-H108-damaged-lost-node-refuses-late-join.md)
+- [H112: Python's `create_purge` waits for an endpoint that it cannot connect to](bug-H112-python-purge-awaits-silent-endpoint.md)
 - [H113: on slow disks, `import --mode patch` never passed an absent id](bug-H113-patch-import-stops-on-slow-disks.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
@@ -481,6 +483,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R59: an HTTP batch with a malformed long string was applied](bug-R59-malformed-long-string.md)
 - [R60: nodes of earlier releases ignored new fields of `Init`](bug-R60-init-fields-ignored.md)
 - [R61: two long strings in nested JSON arrays failed a whole HTTP batch](bug-R61-array-element-counted-as-key.md)
+- [R66: the Python client retries on idle connections that a firewall has dropped](bug-R66-python-retries-on-dropped-connections.md)
 - [R69: import ignores pandas' Arrow types of a partition](bug-R69-arrow-text-partition-is-rejected.md)
 - [R71: writes of repeated long keywords were refused although the index kept up](bug-R71-cheap-work-is-refused.md)
 - [R76: the Python client refused a dictionary whose key shadows `items`](bug-R76-python-refuses-key-named-items.md)
@@ -523,6 +526,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [T7: the simulation's commit check skipped a leader, and failed a correct run](bug-T7-commit-check-skipped-a-leader.md)
 - [T8: three tests failed without a fault of the product](bug-T8-three-intermittent-tests.md)
 - [T9: release 0.4.0 passed the seeded test of workload changes](bug-T9-lag-test-passes-old-release.md)
+- [T12: a test filled an index before a dropped one had freed its memory](bug-T12-test-races-with-index-drop.md)
 - [Lead: an empty or null feed cursor silently started at the present](bug-lead-empty-feed-cursor.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](bug-lead-slow-commit.md)

@@ -125,7 +125,12 @@ func TestWritesLeaveASmallerNodeTheMemoryOfAFieldThatItMissed(t *testing.T) {
 	recordCount := c.putUntilFull("old", "tags")
 	requireSuccess(t, "index", "drop", "tags", endpoints)
 	requireSuccess(t, "index", "add", "labels", "keyword_list", endpoints)
-	labeledCount, deletes := c.putUntilFull("labeled", "labels"), &lagboundv1.WriteRequest{}
+	labeledCount, deletes := 0, &lagboundv1.WriteRequest{}
+	// The dropped index frees its memory in the background.
+	waitUntil(t, func(t *assert.CollectT) {
+		labeledCount = c.putUntilFull("labeled", "labels")
+		require.Greater(t, labeledCount, recordCount*3/4)
+	})
 	for i := range labeledCount / 2 {
 		deletes.Operations = append(deletes.Operations,
 			&lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: fmt.Sprint("labeled", i)})

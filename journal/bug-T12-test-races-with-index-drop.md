@@ -1,0 +1,11 @@
+# T12: a test filled an index before a dropped one had freed its memory
+
+**Found by** a model developer of the front end.
+
+**How it showed.** `TestWritesLeaveASmallerNodeTheMemoryOfAFieldThatItMissed` failed in 4 of 12 runs on a busy machine, with a count that was too high by 1 to 3.
+
+**Cause.** Its first batch after `index drop` was refused in part. The test took the index for full, and counted deletes of the refused ids.
+
+**Fix.** It writes until the new field holds three quarters as many records as the dropped one did. It required no minimum before.
+
+**Cost.** None.
