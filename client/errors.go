@@ -93,13 +93,13 @@ func (e *Error) encode() *lagboundv1.Error {
 }
 
 // markUnknown returns e as the failure of a write that another attempt may have
-// applied. A refusal describes only the attempt that received it.
+// applied. A refusal describes only the attempt that received it, so the result only wraps it.
 func (e *Error) markUnknown() *Error {
 	if e.Code == OutcomeUnknown {
 		return e
 	}
 	unknown := newError(OutcomeUnknown, "an attempt may have been applied, and the last attempt failed with %s", e)
-	unknown.RetryAfter, unknown.cause = e.RetryAfter, e.cause
+	unknown.RetryAfter, unknown.cause = e.RetryAfter, e
 	return unknown
 }
 

@@ -88,7 +88,7 @@ func loadBackup(ctx context.Context, config Config, manifest *Manifest) error {
 	for _, field := range manifest.BuildingFields {
 		_, err := config.Client.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: field, Type: manifest.Fields[field]})
 		// The records matter more than an index that their source did not have either.
-		if err != nil && client.GetCode(err) != client.CapacityExceeded {
+		if err != nil && !isCapacityRefusal(err) {
 			return fmt.Errorf("start the backfill of %q: %w", field, err)
 		}
 	}
@@ -132,7 +132,7 @@ func restoreExpiry(ctx context.Context, connection *client.Client, manifest *Man
 	}
 	// An existing cluster may have dropped the field's index.
 	_, err = connection.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: expiry.Field, Type: manifest.Fields[expiry.Field]})
-	if client.GetCode(err) == client.CapacityExceeded {
+	if isCapacityRefusal(err) {
 		return fmt.Errorf("%w; or repeat the restore with --no-expiry", err)
 	}
 	if err != nil {
@@ -155,7 +155,7 @@ func restorePart(ctx context.Context, connection *client.Client, backupID string
 			case err == nil:
 				counter.add(int64(count))
 				batch = batch[count:]
-			case client.GetCode(err) == client.CapacityExceeded && count > 1:
+			case isCapacityRefusal(err) && count > 1:
 				// A request is judged as if all its keywords were new, so a smaller one may fit.
 				maxCount = count / 2
 			default:
@@ -175,4 +175,10 @@ func restorePart(ctx context.Context, connection *client.Client, backupID string
 		return err
 	}
 	return sendBatch()
+}
+
+// isCapacityRefusal reports whether the last attempt of a call got CapacityExceeded. The unknown
+// outcome of an earlier attempt does not matter, because every step of a restore may be repeated.
+func isCapacityRefusal(err error) bool {
+	return client.GetCode(err) == client.CapacityExceeded || client.GetCode(errors.Unwrap(err)) == client.CapacityExceeded
 }
