@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,7 +17,13 @@ import (
 
 // startInterruptedRestore returns a cluster that holds part of the 1,000 records of the backup in directory.
 func startInterruptedRestore(t *testing.T) (c *testCluster, directory string) {
-	c, directory = startCluster(t, localcluster.Config{NodeCount: 3}), t.TempDir()
+	c = startCluster(t, localcluster.Config{NodeCount: 3})
+	return c, interruptRestore(t, c)
+}
+
+// interruptRestore is startInterruptedRestore for the empty cluster c.
+func interruptRestore(t *testing.T, c *testCluster) (directory string) {
+	directory = t.TempDir()
 	c.putRecords("a", 1000)
 	storage, err := backup.OpenStorage(directory, backup.S3Config{})
 	require.NoError(t, err)
@@ -30,7 +37,7 @@ func startInterruptedRestore(t *testing.T) (c *testCluster, directory string) {
 	config.OnProgress = func(uint64, uint64) { cancel() }
 	_, err = backup.Restore(ctx, config, manifest)
 	require.ErrorIs(t, err, context.Canceled)
-	return c, directory
+	return directory
 }
 
 func TestRestoreFinishesAfterARecoveryWithoutReplacements(t *testing.T) {
@@ -42,6 +49,25 @@ func TestRestoreFinishesAfterARecoveryWithoutReplacements(t *testing.T) {
 	}
 	c.recoverWithout(survivor, lost...)
 	require.Contains(t, requireSuccess(t, "restore", directory, "--endpoints", survivor.GRPCAddress), "Restored the backup.")
+	c.replaceDisks(lost...)
+	c.requireHealthy(1000)
+}
+
+func TestRestoreSetsItsScheduleAfterARecoveryWithoutReplacements(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	survivor, lost := c.nodes[0], c.nodes[1:]
+	requireSuccess(t, "expiry", "set", "expires_at", "--daily-at", time.Now().UTC().Add(-time.Hour).Format("15:04"),
+		"--endpoints", survivor.GRPCAddress)
+	directory := interruptRestore(t, c)
+	for _, node := range lost {
+		node.Kill()
+	}
+	c.recoverWithout(survivor, lost...)
+	requireSuccess(t, "expiry", "clear", "--endpoints", survivor.GRPCAddress)
+	output := requireSuccess(t, "restore", directory, "--endpoints", survivor.GRPCAddress)
+	require.Contains(t, output, "Restored the backup.")
+	require.Contains(t, requireSuccess(t, "status", "--endpoints", survivor.GRPCAddress), "daily at")
 	c.replaceDisks(lost...)
 	c.requireHealthy(1000)
 }

@@ -30,6 +30,8 @@ type liveness struct {
 	stableDuration time.Duration
 	// unreadySince has an entry for each node that the last plan found unready.
 	unreadySince map[placement.NodeID]time.Time
+
+	outdatedStates outdatedStates
 }
 
 // runPlanner calls model.Plan with the time for which each node has been unready.
@@ -104,10 +106,9 @@ func (s *State) hasPendingChanges() bool {
 func (m *Manager) runControlStep(observed *liveness) {
 	polled := m.GetState()
 	responses := m.pollNodes(m.lifetime, listNodeIDs(polled.Nodes), true)
-	reports := extractReports(responses)
-	observed.recordPoll(time.Now(), 2*m.config.PollInterval+pollTimeout, polled.Nodes, reports)
+	reports := m.extractLiveReports(observed, polled, responses)
 
-	replicasByShard := groupReplicas(reports)
+	replicasByShard := groupReplicas(extractReports(responses))
 	var silentAddresses []string
 	for _, node := range polled.Nodes {
 		response := responses[node.ID]

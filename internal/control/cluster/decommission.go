@@ -3,6 +3,8 @@ package cluster
 import (
 	"context"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/control/placement"
@@ -17,6 +19,7 @@ func (m *Manager) Decommission(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	var observed liveness
 	for {
 		changed := m.localCopy.watch()
 		state := m.GetState()
@@ -26,8 +29,34 @@ func (m *Manager) Decommission(ctx context.Context, name string) error {
 		if ctx.Err() != nil || m.lifetime.Err() != nil {
 			return apierror.New(apierror.OutcomeUnknown, "node %s is still moving its replicas; repeat the request to wait for it", name)
 		}
+		if time.Since(observed.lastPoll) >= m.config.PollInterval {
+			if err := m.checkHungDisks(ctx, &observed, state, name); err != nil {
+				return err
+			}
+		}
 		waitForEvent(ctx, changed, m.config.PollInterval)
 	}
+}
+
+// checkHungDisks polls the nodes. It returns an error if hung disks prevent the decommission
+// of the member called name, or prevent this node from learning of its end.
+func (m *Manager) checkHungDisks(ctx context.Context, observed *liveness, state *State, name string) error {
+	responses := m.pollNodes(ctx, listNodeIDs(state.Nodes), false)
+	reports, liveReports := extractReports(responses), m.extractLiveReports(observed, state, responses)
+	hungIDs := slices.DeleteFunc(listNodeIDs(state.Nodes), func(id transport.NodeID) bool {
+		return reports[id] == liveReports[id]
+	})
+	if slices.Contains(hungIDs, m.config.Self.ID) {
+		return apierror.New(apierror.OutcomeUnknown, "the disk of %s is full or hung; "+
+			"repeat the request at another node to wait for the decommission of %s", m.config.Self.Name, name)
+	}
+	id := placement.NodeID(state.FindNodeByName(name).ID)
+	err := m.newReportedModel(state, liveReports).CheckDecommission(id)
+	if err != nil && m.newReportedModel(state, reports).CheckDecommission(id) == nil {
+		return apierror.New(apierror.OutcomeUnknown, "the decommission has started, but the disk of %s is full or hung: %v",
+			strings.Join(state.listNames(hungIDs), ", "), err)
+	}
+	return nil
 }
 
 func (m *Manager) startDecommission(ctx context.Context, name string) (id transport.NodeID, err error) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,6 +35,8 @@ type fakeData struct {
 	host   *host.Host
 	mutex  sync.Mutex
 	shards map[uint64]*fakeShard
+	// frozenReport, if set, is the result of GetReport.
+	frozenReport atomic.Pointer[peerpb.NodeReport]
 }
 
 // fakeContent is a shard's durable state, and its snapshot.
@@ -169,6 +172,9 @@ func (d *fakeData) stageSnapshot(id uint64, applied membership.AppliedState, str
 }
 
 func (d *fakeData) GetReport(context.Context, *peerpb.GetReportRequest) (*peerpb.NodeReport, error) {
+	if report := d.frozenReport.Load(); report != nil {
+		return report, nil
+	}
 	report := &peerpb.NodeReport{RecordCapacity: fakeRecordCapacity}
 	for _, content := range d.listContents() {
 		if group := d.host.GetGroup(membership.GroupID(content.ID)); group != nil {

@@ -117,7 +117,8 @@ func (s *State) applyModel(model *placement.Cluster) {
 			shard.SplitID = s.allocateShardID()
 		}
 	}
-	s.Metadata.Target = convertIDs[transport.NodeID](model.PlaceMetadata(convertIDs[placement.NodeID](s.Metadata.Target)))
+	s.Metadata.Target = convertIDs[transport.NodeID](model.PlanMetadata(
+		convertIDs[placement.NodeID](s.Metadata.Target), convertIDs[placement.NodeID](s.Metadata.Members)))
 }
 
 // observeReplicas records the ranges and configurations that replicas report.

@@ -101,3 +101,19 @@ func TestInitialNodesAreClearedWhenTheLastReplicaAppears(t *testing.T) {
 func findShardByHash(s *State, hash uint64) *Shard {
 	return &s.Shards[sort.Search(len(s.Shards), func(i int) bool { return s.Shards[i].Range.Last >= hash })]
 }
+
+func TestOnlyANodeThatStaysAtOneOutdatedVersionIsHung(t *testing.T) {
+	const current, trailing, hung, silent = 1, 2, 3, 4
+	state := &State{Version: 100, Nodes: []Node{{ID: current}, {ID: trailing}, {ID: hung}, {ID: silent}}}
+	var states outdatedStates
+	for version := range uint64(10) {
+		states = states.addPoll(state, map[transport.NodeID]*peerpb.PollResponse{
+			current:  {StateVersion: state.Version, Report: &peerpb.NodeReport{}},
+			trailing: {StateVersion: 1 + version/2, Report: &peerpb.NodeReport{}},
+			hung:     {StateVersion: 1, Report: &peerpb.NodeReport{}},
+		}, hungDiskTimeout/2)
+		for _, node := range state.Nodes {
+			require.Equal(t, node.ID == hung && version >= 2, states[node.ID].isHung(), "node %d, poll %d", node.ID, version)
+		}
+	}
+}

@@ -20,7 +20,9 @@ import (
 const (
 	exchangeRetryInterval = 50 * time.Millisecond
 	maxConflictBackoff    = 100 * time.Millisecond
-	leaderSearchTimeout   = 3 * time.Second
+	// RefreshTimeout bounds the first Refresh of a request. A node without a path
+	// to a leader refuses early, so that the caller has time to try another.
+	RefreshTimeout = 3 * time.Second
 )
 
 func newUninitializedError() error {
@@ -44,8 +46,7 @@ func (m *Manager) Refresh(ctx context.Context) (*State, error) {
 // version, restore state or request ID is on every responsive node when Update returns.
 func (m *Manager) Update(ctx context.Context, mutate func(*State) error) (*State, error) {
 	ctx = m.discardUnorderedHistory(ctx)
-	// A node without a path to a leader refuses early, so that the caller has time to try another.
-	searchContext, cancel := context.WithTimeout(ctx, leaderSearchTimeout)
+	searchContext, cancel := context.WithTimeout(ctx, RefreshTimeout)
 	defer cancel()
 	if _, err := m.Refresh(searchContext); err != nil {
 		return nil, err
@@ -135,7 +136,11 @@ func (m *Manager) exchangeWithLeader(ctx context.Context, request *peerpb.Exchan
 				continue
 			}
 			if len(response.State) > 0 {
-				if err := m.adoptBytes(ctx, response.State); err != nil {
+				// A hung disk must leave the caller time to try another node.
+				adoptionContext, cancel := context.WithTimeout(ctx, updateTimeout)
+				err := m.adoptBytes(adoptionContext, response.State)
+				cancel()
+				if err != nil {
 					return nil, apierror.From(err, code)
 				}
 			}

@@ -27,8 +27,7 @@ func (c *Cluster) CheckDecommission(id NodeID) error {
 				name, shard.ID, p.countLiveVoters(shard), len(shard.Voters))
 		}
 	}
-	isLeaving := func(other NodeID) bool { return p.nodesByID[other] != nil && p.nodesByID[other].Decommissioning }
-	if required, available := p.findShortage(isLeaving); required > available {
+	if required, available := p.findShortage(p.isDecommissioning); required > available {
 		return fmt.Errorf("decommissioning %s needs room for %.0f records, and the nodes that could take them have room for %.0f; add a node first",
 			name, required, available)
 	}

@@ -5,6 +5,19 @@ import (
 	"slices"
 )
 
+// PlanMetadata returns the next target of the metadata group. While one of its voters is decommissioning,
+// the target loses the nodes that went down before they could vote, if ReplicaCount nodes remain in it.
+func (c *Cluster) PlanMetadata(target, voters []NodeID) []NodeID {
+	p := newPlanner(c)
+	if c.Stable && slices.ContainsFunc(voters, p.isDecommissioning) {
+		canVote := func(id NodeID) bool { return p.nodesByID[id].isLive() || slices.Contains(voters, id) }
+		if next := c.PlaceMetadata(listMatches(target, canVote)); len(next) >= c.ReplicaCount {
+			return next
+		}
+	}
+	return c.PlaceMetadata(target)
+}
+
 // PlaceMetadata returns the voters of the metadata group: 1 below three nodes,
 // 3 below five, and otherwise 5, but at least ReplicaCount, in as many zones as possible.
 // It keeps the current voters where it can.

@@ -108,6 +108,11 @@ func (p *planner) isEligible(id NodeID) bool {
 	return node != nil && !node.Decommissioning && (node.isLive() || node.Downtime < p.ReplaceAfter)
 }
 
+func (p *planner) isDecommissioning(id NodeID) bool {
+	node := p.nodesByID[id]
+	return node != nil && node.Decommissioning
+}
+
 // countLiveVoters counts shard's voters on live nodes, other than the fenced ones and excluded.
 func (p *planner) countLiveVoters(shard *Shard, excluded ...NodeID) int {
 	return countMatches(shard.Voters, func(id NodeID) bool {

@@ -74,7 +74,7 @@ func (p *planner) drainNodes() (blocked []*Shard) {
 		shard := &p.Shards[i]
 		// A replica that does not serve goes first. A voter outside the Target waits for its successor.
 		leaving := listMatches(slices.Concat(shard.listNonServing(), shard.Target, shard.Voters), func(id NodeID) bool {
-			return p.nodesByID[id].isLive() && p.nodesByID[id].Decommissioning
+			return p.isDecommissioning(id) && (p.nodesByID[id].isLive() || !slices.Contains(shard.Target, id))
 		})
 		if len(leaving) == 0 || !p.hasQuorum(shard) {
 			continue

@@ -271,3 +271,27 @@ func TestRepairDoesNotWaitForAVoterWithAFullDisk(t *testing.T) {
 	s.Plan()
 	require.ElementsMatch(t, []NodeID{1, 2, 3}, s.Shards[2].Target)
 }
+
+func TestDecommissionOfAStoppedNodeReplacesADestinationThatGoesDown(t *testing.T) {
+	s := newSimulation(t, 1, nil, 3, 3).initialize(1, 1000)
+	s.addNodes(2, nil)
+	s.ReplaceAfter, s.findNode(1).Decommissioning, s.findNode(1).Downtime = time.Hour, true, time.Minute
+	s.Plan()
+	s.findNode(s.Shards[0].Target[2]).Downtime = time.Minute
+	s.converge()
+	require.Empty(t, s.listShardsOn(1))
+}
+
+func TestDecommissionDoesNotWaitForAMetadataDestinationThatGoesDown(t *testing.T) {
+	s := newSimulation(t, 1, nil, 6, 3)
+	s.ReplaceAfter, s.findNode(6).Downtime = time.Hour, time.Minute
+	target, voters := []NodeID{2, 3, 4, 5, 6}, []NodeID{1, 2, 3, 4, 5}
+	require.Equal(t, target, s.PlanMetadata(target, voters))
+	s.findNode(1).Decommissioning = true
+	require.Equal(t, []NodeID{2, 3, 4, 5}, s.PlanMetadata(target, voters))
+
+	s = newSimulation(t, 1, nil, 4, 3)
+	s.ReplaceAfter, s.findNode(4).Downtime, s.findNode(1).Decommissioning = time.Hour, time.Minute, true
+	target = []NodeID{2, 3, 4}
+	require.Equal(t, target, s.PlanMetadata(target, []NodeID{1, 2, 3}), "the target keeps ReplicaCount nodes")
+}

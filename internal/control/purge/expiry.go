@@ -46,17 +46,20 @@ func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster
 	// A removal needs no clocks, so that it works before a recovered cluster has the nodes to start a purge.
 	var now time.Time
 	if expiry.Field != "" {
-		var err error
-		if now, err = m.readMajorityTime(ctx); err != nil {
-			return cluster.Expiry{}, err
-		}
-	}
-	if expiry.Field != "" && !expiry.AllowExpiredMajority {
-		check, err := m.checkNewField(ctx, expiry.Field, now)
+		current, err := m.refreshState(ctx)
 		if err != nil {
 			return cluster.Expiry{}, err
 		}
-		check.saveResult(&expiry, now)
+		if now, err = m.readMajorityTime(ctx, current); err != nil {
+			return cluster.Expiry{}, err
+		}
+		if !expiry.AllowExpiredMajority {
+			check, err := m.checkNewField(ctx, current, expiry.Field, now)
+			if err != nil {
+				return cluster.Expiry{}, err
+			}
+			check.saveResult(&expiry, now)
+		}
 	}
 	state, err := m.updateState(ctx, func(state *cluster.State) error { return replaceExpiry(state, expiry, now) })
 	if err != nil {
@@ -130,7 +133,7 @@ func (m *Manager) superviseExpiry(ctx context.Context) {
 func (m *Manager) startDueExpiry(ctx context.Context) error {
 	// The state precedes the clock readings, so that a delay cannot make its schedule seem ahead of them.
 	checked := m.cluster.GetState()
-	now, upperTime, err := m.readMajorityTimes(ctx)
+	now, upperTime, err := m.readMajorityTimes(ctx, checked.Nodes)
 	if err == nil && isScheduleAhead(&checked.Expiry, upperTime.Unix()) {
 		return m.rewindExpiry(ctx, checked.Expiry, upperTime)
 	}
@@ -170,32 +173,33 @@ func (m *Manager) rewindExpiry(ctx context.Context, expected cluster.Expiry, now
 	return err
 }
 
-// readMajorityTime returns the latest time that the clocks of a majority of all
-// nodes have reached. A purge cannot be undone, so no minority of clocks decides it.
-func (m *Manager) readMajorityTime(ctx context.Context) (time.Time, error) {
-	now, _, err := m.readMajorityTimes(ctx)
+// readMajorityTime returns the time from which a new schedule starts. During a restore, that time confirms no
+// field and only sets the first due time, so the restore does not wait for the nodes that a recovery has left vacant.
+func (m *Manager) readMajorityTime(ctx context.Context, state *cluster.State) (time.Time, error) {
+	nodes := state.Nodes
+	if state.GetRestoringBackupID() != "" {
+		nodes = state.ListNonVacantNodes()
+	}
+	now, _, err := m.readMajorityTimes(ctx, nodes)
 	return now, err
 }
 
-// readMajorityTimes returns the result of readMajorityTime, and the earliest time that a majority has not passed.
-func (m *Manager) readMajorityTimes(ctx context.Context) (lower, upper time.Time, err error) {
-	state := m.cluster.GetState()
-	if state == nil {
-		return lower, upper, apierror.New(apierror.Unavailable, "the node is not in an initialized cluster")
-	}
+// readMajorityTimes returns the latest time that the clocks of a majority of nodes have reached, and the
+// earliest that a majority has not passed. A purge cannot be undone, so no minority of clocks decides it.
+func (m *Manager) readMajorityTimes(ctx context.Context, nodes []cluster.Node) (lower, upper time.Time, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	reports := m.cluster.CollectReports(ctx)
 	var times []int64
-	for _, node := range state.Nodes {
+	for _, node := range nodes {
 		if report := reports[node.ID]; report != nil {
 			times = append(times, report.GetUnixSeconds())
 		}
 	}
-	majorityCount := len(state.Nodes)/2 + 1
+	majorityCount := len(nodes)/2 + 1
 	if len(times) < majorityCount {
 		return lower, upper, apierror.New(apierror.Unavailable,
-			"%d of the %d nodes reported their clocks, expected a majority", len(times), len(state.Nodes))
+			"%d of the %d nodes reported their clocks, expected a majority", len(times), len(nodes))
 	}
 	slices.Sort(times)
 	return time.Unix(times[len(times)-majorityCount], 0), time.Unix(times[majorityCount-1], 0), nil

@@ -83,13 +83,9 @@ func (m *Manager) checkDuePurge(ctx context.Context, state *cluster.State, now t
 
 // checkNewField returns a refusal as an error. It leaves two cases to checkDuePurge: the
 // field of a schedule that is not suspended, and any field during a restore.
-func (m *Manager) checkNewField(ctx context.Context, name string, now time.Time) (expiryCheck, error) {
-	refreshContext, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	state, err := m.cluster.Refresh(refreshContext)
-	if err != nil {
-		return expiryCheck{}, apierror.From(err, apierror.Unavailable)
-	}
+func (m *Manager) checkNewField(
+	ctx context.Context, state *cluster.State, name string, now time.Time,
+) (expiryCheck, error) {
 	field, err := findExpiryField(state.Schema, name)
 	isRunning := name == state.Expiry.Field && state.Expiry.SuspensionReason == ""
 	if err != nil || isRunning || state.GetRestoringBackupID() != "" {

@@ -171,7 +171,7 @@ func TestNoMinorityOfClocksAndOutagesAdvancesTheTime(t *testing.T) {
 		for downMask := range 1 << nodeCount {
 			manager, c := newClockCluster(times...)
 			maps.DeleteFunc(c.reports, func(id transport.NodeID, _ *peerpb.NodeReport) bool { return downMask>>(id-1)&1 != 0 })
-			now, err := manager.readMajorityTime(t.Context())
+			now, err := manager.readMajorityTime(t.Context(), c.state)
 			require.Equal(t, len(c.reports) > nodeCount/2, err == nil, "%d nodes, down mask %b", nodeCount, downMask)
 			require.True(t, err != nil || now.Unix() == trueTime, "%d nodes, down mask %b", nodeCount, downMask)
 		}
@@ -230,5 +230,27 @@ func TestExpiryStartsWhileTheIndexesLagWithinALongBound(t *testing.T) {
 		require.NoError(t, manager.startDueExpiry(t.Context()))
 		c.finishPurge(t)
 		require.Equal(t, []int64{200, 300}, c.values)
+	})
+}
+
+// isolatedCluster reaches no metadata leader.
+type isolatedCluster struct{ *clockCluster }
+
+func (isolatedCluster) Refresh(ctx context.Context) (*cluster.State, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestRequestsToAnIsolatedNodeLeaveTimeForAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		manager, c := newClockCluster(1)
+		manager.cluster = isolatedCluster{c}
+		ctx, cancel := context.WithTimeout(t.Context(), requestTimeout)
+		defer cancel()
+		_, err := manager.CancelJob(ctx, 1)
+		require.ErrorContains(t, err, "UNAVAILABLE")
+		_, err = manager.SetExpiry(ctx, cluster.Expiry{Field: "price", IntervalSeconds: 1})
+		require.ErrorContains(t, err, "UNAVAILABLE")
+		require.NoError(t, ctx.Err())
 	})
 }

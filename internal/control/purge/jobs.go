@@ -168,13 +168,21 @@ func (m *Manager) GetJob(ctx context.Context, id uint64) (cluster.Purge, error) 
 	if job := m.cluster.GetState().FindPurge(id); job != nil && !isActive(job) {
 		return *job, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	state, err := m.refreshState(ctx)
+	if err != nil {
+		return cluster.Purge{}, err
+	}
+	return findJob(state, id)
+}
+
+func (m *Manager) refreshState(ctx context.Context) (*cluster.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, cluster.RefreshTimeout)
 	defer cancel()
 	state, err := m.cluster.Refresh(ctx)
 	if err != nil {
-		return cluster.Purge{}, apierror.From(err, apierror.Unavailable)
+		return nil, apierror.From(err, apierror.Unavailable)
 	}
-	return findJob(state, id)
+	return state, nil
 }
 
 // CancelJob returns the job once it has ended in every shard, so that it can

@@ -1,0 +1,67 @@
+package cluster
+
+import (
+	"time"
+
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// hungDiskTimeout is how long a node may answer polls with the same outdated state before placement counts
+// it as down. Such a node cannot receive, index or delete a replica, so no move may wait for it.
+const hungDiskTimeout = 2 * updateTimeout
+
+// outdatedState is a version below another node's, and the time for which a node has reported it.
+type outdatedState struct {
+	version  uint64
+	duration time.Duration
+}
+
+func (s outdatedState) isHung() bool { return s.duration >= hungDiskTimeout }
+
+// outdatedStates has an entry for each member whose last response had an outdated state.
+type outdatedStates map[transport.NodeID]outdatedState
+
+// addPoll returns the entries after a poll of the nodes of polled, which came step after the previous one.
+func (s outdatedStates) addPoll(
+	polled *State, responses map[transport.NodeID]*peerpb.PollResponse, step time.Duration,
+) outdatedStates {
+	next, newestVersion := outdatedStates{}, polled.Version
+	for _, response := range responses {
+		newestVersion = max(newestVersion, response.StateVersion)
+	}
+	for _, node := range polled.Nodes {
+		previous, wasOutdated := s[node.ID]
+		switch response := responses[node.ID]; {
+		case response.GetReport() == nil:
+			if wasOutdated {
+				next[node.ID] = previous
+			}
+		case wasOutdated && response.StateVersion == previous.version:
+			next[node.ID] = outdatedState{previous.version, previous.duration + step}
+		case response.StateVersion < newestVersion:
+			next[node.ID] = outdatedState{version: response.StateVersion}
+		}
+	}
+	return next
+}
+
+// extractLiveReports records a poll in observed, and returns the reports of the nodes whose disk is not hung.
+func (m *Manager) extractLiveReports(
+	observed *liveness, polled *State, responses map[transport.NodeID]*peerpb.PollResponse,
+) map[transport.NodeID]*peerpb.NodeReport {
+	now, maxStep := time.Now(), 2*m.config.PollInterval+pollTimeout
+	reports, previous := extractReports(responses), observed.outdatedStates
+	observed.outdatedStates = previous.addPoll(polled, responses, min(now.Sub(observed.lastPoll), maxStep))
+	for _, node := range polled.Nodes {
+		if outdated := observed.outdatedStates[node.ID]; outdated.isHung() {
+			delete(reports, node.ID)
+			if !previous[node.ID].isHung() {
+				m.config.Logger.Warn("a node counts as down until it stores the cluster state; its disk may be full or hung",
+					"member", node.Name, "stored_version", outdated.version, "version", polled.Version)
+			}
+		}
+	}
+	observed.recordPoll(now, maxStep, polled.Nodes, reports)
+	return reports
+}
