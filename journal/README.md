@@ -265,12 +265,17 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W47: a float in a partition's path becomes a keyword](bug-W47-partition-float-becomes-keyword.md)
 - [W48: the Python client stores a wrong `datetime.time`](bug-W48-python-stores-wrong-time.md)
 - [W49: import trims Unicode spaces from unquoted list elements](bug-W49-list-element-loses-unicode-space.md)
-- [W50: a query far from tightly grouped records has a recall@10 of 0.6](bug-W50-distant-query-loses-recall.md)
+- [W50: a query far from tightly grouped records had a recall@10 of 0.6](bug-W50-distant-query-loses-recall.md)
 - [W54: import changed CRLF inside a quoted CSV cell to LF](bug-W54-csv-cell-loses-carriage-return.md)
+- [W55: the index of a TSV file became part of each id](bug-W55-tsv-index-becomes-part-of-id.md)
 - [W61: import split a list element at a line break between digits](bug-W61-list-element-split-at-line-break.md)
 - [W62: the Python client rounded a UTC offset](bug-W62-python-rounds-utc-offset.md)
 - [W63: import changed fastparquet's partition values](bug-W63-fastparquet-partition-is-unescaped.md)
 - [W64: a numeric or boolean partition becomes a string in the payload](bug-W64-numeric-partition-becomes-string.md)
+- [W67: distances that float32 cannot tell apart gave wrong results, even with `exact`](bug-W67-distances-beyond-float32.md)
+- [W68: under `cosine`, a price in one dimension and an unrelated query gave a recall of 0.5 to 0.8](bug-W68-cosine-with-price.md)
+- [W69: a search of a small index missed a record by its own embedding](bug-W69-small-index-misses-outlier.md)
+- [W70: queries with a few dominant components had a recall of 0.84 to 0.90](bug-W70-dominant-components-with-plain-codes.md)
 - [W71: the Python client ignores an enumeration member's value](bug-W71-python-ignores-enum-value.md)
 - [W73: a Hive partition stays escaped for a file of fastparquet](bug-W73-escaped-partition-stays-escaped.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
@@ -297,7 +302,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B21: `index drop` stopped the index for longer than the lag bound](bug-B21-column-drop-stall.md)
 - [B22: during an outage a Go `Batcher` exceeded `MaxPendingBytes`](bug-B22-batcher-memory-during-outage.md)
 - [B23: the goroutines of index queries were in no budget](bug-B23-index-query-goroutines.md)
-- [B24: gRPC calls take memory before their admission (open)](bug-B24-grpc-calls-before-admission.md)
+- [B24: gRPC calls take memory before their admission](bug-B24-grpc-calls-before-admission.md)
 - [B27: a restore into 1,024 shards exceeded the memory limit, and stored nothing](bug-B27-probe-for-each-shard.md)
 - [B28: leaders admitted keywords that a smaller voter that was down could not hold](bug-B28-keywords-beyond-a-down-voter.md)
 - [B29: batches in key order exceeded the lag bound on a node with many shards](bug-B29-key-ordered-batches.md)
@@ -477,6 +482,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R60: nodes of earlier releases ignored new fields of `Init`](bug-R60-init-fields-ignored.md)
 - [R61: two long strings in nested JSON arrays failed a whole HTTP batch](bug-R61-array-element-counted-as-key.md)
 - [R69: import ignores pandas' Arrow types of a partition](bug-R69-arrow-text-partition-is-rejected.md)
+- [R71: writes of repeated long keywords were refused although the index kept up](bug-R71-cheap-work-is-refused.md)
 - [R76: the Python client refused a dictionary whose key shadows `items`](bug-R76-python-refuses-key-named-items.md)
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
@@ -495,7 +501,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [K32: a purge waited for a full index, and failing checkpoints retained the change log](bug-K32-full-index-purge-and-change-log.md)
 - [K35: a large entry does not commit over slow peer links (fixed in part)](bug-K35-large-entry-on-a-slow-link.md)
 - [K37: a killed Parquet export blocked the next one](bug-K37-killed-parquet-export-blocks-next.md)
-- [K39: one client's calls make another's reads fail (open)](bug-K39-calls-crowd-out-reads.md)
+- [K39: one client's calls make another's reads fail](bug-K39-calls-crowd-out-reads.md)
 - [K40: a slow replica's index lags without limit (open)](bug-K40-slow-replica-lags.md)
 - [K41: reads that fail in a 3x burst (not reproduced)](bug-K41-reads-in-a-burst.md)
 - [K42: memory without a budget](bug-K42-memory-without-a-budget.md)
@@ -516,6 +522,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [T6: the history checker timed out on a valid history](bug-T6-checker-times-out-on-purges.md)
 - [T7: the simulation's commit check skipped a leader, and failed a correct run](bug-T7-commit-check-skipped-a-leader.md)
 - [T8: three tests failed without a fault of the product](bug-T8-three-intermittent-tests.md)
+- [T9: release 0.4.0 passed the seeded test of workload changes](bug-T9-lag-test-passes-old-release.md)
 - [Lead: an empty or null feed cursor silently started at the present](bug-lead-empty-feed-cursor.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](bug-lead-slow-commit.md)

@@ -14,6 +14,7 @@ import (
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/frontend/auth"
+	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 	"github.com/lagbound/lagbound/internal/frontend/metrics"
 )
 
@@ -34,9 +35,12 @@ type call struct {
 	connection  *connection
 	reservation *inflight.Reservation
 	isProtected bool
+	// operationErrors has the operations of a batch that could not be decoded.
+	operationErrors jsonapi.OperationErrors
 }
 
 func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
+	m.server.startQueue.removeCall(stream.Context())
 	start := time.Now()
 	var failure *apierror.Error
 	err := m.dispatch(service, stream)
@@ -78,12 +82,18 @@ func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
 	if isAdministrative {
 		ctx = request.WithAdminKeys(ctx, metadata.ValueFromIncomingContext(ctx, lagboundv1.IdempotencyKeyHeader))
 	}
-	reservation, err := m.server.limiter.Admit(ctx, m.class)
+	isSecondaryRead := false
+	if m.class == inflight.Read {
+		activeReadCount := &getConnection(ctx).activeReadCount
+		isSecondaryRead = activeReadCount.Add(1) > 1
+		defer activeReadCount.Add(-1)
+	}
+	reservation, err := m.admitCall(ctx, isSecondaryRead)
 	if err != nil {
 		return err
 	}
 	c := &call{server: m.server, connection: getConnection(ctx), reservation: reservation}
-	response, err := m.invoke(ctx, service, c)
+	response, err := m.invoke(inflight.WithReservation(ctx, reservation), service, c)
 	if err != nil {
 		if isAdministrative {
 			c.connection.drainIfPaused(ctx, err)
@@ -99,6 +109,13 @@ func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
 	return err
 }
 
+func (m unaryMethod) admitCall(ctx context.Context, isSecondaryRead bool) (*inflight.Reservation, error) {
+	if isSecondaryRead {
+		return m.server.limiter.AdmitSecondaryRead(ctx)
+	}
+	return m.server.limiter.Admit(ctx, m.class)
+}
+
 func (s *server) getClusterID() string {
 	if s.config.GetClusterID == nil {
 		return ""
@@ -107,10 +124,18 @@ func (s *server) getClusterID() string {
 }
 
 func (m unaryMethod) invoke(ctx context.Context, service any, c *call) (*encodedResponse, error) {
-	decode := func(message any) error { return c.readRequest(ctx, message.(proto.Message)) }
+	decode := func(message any) error {
+		if err := c.readRequest(ctx, message.(proto.Message)); err != nil {
+			return err
+		}
+		return m.class.CheckCallStart(metadata.ValueFromIncomingContext(ctx, lagboundv1.CallStartHeader))
+	}
 	response, err := m.handler(service, request.WithEncodedRecords(ctx), decode, nil)
 	switch {
 	case err == nil:
+		if batch, isBatch := response.(*lagboundv1.WriteResponse); isBatch {
+			c.operationErrors.Apply(batch)
+		}
 		return c.encodeResponse(response.(proto.Message))
 	case m.role == auth.Anonymous:
 		// The health protocol defines its own status codes.
