@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -64,4 +65,12 @@ func (m *Manager) extractLiveReports(
 	}
 	observed.recordPoll(now, maxStep, polled.Nodes, reports)
 	return reports
+}
+
+// reportUnstoredDecommission stops this node if data, a published state that it could not
+// store, has decommissioned it. No later change waits for it, so it must not serve on.
+func (m *Manager) reportUnstoredDecommission(data []byte) {
+	if state, err := decodeState(data); err == nil && slices.Contains(state.DecommissionedNodes, m.config.Self.ID) {
+		m.reportDeparture(state.State)
+	}
 }

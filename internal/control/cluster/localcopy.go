@@ -155,10 +155,6 @@ func (m *Manager) adoptBytes(ctx context.Context, data []byte) error {
 		}
 	case <-ctx.Done():
 	}
-	// Later changes do not reach a decommissioned node, so it must stop even if it cannot store its departure.
-	if slices.Contains(state.DecommissionedNodes, m.config.Self.ID) {
-		m.reportDeparture(state.State)
-	}
 	return fmt.Errorf("node %s has not stored metadata version %d, so its disk may be full or hung: %w",
 		m.config.Self.Name, state.Version, ctx.Err())
 }

@@ -129,6 +129,7 @@ func newPublishRequest(state *encodedState) *peerpb.PublishRequest {
 func (m *Manager) servePublish(ctx context.Context, request *peerpb.PublishRequest) (*peerpb.PublishResponse, error) {
 	if request.StateVersion > m.getStateVersion() {
 		if err := m.adoptBytes(ctx, request.State); err != nil {
+			m.reportUnstoredDecommission(request.State)
 			return nil, err
 		}
 	}
