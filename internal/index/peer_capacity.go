@@ -10,6 +10,8 @@ import (
 type PeerLoad struct {
 	BudgetBytes int64
 	RecordCount int
+	// WithheldBytes is the argument of GetStatsLeaving. A restore may use them.
+	WithheldBytes int64
 	// RowRatio is RecordCount divided by the number of records whose keywords this index holds.
 	RowRatio float64
 	// IsRestoring selects the limits of GetRestoreStats.
@@ -50,7 +52,10 @@ func (x *Index) computeModelStats(peer PeerLoad) Stats {
 		stats.RecordCapacity = max(1, sort.Search(x.getMaxRecordCount(), isFull))
 		stats.KeywordBytesAvailable = max(0, computeFreeBytes(peer.RecordCount)+loanBytes)
 	}
-	setLimits(!x.areCellsOptional(), stats.KeywordReserveBytes, 0)
+	if peer.IsRestoring {
+		peer.WithheldBytes = 0
+	}
+	setLimits(!x.areCellsOptional(), stats.KeywordReserveBytes+peer.WithheldBytes, -peer.WithheldBytes)
 	if peer.IsRestoring {
 		loanBytes := x.computeRestoreLoanBytes(stats)
 		setLimits(false, min(0, stats.KeywordReserveBytes-loanBytes), loanBytes)

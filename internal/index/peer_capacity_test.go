@@ -25,13 +25,16 @@ func TestPeerEstimateMatchesAnIndexWithAPartOfTheRecords(t *testing.T) {
 			require.NoError(t, peer.Apply(append([]Change{}, changes[:peerCount]...)))
 			require.NoError(t, own.Apply(changes))
 
-			actual := peer.GetStats()
-			estimate := own.EstimatePeerStats(PeerLoad{
-				BudgetBytes: peerBudgetBytes, RecordCount: peerCount, RowRatio: 1 / float64(test.divisor),
-			})
-			require.InEpsilon(t, actual.RecordCapacity, estimate.RecordCapacity, 0.01)
-			require.InEpsilon(t, actual.KeywordBytesAvailable, estimate.KeywordBytesAvailable, 0.01)
-			require.Equal(t, actual.KeywordReserveBytes, estimate.KeywordReserveBytes)
+			for _, withheldBytes := range []int64{0, 4 << 20} {
+				actual := peer.GetStatsLeaving(withheldBytes)
+				estimate := own.EstimatePeerStats(PeerLoad{
+					BudgetBytes: peerBudgetBytes, RecordCount: peerCount, RowRatio: 1 / float64(test.divisor),
+					WithheldBytes: withheldBytes,
+				})
+				require.InEpsilon(t, actual.RecordCapacity, estimate.RecordCapacity, 0.01)
+				require.InEpsilon(t, actual.KeywordBytesAvailable, estimate.KeywordBytesAvailable, 0.01)
+				require.Equal(t, actual.KeywordReserveBytes, estimate.KeywordReserveBytes)
+			}
 		})
 	}
 }

@@ -81,7 +81,9 @@ func (n *node) applyClusterState(state *cluster.State) error {
 	data := &dataservice.Data{
 		Metric: state.Schema.Metric, LagBound: state.LagBound, GetRecordedEntryVersion: n.getRecordedEntryVersion,
 		GetEntryVersionLimit: func() uint32 { return n.appliedState.Load().GetEntryVersionLimit() },
-		GetAssignment:        func(id transport.NodeID) (int64, float64) { return n.appliedState.Load().GetAssignment(id) },
+		GetAssignment: func(id transport.NodeID) (int64, float64, int) {
+			return n.appliedState.Load().GetAssignment(id)
+		},
 	}
 	data.Builder = builder.New(n.getBuilderConfig(state))
 	var err error

@@ -164,19 +164,20 @@ func (s *State) FindPurge(id uint64) *Purge {
 	return findElement(s.Purges, func(purge *Purge) bool { return purge.ID == id })
 }
 
-// GetAssignment returns a node's memory limit, and the part of the key space that its replicas cover.
-// Both are 0 for an unknown node.
-func (s *State) GetAssignment(id transport.NodeID) (memoryLimit int64, keyFraction float64) {
+// GetAssignment returns a node's memory limit, the part of the key space that its replicas cover, and their number.
+// All are 0 for an unknown node.
+func (s *State) GetAssignment(id transport.NodeID) (memoryLimit int64, keyFraction float64, replicaCount int) {
 	node := s.FindNode(id)
 	if node == nil {
-		return 0, 0
+		return 0, 0, 0
 	}
 	for i := range s.Shards {
 		if s.Shards[i].hasReplica(id) {
 			keyFraction += s.Shards[i].Range.Fraction()
+			replicaCount++
 		}
 	}
-	return node.MemoryLimit, keyFraction
+	return node.MemoryLimit, keyFraction, replicaCount
 }
 
 func findElement[T any](elements []T, matches func(*T) bool) *T {

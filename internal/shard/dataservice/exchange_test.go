@@ -43,7 +43,7 @@ func TestMemoryLimitsOfAMemberFollowTheCurrentKeywords(t *testing.T) {
 		}
 		estimator := &peerEstimator{
 			own: own, estimates: map[transport.NodeID]peerEstimate{},
-			getAssignment: func(transport.NodeID) (int64, float64) { return test.peerMebibytes << 20, 1 },
+			getAssignment: func(transport.NodeID) (int64, float64, int) { return test.peerMebibytes << 20, 1, 2 },
 			estimateStats: func(peer index.PeerLoad) index.Stats {
 				require.Equal(t, index.PeerLoad{BudgetBytes: smallBudgetBytes, RecordCount: 600, RowRatio: 0.75}, peer, name)
 				return index.Stats{
@@ -61,6 +61,24 @@ func TestMemoryLimitsOfAMemberFollowTheCurrentKeywords(t *testing.T) {
 		require.Equal(t, test.expectedMaximum, leader.RecordLimit, name)
 		require.Equal(t, test.expectsKeywordRoom, leader.KeywordWindow > 0, name)
 		require.Equal(t, test.expectsKeywordRoom, leader.KeywordBytes > 0, name)
+	}
+}
+
+func TestPeerEstimateLeavesMemoryToManyReplicas(t *testing.T) {
+	const memoryLimit, replicaCount = 512 << 20, 1024
+	replicas := []*peerpb.ReplicaReport{{Shard: &peerpb.ShardInfo{Range: peerpb.NewRange(record.FullRange)}}}
+	for _, ownLimit := range []uint64{memoryLimit, 2 * memoryLimit} {
+		var withheldBytes int64
+		estimator := &peerEstimator{
+			own:           &peerpb.NodeReport{MemoryLimitBytes: ownLimit, RecordCapacity: 1, Replicas: replicas},
+			getAssignment: func(transport.NodeID) (int64, float64, int) { return memoryLimit, 1, replicaCount },
+			estimateStats: func(peer index.PeerLoad) index.Stats {
+				withheldBytes = peer.WithheldBytes
+				return index.Stats{}
+			},
+		}
+		estimator.estimatePeer(1)
+		require.EqualValues(t, 18<<20, withheldBytes)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 // that is admitted meanwhile. Their reports are outdated, and a restart of this node loses them, so it uses
 // only this node's index and the cluster's metadata. It serves one update of the policies, or one report.
 type peerEstimator struct {
-	getAssignment func(transport.NodeID) (memoryLimit int64, keyFraction float64)
+	getAssignment func(transport.NodeID) (memoryLimit int64, keyFraction float64, replicaCount int)
 	estimateStats func(index.PeerLoad) index.Stats
 	isRestoring   bool
 	own           *peerpb.NodeReport
@@ -93,18 +93,21 @@ func (e *peerEstimator) estimatePeer(node transport.NodeID) peerEstimate {
 		ownFraction += replica.GetShard().GetRange().ToRange().Fraction()
 		ownCount += replica.GetRecordCount()
 	}
-	memoryLimit, keyFraction := e.getAssignment(node)
+	memoryLimit, keyFraction, replicaCount := e.getAssignment(node)
 	if memoryLimit == 0 || keyFraction == 0 || ownFraction == 0 || e.own.GetRecordCapacity() == 0 {
 		return peerEstimate{}
 	}
+	withheldBytes := memory.ComputeReplicaBytes(memoryLimit, replicaCount)
+	ownLimit := int64(e.own.GetMemoryLimitBytes())
 	const roundingTolerance = 1e-9
-	if uint64(memoryLimit) >= e.own.GetMemoryLimitBytes() && keyFraction <= ownFraction+roundingTolerance {
+	if memoryLimit >= ownLimit && keyFraction <= ownFraction+roundingTolerance &&
+		withheldBytes <= memory.ComputeReplicaBytes(ownLimit, len(e.own.GetReplicas())) {
 		return peerEstimate{hasAsMuchRoom: true}
 	}
 	// Keys are hashed, so records follow the ranges. The index may still hold those of a removed replica.
 	recordCount := float64(ownCount) * keyFraction / ownFraction
 	return peerEstimate{keyFraction: keyFraction, stats: e.estimateStats(index.PeerLoad{
 		BudgetBytes: memory.ComputeRecordBytes(memoryLimit), RecordCount: int(recordCount), IsRestoring: e.isRestoring,
-		RowRatio: recordCount / float64(max(ownCount, e.own.GetIndexedRecordCount(), 1)),
+		RowRatio: recordCount / float64(max(ownCount, e.own.GetIndexedRecordCount(), 1)), WithheldBytes: withheldBytes,
 	})}
 }

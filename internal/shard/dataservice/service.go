@@ -51,8 +51,8 @@ type Data struct {
 	GetRecordedEntryVersion func(transport.NodeID) uint32
 	// GetEntryVersionLimit returns the newest log entry version that the cluster's metadata allows.
 	GetEntryVersionLimit func() uint32
-	// GetAssignment returns a node's memory limit and its replicas' part of the key space, by the cluster's metadata.
-	GetAssignment func(transport.NodeID) (memoryLimit int64, keyFraction float64)
+	// GetAssignment returns a node's memory limit, and its replicas' part of the key space and number, by the metadata.
+	GetAssignment func(transport.NodeID) (memoryLimit int64, keyFraction float64, replicaCount int)
 }
 
 // Service is safe for concurrent use.
