@@ -16,3 +16,6 @@ Four runs peaked at 491 to 500 MiB. The change of the loan alone gave 512 MiB, a
 **Cost.** Capacity falls above 256 replicas from 512 MiB, and above 853 at 128 MiB. With 1,024, the records lose 18 of 383 MiB, or 4 of 28 MiB.
 
 **Limit.** A restore may still use that memory, and records that were stored before a node gained its replicas keep theirs. Neither was measured.
+
+**Silent members.** A leader's estimate for a member that is down or catching up omitted that memory, so it could admit up to 18 MiB more than the member would.
+It now withholds the same bytes. `TestPeerEstimateLeavesMemoryToManyReplicas` failed before. This came from reading the code, and was not shown on node processes.
