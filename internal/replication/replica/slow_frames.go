@@ -10,19 +10,21 @@ import (
 const slowLinkTicks = 60 * ElectionTicks
 
 // slowFrameState handles frames that delay heartbeats beyond ElectionTicks. The first one causes an election, which
-// is the remedy if only the leader's link is slow. The progress of later ones counts as contact, or else every
-// leader would be replaced before it could commit a large entry.
+// is the remedy if only the leader's link is slow. Under another leader their progress counts as contact, or else
+// every leader would be replaced before it could commit a large entry.
 type slowFrameState struct {
 	// progressTick is when a frame from the leader, or from a follower of this leader, last progressed.
 	progressTick int64
 	// Progress counts as contact until waitEndTick.
 	waitEndTick int64
+	// slowLeader is the replica that has last lost its leadership during a slow frame. Its link may be the only slow one.
+	slowLeader uint64
 }
 
 // noteContactTimeout precedes the loss of the leader, or of the leadership, for lack of messages.
 func (r *Replica) noteContactTimeout() {
 	if state := &r.election.slowFrames; r.countTicksSince(state.progressTick) <= ResponsiveTicks {
-		state.waitEndTick = r.environment.Tick + slowLinkTicks
+		state.waitEndTick, state.slowLeader = r.environment.Tick+slowLinkTicks, r.softState.Lead
 	}
 }
 
@@ -35,7 +37,7 @@ func (r *Replica) handleFrameProgressed(node transport.NodeID) {
 	}
 	tick := r.environment.Tick
 	state.progressTick = tick
-	if tick > state.waitEndTick {
+	if tick > state.waitEndTick || r.softState.Lead == state.slowLeader {
 		return
 	}
 	state.waitEndTick = tick + slowLinkTicks

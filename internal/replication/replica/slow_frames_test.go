@@ -37,14 +37,22 @@ func TestSlowFramesCountAsContactAfterAnElection(t *testing.T) {
 			d.receiveSlowFrame(2, ElectionTicks)
 			d.requireSent(raftpb.MsgPreVote, 2, 3)
 		},
+		"not from the same leader": func(d *driver) {
+			for term := range uint64(2) {
+				d.receiveAppend(2, 2+term, initialEntry, 0)
+				d.syncWrites()
+				d.receiveSlowFrame(2, ElectionTicks+1)
+				d.requireSent(raftpb.MsgPreVote, 2, 3)
+			}
+		},
 		"leader": func(d *driver) {
-			d.becomeLeader()
-			d.receiveSlowFrame(2, ElectionTicks+HeartbeatTicks)
-			require.False(d, d.replica.GetStatus().IsLeader)
+			d.receiveAppend(3, 2, initialEntry, 0)
+			d.syncWrites()
+			d.receiveSlowFrame(3, ElectionTicks)
 
 			d.step(Activate{})
 			for _, kind := range []raftpb.MessageType{raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgAppResp} {
-				d.receive(kind, 2, 3, wal.EntryID{Index: initialIndex + 2})
+				d.receive(kind, 2, 3, wal.EntryID{Index: initialIndex + 1})
 				d.syncWrites()
 			}
 			d.applyEntries()

@@ -298,7 +298,6 @@ func (c *callClient) run(ctx context.Context, t *Transport, recipient NodeID) {
 		return
 	}
 	c.stream.budgets = t.backlogs
-	c.stream.SetProgressHandler(func() { c.hasNewResponse.Store(true) })
 	close(c.dialed)
 	context.AfterFunc(ctx, c.stream.Close)
 	for err == nil {

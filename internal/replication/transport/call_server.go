@@ -61,8 +61,6 @@ func (t *Transport) serveCalls(ctx context.Context, _ NodeID, stream *Stream) (e
 	stream.budgets = t.backlogs
 	server := &callServer{transport: t, stream: stream, cancels: map[uint64]context.CancelFunc{}}
 	defer server.cancelAllCalls()
-	// No call has ID 0, so a caller of any release only notes that this node responds. A lost response is harmless.
-	stream.SetProgressHandler(func() { _ = stream.Send(make([]byte, callIDBytes), nil) })
 	for err == nil {
 		err = server.readRequest(ctx)
 	}

@@ -34,13 +34,13 @@ func TestFrameTimesOutOnlyBelowTheMinimumRate(t *testing.T) {
 	}
 }
 
-func TestSlowRequestIsNotSilence(t *testing.T) {
+// The caller's probe must go unanswered too, so that a leader that receives slowly hands its leadership over.
+func TestSlowRequestGetsNoResponseBeforeItsEnd(t *testing.T) {
 	server := startNode(t, Config{NodeID: 2})
 	caller, receiver := newStreamPair(t)
 	go func() { _ = server.serveCalls(t.Context(), 1, receiver) }()
 	go sendSlowFrame(caller, 1<<20, callIDBytes, progressInterval)
-	defer time.AfterFunc(20*time.Second, caller.Close).Stop()
-	id, _, err := caller.readCallID()
-	require.NoError(t, err)
-	require.Zero(t, id)
+	time.AfterFunc(10*progressInterval, caller.Close)
+	_, _, err := caller.readCallID()
+	require.Error(t, err)
 }

@@ -1,4 +1,4 @@
-"""Over peer links of 2 Mbit/s, a batch of 3 MB exceeds the timeout of a call to the leader at every retry.
+"""Over peer links of 2 Mbit/s, a batch of 900 KB causes elections and does not commit, although it takes 4 s to send.
 
 --control writes the same records one at a time."""
 
@@ -19,7 +19,7 @@ def count_leader_changes(cluster: Cluster) -> int:
 
 if __name__ == "__main__":
     operations: list[JSON] = [
-        {"op": "put", "id": f"m{i}", "payload": {"text": random.randbytes(30_000).hex()}} for i in range(50)
+        {"op": "put", "id": f"m{i}", "payload": {"text": random.randbytes(30_000).hex()}} for i in range(15)
     ]
     batches = [[operation] for operation in operations] if "--control" in sys.argv else [operations]
     cluster = Cluster(sys.argv[1], BASE_PORT, init_flags=["--shards", "1"], peer_offset=PROXY_OFFSET)
