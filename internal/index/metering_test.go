@@ -57,6 +57,13 @@ func TestCheapEmbeddingsCannotRaiseTheGraphRateBeyondTheSampledLimit(t *testing.
 	require.Zero(t, x.GetWorkRates()[admission.GraphWork]-sampledRate)
 }
 
+func TestMeasuredGraphRateIsReportedBelowTheSampledLimit(t *testing.T) {
+	x := newIndex(t, newConfig(t, 4, 16<<20))
+	x.distanceSampler.meter.Record(1<<60, time.Millisecond)
+	require.NoError(t, x.Apply([]Change{newCatalog(100, 4).generateListing(0, true)}))
+	require.Equal(t, x.meters.GetRates(), x.GetWorkRates())
+}
+
 func TestLoadedIndexMeasuresChangedScalars(t *testing.T) {
 	x := newIndex(t, newConfig(t, 4, 16<<20))
 	newChange := func(value int64) []Change {
