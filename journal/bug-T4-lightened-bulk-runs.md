@@ -19,5 +19,5 @@ and there was disk space only for fewer than 1,150,000 bulk records. Runs of see
 | 93 | 450,000 | 373,236 | 1,036,366 | 36,950 | passed |
 
 **Independent check,** by a model tester who did not write the change. From the diffs, the lighter parts of eb6f559 and 3ceb649 are reverted exactly, and no run is lighter than before this change.
-Even seeds remain lighter than before 75f0564. `TestExternalClusterOnLocalProcesses` has a higher memory limit only with bulk records.
+Even seeds remained lighter than before 75f0564, until [a later review](review-of-fault-tests.md). `TestExternalClusterOnLocalProcesses` has a higher memory limit only with bulk records.
 The deletion of unused backups missed most of them, which cost only disk space, and is corrected. The runs were not repeated.

@@ -10,4 +10,4 @@
 
 A first guess for the third was that the start had not counted the last writes. Its log rules that out: the start counted all 2,400,000.
 
-**Review.** A model tester who did not write the changes found the first two tests as strict as before. The third's new record count has had no review.
+**Review.** A model tester who did not write the changes found the first two tests as strict as before. A model reviewer [checked the third](review-of-fault-tests.md#r44s-script).

@@ -10,8 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/test/checker"
 	"github.com/lagbound/lagbound/test/driver"
 )
 
@@ -55,11 +53,4 @@ func (f *featureWorkload) writeBulkRecords() {
 	f.SnapshotDivisor = len(writes) / snapshotRecordCount
 	// The checker evaluates equal records together only if every query must cover them.
 	time.Sleep(f.lagBound)
-}
-
-func (n *testNode) hasAllIndexes(ctx context.Context) bool {
-	status, _ := n.client.GetStatus(ctx)
-	return len(checker.FieldTypes) == countMatches(status.GetIndexes(), func(index *lagboundv1.IndexStatus) bool {
-		return index.State == lagboundv1.IndexState_INDEX_STATE_READY
-	})
 }

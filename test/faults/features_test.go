@@ -188,8 +188,7 @@ func (f *featureWorkload) readLateFeed(ctx context.Context, random driver.Genera
 // changeIndex ignores refusals: the queries show whether an index that answers is complete.
 func (f *featureWorkload) changeIndex(ctx context.Context, random driver.Generator, node *testNode) {
 	field := []string{"category", "price", "sizes"}[random.IntN(3)]
-	// Overlapping backfills of bulk records refuse most queries, so even seeds run one at a time.
-	if random.IsChosen(80) || *bulkCount > 0 && f.seed%2 == 0 && !node.hasAllIndexes(ctx) {
+	if random.IsChosen(80) {
 		_, _ = node.client.Service.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: field, Type: rebuiltIndexes[field]})
 	} else if _, err := node.client.Service.DropIndex(ctx, &lagboundv1.DropIndexRequest{Field: field}); err == nil {
 		f.rebuildCount++
