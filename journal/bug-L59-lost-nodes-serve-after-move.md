@@ -27,4 +27,3 @@ because lost nodes that have elected a leader run no discovery. An emptied node 
 
 **Open remainder.** The fix made the originals of a recovered copy set their data aside ([L66](bug-L66-recovered-copy-retires-original.md)). Since then, a survivor
 at a new address must name the lost nodes' cluster in its own `--join`. That entry proves that both cases cannot be right. The script is `l59_lost_nodes_ignore_unjoined_survivor.py`.
-[The rule for copied directories](lost-nodes-and-copies.md) says why a directory that was not copied is no exception.

@@ -7,13 +7,14 @@ They had served all along, but set their data aside. A record that they had ackn
 
 **Cause.** They took the invitation for that of a survivor that had moved.
 
-**First fix.** A process that had had a Raft stream from the survivor's ID ignored the invitation. That missed originals that had restarted, and caused W38 and W43.
+**Fix, in part.** Lost nodes are down during a recovery, so their processes start after it. A process that has had a Raft stream from the survivor's ID
+is older. It ignores the invitation, and logs a warning.
 
-**Fix.** Under [the rule for copied directories](lost-nodes-and-copies.md), a copy invites only at the addresses that its `--join` had during `recover`.
+**Test.** `TestOriginalsThatRanThroughTheRecoveryOfACopyIgnoreItsInvitation` failed before the fix. The scripts of L4, L5, L6 and H17 still pass.
 
-**Tests.** `TestRestartedOriginalsIgnoreACopyWhoseJoinNamesThemOnlyAfterItsRecovery` failed before the fix, and `TestOriginalsThatRanThroughTheRecoveryOfACopyIgnoreItsInvitation` before the first.
+**Cost.** A lost node that was only cut off or paused, and whose `--join` omits a moved survivor, sets its data aside only after a restart. [W38](bug-W38-paused-lost-nodes-ignore-survivor.md) exempts those that the recovery called.
 
-**Cost.** The remainder of [W43](bug-W43-paused-lost-nodes-ignore-late-join.md).
-
-**Open remainder.** `l75_recovered_copy_retires_originals.py` recovers the copy with the stopped originals in its `--join`, and the original n0 stays down.
-Those are the steps of the documented recovery of a survivor that was moved by copying, so no fix is possible. The data stays in `retired-*`.
+**Open remainder.** `l75_recovered_copy_retires_originals.py` restarts n1 and n2 after the copy. If they were down during the recovery, all disks, flags
+and messages equal those of L74, so one of the two must fail. L74 follows the documented recovery, whereas the documents tell operators to keep the cluster
+out of a copy's `--join`. Here the data also stays in `retired-*`. Originals that restarted before the recovery could be recognized by its time, which the metadata does not record.
+Originals whose own `--join` names the copy act as in [L66](bug-L66-recovered-copy-retires-original.md).

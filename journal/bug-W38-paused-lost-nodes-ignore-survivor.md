@@ -15,5 +15,3 @@ A copy whose `--join` names only copies calls no original, so L75 stays as it wa
 **Cost.** The file `cluster/silent-nodes`, a field of `Discover`, and up to 2 s in the recovery of a moved survivor.
 A copy that is recovered with the originals in its `--join` while it cannot reach them counts as their survivor, as in 0.4.0.
 If a moved survivor's `--join` gains the lost nodes only after the recovery, those that were merely paused still need a restart, as their log says. They cannot be told from the originals of L75.
-
-This mechanism was later replaced by [the rule for copied directories](lost-nodes-and-copies.md).

@@ -23,12 +23,6 @@ A copy that is recovered with unreachable originals in its `--join` counts as th
 A tester showed this with five nodes of 0.4.0 and copies of n0 and n1, of whose originals only n1 had run since. The copy of n0 retired the other three, which current nodes refused.
 The known issue L75 includes that case.
 
-**Second fix.** A lost node of an earlier release still kept serving if the survivor's `--join` had lacked it during `recover`. Now [the rule for copied directories](lost-nodes-and-copies.md) replaces the silent nodes.
-`TestOutdatedLostNodesAreRetiredByALaterJoinUnlessTheSurvivorIsACopy` failed before that.
-
-The uncommitted metadata was also valid for the recipient's peers, which could fetch it or be sent it before the recipient stopped. A silent one would then retire without any check,
-and any other would store a version that no group has. That was found by reading, and not shown on processes. The metadata now retires only its recipient, and lists no other member,
-so every release refuses it elsewhere. `TestOnlyItsRecipientAdoptsARetirementState` fails if it lists them.
-
-**Open remainder.** A directory that only 0.3.0 has used has no origin marker, so a survivor that is upgraded and moved at once cannot tell it from a copy by `cp -r`. It counts as a copy,
-as in [W43](bug-W43-paused-lost-nodes-ignore-late-join.md), also if the lost nodes are upgraded. `w42_old_lost_nodes_ignore_moved_survivor.py` shows that case.
+**Open remainder.** A lost node of an earlier release still keeps serving if the survivor's `--join` lacked it during `recover`, which the documented procedure excludes.
+The survivor cannot tell it from an original that ran through the recovery of a copy, as in [L75](bug-L75-recovered-copy-invites-originals.md).
+`w42_old_lost_nodes_ignore_moved_survivor.py` now shows that case, and is expected to fail.

@@ -59,13 +59,6 @@ func (n *node) checkForCopy(ctx context.Context, peerAddress string, sockets lis
 	if err := n.refuseDuplicate(ctx, peerAddress, sockets); err != nil {
 		return err
 	}
-	if d.requiresBranch || !d.isNew && !raftDirectory.HasMarker() {
-		self := cluster.Node{ID: d.identity.NodeID, PeerAddress: peerAddress}
-		err := cluster.RecordCopy(cluster.Config{FS: d.fs, Directory: d.getPath(clusterName), Join: n.config.Join, Self: self})
-		if err != nil {
-			return err
-		}
-	}
 	n.originMarker = originMarker{directory: raftDirectory, lock: make(chan struct{}, 1)}
 	if err := n.originMarker.renew(); err != nil {
 		return err

@@ -73,36 +73,3 @@ func TestOutdatedOriginalsKeepTheirDataIfARecoveredCopyNamesThem(t *testing.T) {
 		require.Empty(t, listRetired(t, node, ""))
 	}
 }
-
-func TestOutdatedLostNodesAreRetiredByALaterJoinUnlessTheSurvivorIsACopy(t *testing.T) {
-	t.Parallel()
-	for name, isCopied := range map[string]bool{"moved directory": false, "copied directory": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c, upgraded := startOutdatedCluster(t)
-			c.Kill()
-			first, directory, lost := c.nodes[0], c.nodes[0].DataDirectory, c.nodes[1:]
-			if isCopied {
-				directory = copyDataDirectory(t, first)
-			} else {
-				// A directory that only 0.3.0 has used cannot show that it is no copy.
-				first.Binary = upgraded.Binary
-				require.NoError(t, first.Start())
-				waitForLog(t, first, "(?s)msg=started.*msg=started")
-				first.Kill()
-			}
-			survivor := c.recoverAtNewAddress(directory)
-			restartWithJoin(t, survivor, lost...)
-			for _, node := range lost {
-				require.NoError(t, node.Start())
-			}
-			if isCopied {
-				c.requireOriginalsKept(survivor, "cannot retire a lost node.*"+refusedInvitationWarning)
-				return
-			}
-			for _, node := range lost {
-				waitForLog(t, node, "is set aside")
-			}
-		})
-	}
-}

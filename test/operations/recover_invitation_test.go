@@ -15,57 +15,14 @@ import (
 // requireReplacement waits until each of lost has retired its data, and has joined again.
 func requireReplacement(t *testing.T, lost []*localcluster.Node) {
 	for _, node := range lost {
-		waitForLog(t, node, "is set aside")
+		waitForLog(t, node, "is set aside|has run since before its recovery")
+		require.Contains(t, readFile(t, node.LogPath), "is set aside")
 	}
 	for _, node := range lost {
 		waitForLog(t, node, "(?s)is set aside.*joined the cluster")
 		require.NoError(t, node.WaitUntilReady(newContext(t)))
 		require.Len(t, listRetired(t, node, "store"), 1)
 	}
-}
-
-func startClusterWithRecords(t *testing.T) *testCluster {
-	c := startCluster(t, localcluster.Config{NodeCount: 3})
-	c.putRecords("a", 10)
-	c.requireHealthy(10)
-	return c
-}
-
-func buildJoinArguments(nodes ...*localcluster.Node) []string {
-	var addresses []string
-	for _, node := range nodes {
-		addresses = append(addresses, node.PeerAddress)
-	}
-	return []string{"--join", strings.Join(addresses, ",")}
-}
-
-// recoverAtNewAddress starts n1 on directory, with itself and join in its --join, and recovers it without the other nodes.
-func (c *testCluster) recoverAtNewAddress(directory string, join ...*localcluster.Node) *localcluster.Node {
-	survivor := newCluster(c.t, localcluster.Config{NodeCount: 1}).nodes[0]
-	survivor.DataDirectory, survivor.Arguments = directory, buildJoinArguments(append([]*localcluster.Node{survivor}, join...)...)
-	require.NoError(c.t, survivor.Start())
-	c.recoverWithout(survivor, c.nodes[1:]...)
-	waitForLog(c.t, survivor, "has a new incarnation")
-	return survivor
-}
-
-// startReplacements returns new nodes n2 and n3, which have joined survivor from new addresses.
-func startReplacements(t *testing.T, survivor *localcluster.Node) []*localcluster.Node {
-	replacements := newCluster(t, localcluster.Config{NodeCount: 3}).nodes[1:]
-	for _, node := range replacements {
-		node.Arguments = buildJoinArguments(survivor)
-		require.NoError(t, node.Start())
-	}
-	for _, node := range replacements {
-		require.NoError(t, node.WaitUntilReady(newContext(t)))
-	}
-	return replacements
-}
-
-func restartWithJoin(t *testing.T, node *localcluster.Node, join ...*localcluster.Node) {
-	node.Kill()
-	node.Arguments = buildJoinArguments(join...)
-	require.NoError(t, node.Start())
 }
 
 func TestPausedLostNodesAcceptTheInvitationOfAMovedSurvivor(t *testing.T) {
@@ -127,66 +84,6 @@ func TestLostNodesJoinAMovedSurvivorWhoseJoinNamesThemOnlyAfterTheRecovery(t *te
 		require.NoError(t, node.Start())
 	}
 	requireReplacement(t, lost)
-}
-
-func TestPausedLostNodesJoinAMovedSurvivorWhoseJoinNamesThemOnlyAfterTheRecovery(t *testing.T) {
-	t.Parallel()
-	c := startClusterWithRecords(t)
-	c.nodes[0].Kill()
-	lost := c.nodes[1:]
-	for _, node := range lost {
-		require.NoError(t, node.Signal(syscall.SIGSTOP))
-	}
-	restartWithJoin(t, c.recoverAtNewAddress(c.nodes[0].DataDirectory), lost...)
-	for _, node := range lost {
-		require.NoError(t, node.Signal(syscall.SIGCONT))
-	}
-	requireReplacement(t, lost)
-}
-
-func TestDamagedLostNodeJoinsAMovedSurvivorWhoseJoinNamesItOnlyAfterTheRecovery(t *testing.T) {
-	t.Parallel()
-	c := startClusterWithRecords(t)
-	c.Kill()
-	damaged := c.nodes[1]
-	require.NoError(t, os.RemoveAll(filepath.Join(damaged.DataDirectory, "current", "store")))
-	restartWithJoin(t, c.recoverAtNewAddress(c.nodes[0].DataDirectory), c.nodes[1:]...)
-	require.NoError(t, damaged.Start())
-	require.NoError(t, damaged.WaitUntilReady(newContext(t)))
-}
-
-func TestLostNodesJoinAMovedSurvivorWhoseJoinNamesOnlyOneOfThem(t *testing.T) {
-	t.Parallel()
-	c := startClusterWithRecords(t)
-	c.Kill()
-	named, unnamed := c.nodes[1], c.nodes[2]
-	c.recoverAtNewAddress(c.nodes[0].DataDirectory, named)
-	require.NoError(t, unnamed.Start())
-	waitForLog(t, unnamed, "a peer address did not answer")
-	require.NoError(t, named.Start())
-	requireReplacement(t, c.nodes[1:])
-}
-
-func TestLostNodesSetTheirDataAsideAfterTheirReplacement(t *testing.T) {
-	t.Parallel()
-	for name, isCopied := range map[string]bool{"moved directory": false, "copied directory": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := startClusterWithRecords(t)
-			c.Kill()
-			directory, lost := c.nodes[0].DataDirectory, c.nodes[1:]
-			if isCopied {
-				directory = copyDataDirectory(t, c.nodes[0])
-			}
-			startReplacements(t, c.recoverAtNewAddress(directory, lost...))
-			for _, node := range lost {
-				require.NoError(t, node.Start())
-			}
-			for _, node := range lost {
-				waitForLog(t, node, "is set aside")
-			}
-		})
-	}
 }
 
 func TestEmptiedOriginalRefusesTheInvitationOfARecoveredCopy(t *testing.T) {

@@ -104,30 +104,19 @@ func TestOriginalKeepsItsWritesIfOnlyItsJoinNamesARecoveredCopy(t *testing.T) {
 		node.Arguments = []string{"--join", copied.PeerAddress}
 	}
 	require.NoError(t, originals[0].Start())
-	waitForLog(t, originals[0], refusedInvitationWarning)
+	waitForLog(t, originals[0], "its --join names no node of this cluster")
 	require.NoError(t, originals[1].Start())
 	for _, node := range originals {
 		require.NoError(t, node.WaitUntilReady(newContext(t)))
 		require.Empty(t, listRetired(t, node, "store"))
 	}
-}
 
-func TestLostNodesAcceptAnInvitationAtAnAliasOfTheirAddress(t *testing.T) {
-	t.Parallel()
-	c := startClusterWithRecords(t)
-	c.Kill()
-	moved, lost := c.recoverAtNewAddress(c.nodes[0].DataDirectory), c.nodes[1:]
-	for _, node := range lost {
-		restartWithJoin(t, node, moved)
-	}
-	for _, node := range lost {
-		require.NoError(t, node.WaitUntilReady(newContext(t)))
-	}
-	moved.Kill()
-	moved.Arguments = buildJoinArguments(lost...)
-	moved.Arguments[1] = strings.ReplaceAll(moved.Arguments[1], "127.0.0.1", "localhost")
-	require.NoError(t, moved.Start())
-	for _, node := range lost {
+	// A --join that leads to the originals, here by another name, makes the copy a node that has moved.
+	copied.Kill()
+	aliases := strings.ReplaceAll(originals[0].PeerAddress+","+originals[1].PeerAddress, "127.0.0.1", "localhost")
+	copied.Arguments = []string{"--join", aliases}
+	require.NoError(t, copied.Start())
+	for _, node := range originals {
 		waitForLog(t, node, "is set aside")
 	}
 }
@@ -148,8 +137,8 @@ func TestOriginalsThatRanThroughTheRecoveryOfACopyIgnoreItsInvitation(t *testing
 	copied.Kill()
 	copied.Arguments = []string{"--join", originals[0].PeerAddress + "," + originals[1].PeerAddress}
 	require.NoError(t, copied.Start())
-	c.requireOriginalsKept(copied, refusedInvitationWarning)
 	for _, node := range originals {
+		waitForLog(t, node, "is set aside|has run since before its recovery")
 		require.Empty(t, listRetired(t, node, "store"))
 		require.NoError(t, node.WaitUntilReady(newContext(t)))
 	}

@@ -94,12 +94,6 @@ func (d Directory) IsCopy() (bool, error) {
 	return d.hasBackdatedFile(anchor.ModificationTime, stored.Seen, hasNewAttributes)
 }
 
-// HasMarker reports whether Mark or Seal has run. Without a marker, IsCopy recognizes only preserved modification times.
-func (d Directory) HasMarker() bool {
-	_, err := d.FS.Stat(d.getPath(markerName))
-	return err == nil
-}
-
 func (d Directory) hasSentinel(name string) bool {
 	exists, _ := findSentinel(d.FS, d.getPath(name))
 	return exists

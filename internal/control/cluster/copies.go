@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 // inspection describes the node at an address.
@@ -19,11 +20,11 @@ type inspection struct {
 	state     *encodedState
 	// incarnationID is 0 if the node is in no cluster, or runs release 0.3.0 or 0.4.0.
 	incarnationID uint64
-	// address is where the node was reached, and seeds are its listRecoverySeeds.
+	// address is where the node was reached, and seeds are the addresses of its --join.
 	address string
 	seeds   []string
-	// isDetached and isCopied are the results of those methods of its Manager.
-	isDetached, isCopied bool
+	// silentIDs is the content of the node's silentNodes.
+	silentIDs []transport.NodeID
 }
 
 // isAtRecordedAddress reports whether the node's own state lists it at its address.
@@ -43,25 +44,12 @@ func (m *Manager) inspectAddressSince(ctx context.Context, address string, state
 	response, err := m.getAnonymousClient(address).Discover(ctx, &peerpb.DiscoverRequest{StateVersion: stateVersion})
 	result := inspection{
 		node: newNode(response.GetNode()), clusterID: response.GetClusterId(), address: address, seeds: response.GetPeerAddresses(),
-		isDetached: response.GetDetached(), isCopied: response.GetCopied(), incarnationID: response.GetIncarnationId(),
+		silentIDs: convertIDs[transport.NodeID](response.GetSilentNodes()), incarnationID: response.GetIncarnationId(),
 	}
 	if len(response.GetState()) > 0 {
 		result.state, err = decodeState(response.State)
 	}
 	return result, err
-}
-
-// FetchNewestState returns the newest of stored and the states of the known peers in its incarnation.
-// It adopts none, and works after the Raft host has failed.
-func (m *Manager) FetchNewestState(ctx context.Context, stored *State) *State {
-	newest := stored
-	peers, _ := callInParallel(ctx, callTimeout, m.config.Transport.ListAddresses(), m.inspectAddress) // Some may be down.
-	for _, peer := range peers {
-		if peer.state != nil && peer.state.getIncarnationID() == stored.getIncarnationID() && peer.state.Version > newest.Version {
-			newest = peer.state.State
-		}
-	}
-	return newest
 }
 
 // checkNotDuplicated returns an error if state records another address for running, and a second process may have its ID there.
@@ -97,29 +85,13 @@ func (m *Manager) checkNotInCopy(ctx context.Context, state *State, address stri
 	if err == nil && peer.isAtRecordedAddress() {
 		err = m.checkNotDuplicated(ctx, peer.state.State, m.config.Self)
 	}
-	if err == nil {
-		err = m.checkNoDetachedSurvivor(state, peer)
+	// A recovered copy begins its incarnation only after its first election.
+	self := inspection{node: m.config.Self, state: &encodedState{State: state}}
+	if err == nil && peer.state != nil && !peer.isAtRecordedAddress() && self.isGivenUpBy(peer) && self.mayBeOriginalOf(peer) {
+		err = errors.New("it was recovered at a new address, which it has not recorded yet")
 	}
 	if err != nil {
 		return newCopyError(address, err)
-	}
-	return nil
-}
-
-// checkNoDetachedSurvivor returns an error if one of this node and peer has given up the other, and has yet to begin
-// its incarnation. Within one incarnation, the ban would retire the other without any check for a copy.
-func (m *Manager) checkNoDetachedSurvivor(state *State, peer inspection) error {
-	self := inspection{node: m.config.Self, state: &encodedState{State: state}}
-	// Only the ban shows an unfinished recovery.
-	isPeerLost := slices.Contains(state.LostNodes, peer.node.ID) || peer.state != nil && peer.isLostTo(self) ||
-		m.isCopied() && m.host.IsBanned(peer.node.ID)
-	if isPeerLost && m.isDetached() {
-		return errors.New("this node was recovered at a new address, and has no new incarnation yet")
-	}
-	// Release 0.4.0 does not report isDetached.
-	if peer.state != nil && self.isGivenUpBy(peer) &&
-		(peer.isDetached || !peer.isAtRecordedAddress() && self.mayBeOriginalOf(peer)) {
-		return errors.New("it was recovered at a new address, and has no new incarnation yet")
 	}
 	return nil
 }

@@ -94,8 +94,9 @@ func (m *Manager) serveDiscover(_ context.Context, request *peerpb.DiscoverReque
 		PeerAddresses: slices.Concat(m.config.Join, m.addresses.listAddresses()),
 	}
 	if request.Node == nil {
-		// An inspection tells where this node seeks lost nodes. Any caller can add to the learned addresses.
-		response.PeerAddresses, response.Detached, response.Copied = m.listRecoverySeeds(), m.isDetached(), m.isCopied()
+		// An inspection tells whom this node seeks. Any caller can add to the learned addresses.
+		response.PeerAddresses = m.listSeeds()
+		response.SilentNodes = convertIDs[uint64](m.silentNodes.listIDs())
 	}
 	callerAddress := request.Node.GetPeerAddress()
 	switch current := m.localCopy.current.Load(); {
@@ -136,8 +137,8 @@ func (m *Manager) listMemberAddresses() (addresses []string) {
 
 // discoverNodes contacts addresses in parallel, and learns from the responses.
 func (m *Manager) discoverNodes(ctx context.Context, addresses []string) map[string]*peerpb.DiscoverResponse {
-	// discoverNode has up to five steps, which each take up to callTimeout.
-	responses, err := callInParallel(ctx, 5*callTimeout, addresses, m.discoverNode)
+	// discoverNode has up to four steps, which each take up to callTimeout.
+	responses, err := callInParallel(ctx, 4*callTimeout, addresses, m.discoverNode)
 	if err != nil {
 		m.config.Logger.Log(ctx, m.getDiscoveryLogLevel(), "a peer address did not answer", "error", err)
 	}
@@ -225,9 +226,6 @@ func (m *Manager) exchangeAddresses(ctx context.Context, state *State, address s
 		if m.GetState().FindNode(peer.ID) != nil {
 			m.config.Transport.SetAddress(peer.ID, peer.PeerAddress)
 		}
-	case response.ClusterId == 0 && state.hasMovedFromLostNodes() && !m.isCopied() && slices.Contains(m.listSeeds(), address):
-		// An emptied lost node waits for the other lost nodes in its own --join, so they need an invitation too.
-		m.addresses.addAddresses(response.PeerAddresses...)
 	}
 	return response, err
 }

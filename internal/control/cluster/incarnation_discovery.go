@@ -8,12 +8,9 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
-
-var errNotSought = errors.New("one was recovered without the other, and its --join names no node of the other's cluster, " +
-	"or did not during the recovery of a copied directory: if the recovery was meant for that cluster, " +
-	"start the lost nodes on empty directories")
 
 // discoverOtherIncarnation is the only contact between incarnations. It lets a member that has missed a move
 // of its cluster follow it, and one that a recovery has given up set its data aside. peer is the node at address.
@@ -23,8 +20,8 @@ func (m *Manager) discoverOtherIncarnation(ctx context.Context, state *State, ad
 	isPeerBehind := state.descendsFrom(next) && (state.expectsNode(peer.node) || state.HasDeparted(peer.node.ID))
 	if !isLost && (isPeerBehind || peer.isLostTo(self)) {
 		// A lost node takes an invitation as proof that --join leads to it, but any caller can add to the learned addresses.
-		if self.seeds = m.listRecoverySeeds(); peer.isGivenUpBy(self) && peer.mayBeOriginalOf(self) {
-			return newCopyError(address, errNotSought)
+		if self.seeds = m.listSeeds(); peer.isGivenUpBy(self) && peer.mayBeOriginalOf(self) {
+			return newCopyError(address, errors.New("a recovery has given it up, and --join names no node of its cluster"))
 		}
 		// Only the peer can tell whether its own incarnation has continued, so this call just invites it.
 		_, err := m.getAnonymousClient(address).Discover(ctx, m.newDiscoverRequest(state, address))
@@ -32,17 +29,15 @@ func (m *Manager) discoverOtherIncarnation(ctx context.Context, state *State, ad
 	}
 	// An invitation shows that a --join leads here by another name.
 	if self.isGivenUpBy(peer) && self.mayBeOriginalOf(peer) && !m.isInvitedBy(next) {
-		return newCopyError(address, errNotSought)
-	}
-	if !isLost && self.isGivenUpBy(peer) && !m.isLossConfirmed(ctx, self, next) {
-		return newCopyError(address, fmt.Errorf("its cluster was recovered without node %s, which no survivor confirms", self.node.Name))
+		return newCopyError(address, fmt.Errorf("it was recovered without node %s, and its --join names no node of this cluster: "+
+			"if the recovery was meant for this cluster, start this node on an empty directory", self.node.Name))
 	}
 	if err := m.checkMayFollow(ctx, state, peer, isLost, slices.Contains(m.listSeeds(), address)); err != nil {
 		return newCopyError(address, err)
 	}
 	if isLost && (!next.descendsFrom(state) || !next.HasDeparted(self.node.ID)) {
 		return m.fail(fmt.Errorf("%w: the cluster was recovered without node ID %016x, in incarnation %016x",
-			ErrRetired, uint64(self.node.ID), next.getIncarnationID()))
+			replica.ErrStaleDisk, uint64(self.node.ID), next.getIncarnationID()))
 	}
 	if err := m.adoptState(peer.state); err != nil {
 		return err
@@ -52,24 +47,6 @@ func (m *Manager) discoverOtherIncarnation(ctx context.Context, state *State, ad
 		m.config.Transport.SetAddress(peer.node.ID, peer.node.PeerAddress)
 	}
 	return nil
-}
-
-// isLossConfirmed reports whether a survivor in recovered answers, and its recovery was meant for the cluster of self.
-// A node that joined later cannot tell whether it has joined a copy.
-func (m *Manager) isLossConfirmed(ctx context.Context, self inspection, recovered *State) bool {
-	var addresses []string
-	for _, node := range recovered.Nodes {
-		if node.PeerAddress != "" && self.state.FindNode(node.ID) != nil {
-			addresses = append(addresses, node.PeerAddress)
-		}
-	}
-	survivors, _ := callInParallel(ctx, callTimeout, sampleAddresses(addresses), m.inspectAddress) // The next round asks again.
-	for _, survivor := range survivors {
-		if survivor.state != nil && self.isLostTo(survivor) && (!survivor.isCopied || !self.mayBeOriginalOf(survivor)) {
-			return true
-		}
-	}
-	return false
 }
 
 func (m *Manager) isInvitedBy(other *State) bool {
@@ -170,6 +147,11 @@ func (m *Manager) checkMayFollow(ctx context.Context, state *State, peer inspect
 			m.config.Self.Name)
 	case m.isDetached() && !hasDeparted || next.hasRecordedAddress(m.config.Self):
 		return nil
+	// A recovery requires the lost nodes to be down, so it was meant for an older process only if it found that one silent.
+	case isLost && !isSurvivorExpected && !isSeed && m.host.HasAcceptedStream(peer.node.ID) &&
+		!slices.Contains(peer.silentIDs, m.config.Self.ID):
+		return fmt.Errorf("node %s has run since before its recovery: "+
+			"if the recovery was meant for this cluster, restart this node", m.config.Self.Name)
 	// Lost nodes may have elected a leader among themselves.
 	case m.hasLeaderContact() && !isSurvivorExpected && (!isLost || !isSeed && !m.isInvitedBy(next) || !hasStamp),
 		isDescendant && state.Version >= next.Incarnations[len(state.Incarnations)].FirstVersion:

@@ -67,7 +67,7 @@ func TestRecoveredCopyInvitesNoOriginalAtALearnedAddress(t *testing.T) {
 		require.NoError(t, err)
 		err = copied.discoverOtherIncarnation(c.newContext(), recovered, peer.address, peer)
 		require.False(t, original.isInvitedBy(recovered))
-		require.ErrorIs(t, err, errNotSought)
+		require.ErrorContains(t, err, "--join names no node of its cluster")
 	})
 }
 

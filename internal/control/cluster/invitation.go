@@ -72,7 +72,7 @@ func (m *Manager) isLostNodeOf(survivor inspection) bool {
 	vacant := survivor.state.FindNodeByName(m.config.Self.Name)
 	return vacant != nil && slices.ContainsFunc(survivor.state.LostNodes, func(id transport.NodeID) bool {
 		return computeVacantID(id) == vacant.ID &&
-			(m.config.WasGivenUp != nil && m.config.WasGivenUp(id) || m.containsAlias(survivor.seeds, m.config.Self.PeerAddress))
+			(slices.Contains(survivor.silentIDs, id) || m.config.WasGivenUp != nil && m.config.WasGivenUp(id))
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -89,7 +90,7 @@ func ReadStoredState(fileSystem vfs.FS, directory string) (*State, error) {
 func (m *Manager) loadLocalCopy() (err error) {
 	local := &m.localCopy
 	local.changed.Store(new(make(chan struct{})))
-	if err := m.loadRecoveryAddresses(); err != nil {
+	if err := m.loadSilentNodes(); err != nil {
 		return err
 	}
 	local.file, local.loaded, err = readLocalCopy(m.config.FS, m.config.Directory)
@@ -178,7 +179,7 @@ func (m *Manager) adoptState(state *encodedState) error {
 	case state.FindNode(m.config.Self.ID) == nil && m.getDepartureError(state.State) == nil:
 		if previous != nil && state.RecoveredVersion > previous.RecoveredVersion && !state.descendsFrom(previous) {
 			return m.fail(fmt.Errorf("%w: the cluster was recovered from metadata that precedes the join of node ID %016x",
-				ErrRetired, uint64(m.config.Self.ID)))
+				replica.ErrStaleDisk, uint64(m.config.Self.ID)))
 		}
 		return fmt.Errorf("state version %d does not list node %s", state.Version, m.config.Self.Name)
 	}
@@ -279,7 +280,7 @@ func (m *Manager) getDepartureError(state *State) error {
 	switch id := m.config.Self.ID; {
 	case slices.Contains(state.RetiredNodes, id):
 		return fmt.Errorf("%w: node ID %016x is retired, because another data directory joined under its name",
-			ErrRetired, uint64(id))
+			replica.ErrStaleDisk, uint64(id))
 	case slices.Contains(state.DecommissionedNodes, id):
 		return ErrDecommissioned
 	}

@@ -24,7 +24,6 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
-	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -44,8 +43,6 @@ const (
 var (
 	// ErrDecommissioned reports that this node has left the cluster for good.
 	ErrDecommissioned = errors.New("the node was decommissioned")
-	// ErrRetired is the replica.ErrStaleDisk of a node ID without which the cluster has continued.
-	ErrRetired = fmt.Errorf("%w", replica.ErrStaleDisk)
 	// ErrJoinRefused reports that the cluster will not admit this node, such as
 	// when a live node has its name. Restarting does not help.
 	ErrJoinRefused = errors.New("the cluster refused the node")
@@ -79,7 +76,7 @@ type Config struct {
 	// GetState returns nil until then, and the node must refuse snapshots.
 	BootstrapShard func(id uint64, keyRange record.Range, initial membership.AppliedState) error
 	// OnFailure is called at most once, and must not wait for Close. The error
-	// matches ErrRetired, ErrDecommissioned
+	// matches replica.ErrStaleDisk if this node ID is retired, ErrDecommissioned
 	// or ErrJoinRefused. Any other error is an I/O error or a callback's.
 	OnFailure func(error)
 	// ReplaceAfter is how long a node stays down before its replicas are
@@ -102,12 +99,12 @@ type Manager struct {
 	// register is this node's replica of the metadata group, or nil.
 	register atomic.Pointer[register]
 	// registerChanged wakes runRegisterLoop.
-	registerChanged   chan struct{}
-	addresses         addressBook
-	publisher         publisher
-	recoveryAddresses recoveryAddresses
-	// resolvedSeeds holds the addresses of each name in Config.Join, or nil.
-	resolvedSeeds atomic.Pointer[map[string][]string]
+	registerChanged chan struct{}
+	addresses       addressBook
+	publisher       publisher
+	silentNodes     silentNodes
+	// resolvedSeeds holds the addresses of the names in Config.Join, or nil.
+	resolvedSeeds atomic.Pointer[[]string]
 	// formerAddresses is nil if this node never changed its peer address.
 	formerAddresses atomic.Pointer[formerAddresses]
 	// minPublicVersion makes GetPublicID skip the former incarnation while the first state of a new one is stored.
@@ -176,7 +173,7 @@ func (m *Manager) Start(host *host.Host) error {
 	m.isStarted.Store(true)
 	for _, loop := range []func(){
 		m.runRegisterLoop, m.runTargetLoop, m.runDiscoveryLoop, m.runDescriptorLoop, m.runPublishLoop, m.runControlLoop,
-		m.runReservationLoop, m.runLostNodeLoop,
+		m.runReservationLoop, m.runOutdatedLostNodeLoop,
 	} {
 		m.loops.Go(loop)
 	}

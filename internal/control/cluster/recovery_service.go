@@ -129,7 +129,7 @@ func (m *Manager) inspectGroup(id membership.GroupID, visit func(command []byte)
 
 func (m *Manager) serveBanNodes(ctx context.Context, request *peerpb.BanNodesRequest) (*peerpb.BanNodesResponse, error) {
 	lost := convertIDs[transport.NodeID](request.LostNodes)
-	if err := m.recordRecoveryAddresses(ctx, lost); err != nil {
+	if err := m.recordSilentNodes(ctx, lost); err != nil {
 		return nil, err
 	}
 	err := m.host.BanNodes(lost)

@@ -16,25 +16,18 @@ import (
 const slowSeedTimeout = 10 * time.Second
 
 // listSeeds returns Config.Join, and the addresses of its names that have several.
-func (m *Manager) listSeeds() []string { return m.expandSeeds(m.config.Join) }
-
-// expandSeeds is listSeeds for join, which is a part of Config.Join.
-func (m *Manager) expandSeeds(join []string) []string {
-	var resolved []string
-	if addressesBySeed := m.resolvedSeeds.Load(); addressesBySeed != nil {
-		for _, seed := range join {
-			resolved = append(resolved, (*addressesBySeed)[seed]...)
-		}
+func (m *Manager) listSeeds() []string {
+	if resolved := m.resolvedSeeds.Load(); resolved != nil {
+		return slices.Concat(m.config.Join, *resolved)
 	}
-	slices.Sort(resolved)
-	return slices.Concat(join, slices.Compact(resolved))
+	return m.config.Join
 }
 
 // runResolverLoop follows DNS while discovery uses the seeds. It is a separate loop so
 // that a slow resolver does not delay the discovery of other addresses.
 func (m *Manager) runResolverLoop() {
 	for {
-		if m.GetState() == nil || m.needsDiscovery() || m.GetState().hasMovedFromLostNodes() {
+		if m.GetState() == nil || m.needsDiscovery() {
 			m.resolveSeeds()
 		} else {
 			// By the next use, the addresses may belong to unrelated nodes.
@@ -52,7 +45,12 @@ func (m *Manager) resolveSeeds() {
 	}
 	// Discovery also dials each name, and logs those that do not resolve.
 	addressesBySeed, _ := callInParallel(m.lifetime, callTimeout, m.config.Join, m.resolveSeed)
-	m.resolvedSeeds.Store(&addressesBySeed)
+	var resolved []string
+	for _, seed := range m.config.Join {
+		resolved = append(resolved, addressesBySeed[seed]...)
+	}
+	slices.Sort(resolved)
+	m.resolvedSeeds.Store(new(slices.Compact(resolved)))
 }
 
 // resolveSeed omits the only address of an IP version, which dialing the name reaches.

@@ -223,10 +223,8 @@ type DiscoverResponse struct {
 	IncarnationId uint64 `protobuf:"fixed64,5,opt,name=incarnation_id,json=incarnationId,proto3" json:"incarnation_id,omitempty"`
 	// The node's Raft log does not contain the request's stamp.
 	LacksWitnessedStamp bool `protobuf:"varint,6,opt,name=lacks_witnessed_stamp,json=lacksWitnessedStamp,proto3" json:"lacks_witnessed_stamp,omitempty"`
-	// The node has a new address, and has neither met a member that kept its own nor begun an incarnation.
-	Detached bool `protobuf:"varint,8,opt,name=detached,proto3" json:"detached,omitempty"`
-	// The node has started at a new address on a directory that may be a copy.
-	Copied        bool `protobuf:"varint,9,opt,name=copied,proto3" json:"copied,omitempty"`
+	// The lost nodes that this one called without an answer during their recovery.
+	SilentNodes   []uint64 `protobuf:"fixed64,7,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,18 +301,11 @@ func (x *DiscoverResponse) GetLacksWitnessedStamp() bool {
 	return false
 }
 
-func (x *DiscoverResponse) GetDetached() bool {
+func (x *DiscoverResponse) GetSilentNodes() []uint64 {
 	if x != nil {
-		return x.Detached
+		return x.SilentNodes
 	}
-	return false
-}
-
-func (x *DiscoverResponse) GetCopied() bool {
-	if x != nil {
-		return x.Copied
-	}
-	return false
+	return nil
 }
 
 // Ballots are ordered by round, then by proposer.
@@ -1011,7 +1002,7 @@ const file_lagbound_peer_v1_cluster_proto_rawDesc = "" +
 	"\finvited_name\x18\x03 \x01(\tR\vinvitedName\x12%\n" +
 	"\x0eincarnation_id\x18\x04 \x01(\x06R\rincarnationId\x12'\n" +
 	"\x0fwitnessed_epoch\x18\x05 \x01(\x06R\x0ewitnessedEpoch\x12+\n" +
-	"\x11witnessed_counter\x18\x06 \x01(\x04R\x10witnessedCounter\"\xb9\x02\n" +
+	"\x11witnessed_counter\x18\x06 \x01(\x04R\x10witnessedCounter\"\xa2\x02\n" +
 	"\x10DiscoverResponse\x124\n" +
 	"\x04node\x18\x01 \x01(\v2 .lagbound.peer.v1.NodeDescriptorR\x04node\x12\x1d\n" +
 	"\n" +
@@ -1019,9 +1010,8 @@ const file_lagbound_peer_v1_cluster_proto_rawDesc = "" +
 	"\x0epeer_addresses\x18\x03 \x03(\tR\rpeerAddresses\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12%\n" +
 	"\x0eincarnation_id\x18\x05 \x01(\x06R\rincarnationId\x122\n" +
-	"\x15lacks_witnessed_stamp\x18\x06 \x01(\bR\x13lacksWitnessedStamp\x12\x1a\n" +
-	"\bdetached\x18\b \x01(\bR\bdetached\x12\x16\n" +
-	"\x06copied\x18\t \x01(\bR\x06copiedJ\x04\b\a\x10\b\":\n" +
+	"\x15lacks_witnessed_stamp\x18\x06 \x01(\bR\x13lacksWitnessedStamp\x12!\n" +
+	"\fsilent_nodes\x18\a \x03(\x06R\vsilentNodes\":\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1a\n" +
 	"\bproposer\x18\x02 \x01(\x06R\bproposer\"U\n" +

@@ -1,11 +1,10 @@
-"""The --join of a survivor that was moved by copying names only n1, which sets its data aside, but never joins.
+"""Two lost nodes return, and the --join of the moved survivor names only n1. It sets its data aside, but never joins.
 
 --control adds n2 to that --join."""
 
 # Deterministic.
 import glob
 import os
-import shutil
 import sys
 import time
 from pathlib import Path
@@ -21,10 +20,9 @@ def run_scenario() -> tuple[bool, str]:
         time.sleep(2)
         for index in range(3):
             cluster.stop_node(index)
-        shutil.copytree(f"{cluster.directory}/n0", f"{cluster.directory}/copy")
-        start_survivor(cluster, [1, 2] if "--control" in sys.argv else [1], "copy")
+        start_survivor(cluster, [1, 2] if "--control" in sys.argv else [1])
         recover_survivor(cluster)
-        log = Path(cluster.directory, "copy.log")
+        log = Path(cluster.directory, "n0.log")
         assert wait_until(lambda: "has a new incarnation" in log.read_text(), 60), "n0 has no new incarnation"
         cluster.start_node(2)
         assert wait_until(lambda: "nodes" in cluster.get_status(2), 60), "n2 does not answer"

@@ -1,7 +1,6 @@
-"""Lost nodes of 0.3.0 keep serving if the survivor is upgraded and moved at once, and its --join gains them only
-after recover.
+"""Lost nodes of an earlier release keep serving if the --join of a moved survivor gains them only after recover.
 
-Needs 0.3.0 in LAGBOUND_PREVIOUS_BINARY. --control upgrades the survivor before it moves."""
+Needs LAGBOUND_PREVIOUS_BINARY. --control upgrades the lost nodes before they return."""
 
 # Deterministic.
 import glob
@@ -19,14 +18,10 @@ def run_scenario() -> tuple[bool, str]:
     binary, previous_binary = os.path.abspath(sys.argv[1]), os.environ["LAGBOUND_PREVIOUS_BINARY"]
     with Cluster(previous_binary, BASE_PORT) as cluster:
         write_all(cluster, [{"op": "put", "id": "sold"}])
-        cluster.binary = binary
-        if "--control" in sys.argv:
-            cluster.stop_node(0)
-            cluster.start_node(0)
-            assert cluster.wait_until_ready(), "n0 is not ready"
         time.sleep(2)
         for index in range(3):
             cluster.stop_node(index)
+        cluster.binary = binary
         start_survivor(cluster, [SURVIVOR_INDEX])
         recover_survivor(cluster)
         write_all(cluster, [{"op": "delete", "id": "sold"}], SURVIVOR_INDEX)
@@ -34,12 +29,11 @@ def run_scenario() -> tuple[bool, str]:
         assert wait_until(lambda: "has a new incarnation" in log.read_text(), 60), "n0 has no new incarnation"
         cluster.stop_node(SURVIVOR_INDEX)
         start_survivor(cluster, [1, 2, SURVIVOR_INDEX])
-        cluster.binary = previous_binary
+        cluster.binary = binary if "--control" in sys.argv else previous_binary
         cluster.node_count = SURVIVOR_INDEX + 1  # Adds the survivor to --join.
         for index in (1, 2):
             cluster.start_node(index)
-        if wait_until(lambda: len(glob.glob(f"{cluster.directory}/n*/retired-*")) == 2, 15):
-            return False, "the lost nodes have set their data aside"
+        wait_until(lambda: len(glob.glob(f"{cluster.directory}/n*/retired-*")) == 2, 15)
         assert cluster.wait_until_ready(), "the nodes are not ready"
         status = cluster.send_request("GET", "/v1/records/sold", index=1)[0]
         assert status in (200, 404), f"the read got HTTP {status}"

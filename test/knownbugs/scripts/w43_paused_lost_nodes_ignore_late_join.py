@@ -1,11 +1,10 @@
-"""Lost nodes keep serving, if the survivor was moved by copying, and its --join gains them only after the recovery.
+"""Paused lost nodes keep serving, if the --join of a moved survivor gains them only after the recovery.
 
 --control has them in that --join during the recovery."""
 
 # Deterministic.
 import glob
 import os
-import shutil
 import signal
 import sys
 import time
@@ -23,14 +22,13 @@ def run_scenario() -> tuple[bool, str]:
         for index in (1, 2):
             cluster.processes[index].send_signal(signal.SIGSTOP)
         cluster.stop_node(0)
-        shutil.copytree(f"{cluster.directory}/n0", f"{cluster.directory}/copy")
-        start_survivor(cluster, [1, 2] if "--control" in sys.argv else [SURVIVOR_INDEX], "copy")
+        start_survivor(cluster, [1, 2] if "--control" in sys.argv else [SURVIVOR_INDEX])
         recover_survivor(cluster)
         write_all(cluster, [{"op": "delete", "id": "sold"}], SURVIVOR_INDEX)
-        log = Path(cluster.directory, "copy.log")
+        log = Path(cluster.directory, "n0.log")
         assert wait_until(lambda: "has a new incarnation" in log.read_text(), 60), "n0 has no new incarnation"
         cluster.stop_node(SURVIVOR_INDEX)
-        start_survivor(cluster, [1, 2], "copy")
+        start_survivor(cluster, [1, 2])
         for index in (1, 2):
             cluster.processes[index].send_signal(signal.SIGCONT)
         wait_until(lambda: len(glob.glob(f"{cluster.directory}/n*/retired-*")) == 2, 15)

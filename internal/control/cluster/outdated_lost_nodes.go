@@ -13,53 +13,38 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-// hasMovedFromLostNodes reports whether a lost node may know no address of s.
-func (s *State) hasMovedFromLostNodes() bool { return len(s.Incarnations) > 0 && len(s.LostNodes) > 0 }
-
-// runLostNodeLoop looks for lost nodes at the addresses of Config.Join. Unlike discovery, it continues after their replacement.
-func (m *Manager) runLostNodeLoop() {
+// runOutdatedLostNodeLoop retires the silent nodes that return at an address of Config.Join on release 0.3.0 or 0.4.0.
+// Those releases neither follow an invitation nor decode a state with incarnations.
+func (m *Manager) runOutdatedLostNodeLoop() {
 	var originalIDs sync.Map
 	var lastWarning time.Time
 	for round := 0; concurrent.WaitForTick(m.lifetime, m.config.PollInterval); round++ {
-		if state := m.GetState(); state == nil || !state.hasMovedFromLostNodes() {
+		if state := m.GetState(); state == nil || len(state.Incarnations) == 0 || len(m.silentNodes.listIDs()) == 0 {
 			continue
 		}
 		known := append(m.listMemberAddresses(), m.config.Self.PeerAddress)
 		seeds := slices.DeleteFunc(m.selectSeeds(round), func(address string) bool { return slices.Contains(known, address) })
-		notify := func(ctx context.Context, address string) (struct{}, error) {
-			return struct{}{}, m.notifyLostNode(ctx, address, &originalIDs)
-		}
-		_, err := callInParallel(m.lifetime, 5*callTimeout, seeds, notify)
+		_, err := callInParallel(m.lifetime, 5*callTimeout, seeds, func(ctx context.Context, address string) (struct{}, error) {
+			return struct{}{}, m.retireOutdatedLostNode(ctx, address, &originalIDs)
+		})
 		if err != nil && m.lifetime.Err() == nil && time.Since(lastWarning) > discoveryWarningInterval {
 			lastWarning = time.Now()
-			m.config.Logger.Warn("cannot retire a lost node", "error", err)
+			m.config.Logger.Warn("cannot retire a lost node of an earlier release", "error", err)
 		}
 	}
 }
 
-// notifyLostNode does nothing unless this node has continued without the one at address.
-func (m *Manager) notifyLostNode(ctx context.Context, address string, originalIDs *sync.Map) error {
+// retireOutdatedLostNode makes the checks of findOriginal for the node at address, which cannot make them itself.
+// originalIDs caches the nodes that have witnessed a stamp that this node lacks.
+func (m *Manager) retireOutdatedLostNode(ctx context.Context, address string, originalIDs *sync.Map) error {
 	self := inspection{node: m.config.Self, state: m.localCopy.current.Load()}
 	peer, _ := m.inspectAddressSince(ctx, address, 1) // A lost node is usually down.
-	switch {
-	case peer.state == nil || peer.clusterID != self.state.ClusterID || !peer.isLostTo(self):
+	if peer.state == nil || peer.incarnationID != 0 || peer.clusterID != self.state.ClusterID ||
+		!slices.Contains(m.silentNodes.listIDs(), peer.node.ID) || !peer.isLostTo(self) {
 		return nil
-	case peer.incarnationID != 0:
-		_, err := m.discoverNode(ctx, address)
-		return err
-	case !slices.Contains(m.listRecoverySeeds(), address):
-		return newCopyError(address, errNotSought)
 	}
-	return m.retireOutdatedLostNode(ctx, self.state.State, peer, originalIDs)
-}
-
-// retireOutdatedLostNode makes the checks of findOriginal for peer, which runs release 0.3.0 or 0.4.0.
-// Those releases neither follow an invitation nor decode a state with incarnations.
-// originalIDs caches the nodes that have witnessed a stamp that this node lacks.
-func (m *Manager) retireOutdatedLostNode(ctx context.Context, state *State, peer inspection, originalIDs *sync.Map) error {
-	address := peer.address
 	// This check is first, because FetchWitnessedStamp would close the Raft stream of a running original.
-	if err := m.checkOriginalsAbsent(ctx, peer.state.State, state); err != nil {
+	if err := m.checkOriginalsAbsent(ctx, peer.state.State, self.state.State); err != nil {
 		return newCopyError(address, err)
 	}
 	if _, isOriginal := originalIDs.Load(peer.node.ID); isOriginal {
@@ -75,21 +60,15 @@ func (m *Manager) retireOutdatedLostNode(ctx context.Context, state *State, peer
 		originalIDs.Store(peer.node.ID, true)
 		return nil
 	}
-	encoded, err := encodeState(newRetirementState(peer.state.State, peer.node.ID))
+	// The recipient's own state needs no newer format. No group commits the result, which only retires nodes that have departed.
+	next := peer.state.Clone()
+	next.Version++
+	next.recordRecovery(m.silentNodes.listDepartedIDs(self.state.State), nil)
+	encoded, err := encodeState(next)
 	if err == nil {
 		_, err = m.getAnonymousClient(address).Publish(ctx, newPublishRequest(encoded))
 	}
 	return err
-}
-
-// newRetirementState returns a successor of state, in the same format, that retires the node id.
-// No group commits it, so it neither lists nor retires the other members, which makes them refuse it.
-func newRetirementState(state *State, id transport.NodeID) *State {
-	next := state.Clone()
-	next.Version++
-	next.recordRecovery(listNodeIDs(state.Nodes), nil)
-	next.RetiredNodes, next.LostNodes = append(slices.Clone(state.RetiredNodes), id), append(slices.Clone(state.LostNodes), id)
-	return next
 }
 
 // checkOriginalsAbsent returns an error if a member of recovered has moved, and a process remains at its address in former.
