@@ -89,9 +89,5 @@ func (m *Manager) enterIncarnationLocked(state *State) error {
 	if m.isDetached() {
 		m.minPublicVersion.Store(state.Version)
 	}
-	if err := m.storeIncarnationAddress(); err != nil {
-		return err
-	}
-	m.updateTransport(nil, state)
-	return nil
+	return m.storeIncarnationAddress()
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -95,4 +96,32 @@ func TestEmptyNodeWaitsForALostNodeOnlyIfTheRecoveredClusterSeeksIt(t *testing.T
 			require.Equal(t, expected, returned.mayFollow(member), "node %d with --join %s", node.ID, seed)
 		}
 	}
+}
+
+func TestNodeThatEntersAnIncarnationNeverListsItsFormerAddresses(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, statemachine.Version4)
+		c.crashAll()
+		node, isEntering, checkCount := c.nodes[0], false, 0
+		node.beforeFileOperation = func() {
+			if isEntering {
+				checkCount++
+				assert.Empty(t, node.listMemberAddresses(), "file operation %d", checkCount)
+			}
+		}
+		node.self.PeerAddress, node.join = "n1:2", nil
+		next := node.start().newIncarnationState().Clone()
+		// This member has entered the incarnation at its former address.
+		unmoved := c.nodes[1].self
+		next.FindNode(unmoved.ID).PeerAddress = unmoved.PeerAddress
+		encoded, err := encodeState(next)
+		require.NoError(t, err)
+		synctest.Wait()
+		isEntering = true
+		require.NoError(t, node.adoptState(encoded))
+		isEntering = false
+		require.Positive(t, checkCount)
+		require.Equal(t, unmoved.PeerAddress, node.config.Transport.GetAddress(unmoved.ID))
+	})
 }

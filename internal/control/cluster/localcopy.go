@@ -203,6 +203,9 @@ func (m *Manager) adoptState(state *encodedState) error {
 		local.isClosed = true
 		return m.fail(err)
 	}
+	if isNewIncarnation {
+		m.discardFormerAddressesLocked(state.State)
+	}
 	if previous == nil {
 		m.recordLeaderContact()
 		m.config.Logger.Info("joined the cluster", "cluster_id", fmt.Sprintf("%016x", state.ClusterID), "node_count", len(state.Nodes))

@@ -85,10 +85,16 @@ func (m *Manager) storePendingIncarnation(state *State) error {
 	return m.writeFormerAddresses(former)
 }
 
-// storeIncarnationAddress replaces the former addresses with this node's own.
+// storeIncarnationAddress replaces the former addresses with this node's own, in the file alone.
 func (m *Manager) storeIncarnationAddress() error {
-	m.formerAddresses.Store(&formerAddresses{})
 	return m.writeFormerAddresses(formerAddresses{incarnationAddressKey: m.config.Self.PeerAddress})
+}
+
+// discardFormerAddressesLocked follows the delivery of state, the first of a later incarnation.
+// Until then, GetState returns the former addresses, which must not be dialed.
+func (m *Manager) discardFormerAddressesLocked(state *State) {
+	m.formerAddresses.Store(&formerAddresses{})
+	m.updateTransport(nil, state)
 }
 
 func (m *Manager) readFormerAddresses() (formerAddresses, error) {
