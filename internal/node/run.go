@@ -132,7 +132,7 @@ func (n *node) handleFailure(err error, hasStarted bool) error {
 		return err
 	case errors.Is(err, replica.ErrStaleDisk), errors.Is(err, replica.ErrCorrupt), errors.Is(err, safefile.ErrCorrupt):
 		if n.hasOnlyCopy(err) {
-			return fmt.Errorf("the data in %s is damaged, and the cluster has no other replica: %w", n.config.DataDirectory, err)
+			return fmt.Errorf("the data in %s is damaged or out of date, and the cluster has no other replica: %w", n.config.DataDirectory, err)
 		}
 		logger.Error("the node's data is damaged or out of date, so it is set aside and copied again from other replicas", "error", err)
 		if retireErr := n.directory.retireIdentity(err); retireErr != nil {
@@ -158,8 +158,17 @@ func (n *node) hasOnlyCopy(failure error) bool {
 	if state = cmp.Or(state, n.appliedState.Load()); state == nil {
 		return n.directory.isSoleReplica()
 	}
-	// On a stale disk, the recorded voters are outdated.
-	return state.ReplicaCount == 1 || !errors.Is(failure, replica.ErrStaleDisk) && n.isSoleVoter(state)
+	switch {
+	case state.ReplicaCount == 1:
+		return true
+	case errors.Is(failure, cluster.ErrRetired):
+		return false
+	case errors.Is(failure, replica.ErrStaleDisk):
+		// On a stale disk, the recorded voters are outdated.
+		newest := n.cluster.FetchNewestState(context.Background(), state)
+		return newest.FindNode(n.transport.NodeID()) != nil && n.isSoleVoter(newest)
+	}
+	return n.isSoleVoter(state)
 }
 
 // isSoleVoter reports whether state has a shard whose only voter is this node, as a recovery can leave it.

@@ -25,6 +25,37 @@ func requireReplacement(t *testing.T, lost []*localcluster.Node) {
 	}
 }
 
+func startClusterWithRecords(t *testing.T) *testCluster {
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	c.putRecords("a", 10)
+	c.requireHealthy(10)
+	return c
+}
+
+func buildJoinArguments(nodes ...*localcluster.Node) []string {
+	var addresses []string
+	for _, node := range nodes {
+		addresses = append(addresses, node.PeerAddress)
+	}
+	return []string{"--join", strings.Join(addresses, ",")}
+}
+
+// recoverAtNewAddress starts n1 on directory, with itself and join in its --join, and recovers it without the other nodes.
+func (c *testCluster) recoverAtNewAddress(directory string, join ...*localcluster.Node) *localcluster.Node {
+	survivor := newCluster(c.t, localcluster.Config{NodeCount: 1}).nodes[0]
+	survivor.DataDirectory, survivor.Arguments = directory, buildJoinArguments(append([]*localcluster.Node{survivor}, join...)...)
+	require.NoError(c.t, survivor.Start())
+	c.recoverWithout(survivor, c.nodes[1:]...)
+	waitForLog(c.t, survivor, "has a new incarnation")
+	return survivor
+}
+
+func restartWithJoin(t *testing.T, node *localcluster.Node, join ...*localcluster.Node) {
+	node.Kill()
+	node.Arguments = buildJoinArguments(join...)
+	require.NoError(t, node.Start())
+}
+
 func TestPausedLostNodesAcceptTheInvitationOfAMovedSurvivor(t *testing.T) {
 	t.Parallel()
 	for name, scenario := range map[string]struct {

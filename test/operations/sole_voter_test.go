@@ -1,13 +1,19 @@
 package operations
 
 import (
+	"encoding/base64"
+	"fmt"
+	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
+	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/node"
 )
 
@@ -42,4 +48,81 @@ func TestSoleVoterAfterARecoveryIsNeverSetAside(t *testing.T) {
 	require.NoError(t, survivor.Start())
 	require.NoError(t, survivor.WaitUntilReady(newContext(t)))
 	require.Len(t, c.readVersions("a", 50), 50)
+}
+
+func TestStaleSoleVoterIsSetAsideOnlyAfterItsRepair(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]struct{ isCopiedFirst, isRepaired bool }{
+		"copy from before the recovery": {isCopiedFirst: true},
+		"copy from after the recovery":  {},
+		"after the repair":              {isRepaired: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startClusterWithRecords(t)
+			survivor, lost := c.nodes[0], c.nodes[1:]
+			c.Kill()
+			directory := copyDataDirectory(t, survivor)
+			require.NoError(t, survivor.Start())
+			c.recoverWithout(survivor, lost...)
+			require.NoError(t, survivor.Stop(newContext(t)))
+			if !scenario.isCopiedFirst {
+				directory = copyDataDirectory(t, survivor)
+			}
+			survivor.Arguments = append(slices.Clone(survivor.Arguments), "--snapshot-rate", "1MiB")
+			require.NoError(t, survivor.Start())
+			if scenario.isRepaired {
+				c.replaceDisks(lost...)
+				c.requireHealthy(10)
+				waitForState(t, lost[0], func(shard cluster.Shard) bool { return len(shard.Members) == 3 })
+			} else {
+				c.putRandomPayloads(1000) // They keep the replacement a learner for a minute.
+				c.replaceDisks(lost[0])
+				waitUntil(t, func(t *assert.CollectT) {
+					require.FileExists(t, filepath.Join(lost[0].DataDirectory, "current", "cluster", "cluster-register"))
+				})
+			}
+			survivor.Kill()
+			replaceDirectory(t, survivor.DataDirectory, directory)
+			require.NoError(t, survivor.Start())
+			waitForLog(t, survivor, "is set aside|has no other replica")
+			if !scenario.isRepaired {
+				require.NotContains(t, readFile(t, survivor.LogPath), "is set aside")
+				// docs/operations.md has this procedure.
+				c.Kill()
+				require.NoError(t, survivor.Start())
+				c.recoverWithout(survivor, lost...)
+				c.replaceDisks(lost...)
+			}
+			c.requireHealthy(10)
+		})
+	}
+}
+
+// waitForState waits until isExpected holds for every shard in the stored metadata of process.
+func waitForState(t *testing.T, process *localcluster.Node, isExpected func(cluster.Shard) bool) {
+	waitUntil(t, func(t *assert.CollectT) {
+		state, err := node.ReadClusterState(process.DataDirectory)
+		require.NoError(t, err)
+		for _, shard := range state.Shards {
+			require.True(t, isExpected(shard), "shard %d", shard.ID)
+		}
+	})
+}
+
+// putRandomPayloads creates recordCount records of 60 kB.
+func (c *testCluster) putRandomPayloads(recordCount int) {
+	random, content := rand.NewChaCha8([32]byte{}), make([]byte, 45_000)
+	request := &lagboundv1.WriteRequest{}
+	for i := range recordCount {
+		_, _ = random.Read(content) // It never fails.
+		request.Operations = append(request.Operations, &lagboundv1.Operation{
+			Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("random", i),
+			Payload: fmt.Sprintf("%q", base64.StdEncoding.EncodeToString(content)),
+		})
+		if len(request.Operations) == 10 || i == recordCount-1 {
+			c.writeAll(request)
+			request = &lagboundv1.WriteRequest{}
+		}
+	}
 }

@@ -52,6 +52,19 @@ func (m *Manager) inspectAddressSince(ctx context.Context, address string, state
 	return result, err
 }
 
+// FetchNewestState returns the newest of stored and the states of the known peers in its incarnation.
+// It adopts none, and works after the Raft host has failed.
+func (m *Manager) FetchNewestState(ctx context.Context, stored *State) *State {
+	newest := stored
+	peers, _ := callInParallel(ctx, callTimeout, m.config.Transport.ListAddresses(), m.inspectAddress) // Some may be down.
+	for _, peer := range peers {
+		if peer.state != nil && peer.state.getIncarnationID() == stored.getIncarnationID() && peer.state.Version > newest.Version {
+			newest = peer.state.State
+		}
+	}
+	return newest
+}
+
 // checkNotDuplicated returns an error if state records another address for running, and a second process may have its ID there.
 func (m *Manager) checkNotDuplicated(ctx context.Context, state *State, running Node) error {
 	recorded := state.FindNode(running.ID)

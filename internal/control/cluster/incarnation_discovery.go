@@ -8,7 +8,6 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
-	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -37,7 +36,7 @@ func (m *Manager) discoverOtherIncarnation(ctx context.Context, state *State, ad
 	}
 	if isLost && (!next.descendsFrom(state) || !next.HasDeparted(self.node.ID)) {
 		return m.fail(fmt.Errorf("%w: the cluster was recovered without node ID %016x, in incarnation %016x",
-			replica.ErrStaleDisk, uint64(self.node.ID), next.getIncarnationID()))
+			ErrRetired, uint64(self.node.ID), next.getIncarnationID()))
 	}
 	if err := m.adoptState(peer.state); err != nil {
 		return err

@@ -18,7 +18,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
-	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -179,7 +178,7 @@ func (m *Manager) adoptState(state *encodedState) error {
 	case state.FindNode(m.config.Self.ID) == nil && m.getDepartureError(state.State) == nil:
 		if previous != nil && state.RecoveredVersion > previous.RecoveredVersion && !state.descendsFrom(previous) {
 			return m.fail(fmt.Errorf("%w: the cluster was recovered from metadata that precedes the join of node ID %016x",
-				replica.ErrStaleDisk, uint64(m.config.Self.ID)))
+				ErrRetired, uint64(m.config.Self.ID)))
 		}
 		return fmt.Errorf("state version %d does not list node %s", state.Version, m.config.Self.Name)
 	}
@@ -283,7 +282,7 @@ func (m *Manager) getDepartureError(state *State) error {
 	switch id := m.config.Self.ID; {
 	case slices.Contains(state.RetiredNodes, id):
 		return fmt.Errorf("%w: node ID %016x is retired, because another data directory joined under its name",
-			replica.ErrStaleDisk, uint64(id))
+			ErrRetired, uint64(id))
 	case slices.Contains(state.DecommissionedNodes, id):
 		return ErrDecommissioned
 	}

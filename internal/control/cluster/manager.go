@@ -24,6 +24,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -43,6 +44,8 @@ const (
 var (
 	// ErrDecommissioned reports that this node has left the cluster for good.
 	ErrDecommissioned = errors.New("the node was decommissioned")
+	// ErrRetired is the replica.ErrStaleDisk of a node ID without which the cluster has continued.
+	ErrRetired = fmt.Errorf("%w", replica.ErrStaleDisk)
 	// ErrJoinRefused reports that the cluster will not admit this node, such as
 	// when a live node has its name. Restarting does not help.
 	ErrJoinRefused = errors.New("the cluster refused the node")
@@ -76,8 +79,7 @@ type Config struct {
 	// GetState returns nil until then, and the node must refuse snapshots.
 	BootstrapShard func(id uint64, keyRange record.Range, initial membership.AppliedState) error
 	// OnFailure is called at most once, and must not wait for Close. The error
-	// matches replica.ErrStaleDisk if this node ID is retired, ErrDecommissioned
-	// or ErrJoinRefused. Any other error is an I/O error or a callback's.
+	// matches ErrRetired, ErrDecommissioned or ErrJoinRefused. Any other error is an I/O error or a callback's.
 	OnFailure func(error)
 	// ReplaceAfter is how long a node stays down before its replicas are
 	// re-created. 0 means 15 minutes.

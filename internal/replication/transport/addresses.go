@@ -1,6 +1,9 @@
 package transport
 
 import (
+	"maps"
+	"slices"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -29,6 +32,13 @@ func (t *Transport) GetAddress(node NodeID) string {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.addresses[node]
+}
+
+// ListAddresses returns the known peer addresses, including those of callers.
+func (t *Transport) ListAddresses() []string {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.Collect(maps.Values(t.addresses))
 }
 
 // closeCallClientLocked closes the connection to node unless it is to the current address.
