@@ -1,0 +1,71 @@
+package operations
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
+)
+
+func TestEmptiedOriginalPrefersItsClusterToARecoveredCopy(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithRecords(t)
+	require.NoError(t, c.nodes[0].Stop(newContext(t)))
+	directory := copyDataDirectory(t, c.nodes[0])
+	c.putRecords("b", 10)
+	c.Kill()
+	named, unnamed := c.nodes[1], c.nodes[2]
+	c.recoverAtNewAddress(directory, named)
+	require.NoError(t, unnamed.Start())
+	waitForLog(t, unnamed, "(?s)msg=started.*msg=started.*a peer address did not answer")
+	require.NoError(t, named.Start())
+	waitForLog(t, named, "(?s)is set aside.*(joined the cluster|cannot join the cluster.*cannot join the cluster)")
+	require.NotRegexp(t, "(?s)is set aside.*joined the cluster", readFile(t, named.LogPath))
+	require.NoError(t, c.nodes[0].Start())
+	require.NoError(t, named.WaitUntilReady(newContext(t)))
+	c.requireHealthy(20)
+	require.Empty(t, listRetired(t, unnamed, ""))
+}
+
+func TestLostNodesJoinACopiedSurvivorWhoseJoinChangesToHostNames(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithRecords(t)
+	c.Kill()
+	lost := c.nodes[1:]
+	survivor := c.recoverAtNewAddress(copyDataDirectory(t, c.nodes[0]), lost...)
+	survivor.Kill()
+	survivor.Arguments[1] = strings.ReplaceAll(survivor.Arguments[1], "127.0.0.1", "localhost")
+	require.NoError(t, survivor.Start())
+	for _, node := range lost {
+		restartWithJoin(t, node, survivor, lost[0], lost[1])
+	}
+	requireReplacement(t, lost)
+}
+
+func TestEmptiedOriginalRefusesTheInvitationOfAReplacementInARecoveredCopy(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithRecords(t)
+	require.NoError(t, c.nodes[0].Stop(newContext(t)))
+	copied, emptied := c.recoverAtNewAddress(copyDataDirectory(t, c.nodes[0])), c.nodes[2]
+	replacement := newCluster(t, localcluster.Config{NodeCount: 3}).nodes[1]
+	restartWithJoin(t, replacement, copied)
+	require.NoError(t, replacement.WaitUntilReady(newContext(t)))
+	require.NoError(t, c.nodes[0].Start())
+	c.putRecords("b", 10)
+	c.requireHealthy(20)
+
+	c.Kill()
+	require.NoError(t, os.RemoveAll(filepath.Join(emptied.DataDirectory, "current", "store")))
+	restartWithJoin(t, replacement, copied, emptied)
+	require.NoError(t, emptied.Start())
+	waitForLog(t, emptied, "(?s)is set aside.*(joined the cluster|--join names a node outside that cluster)")
+	require.NotRegexp(t, "(?s)is set aside.*joined the cluster", readFile(t, emptied.LogPath))
+	require.NoError(t, c.nodes[0].Start())
+	require.NoError(t, c.nodes[1].Start())
+	require.NoError(t, emptied.WaitUntilReady(newContext(t)))
+	c.requireHealthy(20)
+}
