@@ -60,15 +60,21 @@ func (m *Manager) retireOutdatedLostNode(ctx context.Context, address string, or
 		originalIDs.Store(peer.node.ID, true)
 		return nil
 	}
-	// The recipient's own state needs no newer format. No group commits the result, which only retires nodes that have departed.
-	next := peer.state.Clone()
-	next.Version++
-	next.recordRecovery(m.silentNodes.listDepartedIDs(self.state.State), nil)
-	encoded, err := encodeState(next)
+	encoded, err := encodeState(newRetirementState(peer.state.State, peer.node.ID))
 	if err == nil {
 		_, err = m.getAnonymousClient(address).Publish(ctx, newPublishRequest(encoded))
 	}
 	return err
+}
+
+// newRetirementState returns a successor of state, in the same format, that retires the node id.
+// No group commits it, so it neither lists nor retires the other members, which makes them refuse it.
+func newRetirementState(state *State, id transport.NodeID) *State {
+	next := state.Clone()
+	next.Version++
+	next.recordRecovery(listNodeIDs(state.Nodes), nil)
+	next.RetiredNodes, next.LostNodes = append(slices.Clone(state.RetiredNodes), id), append(slices.Clone(state.LostNodes), id)
+	return next
 }
 
 // checkOriginalsAbsent returns an error if a member of recovered has moved, and a process remains at its address in former.

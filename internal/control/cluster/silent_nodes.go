@@ -25,11 +25,6 @@ type silentNodes struct {
 
 func (s *silentNodes) listIDs() []transport.NodeID { return *s.ids.Load() }
 
-// listDepartedIDs omits the nodes whose recovery is unfinished in state.
-func (s *silentNodes) listDepartedIDs(state *State) []transport.NodeID {
-	return slices.DeleteFunc(slices.Clone(s.listIDs()), func(id transport.NodeID) bool { return !state.HasDeparted(id) })
-}
-
 func (m *Manager) loadSilentNodes() error {
 	var ids []transport.NodeID
 	content, err := safefile.ReadBytes(m.config.FS, m.getPath(silentNodesFormat), silentNodesFormat)
