@@ -12,6 +12,8 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
+var errMissingStamp = errors.New("it has seen a part of this node's log that the local log lacks")
+
 // inspection describes the node at an address.
 type inspection struct {
 	node Node
@@ -103,8 +105,34 @@ func (m *Manager) checkNotInCopy(ctx context.Context, state *State, address stri
 	if err == nil && peer.state != nil && !peer.isAtRecordedAddress() && self.isGivenUpBy(peer) && self.mayBeOriginalOf(peer) {
 		err = errors.New("it was recovered at a new address, which it has not recorded yet")
 	}
+	if err == nil {
+		err = m.checkSurvivorStamp(ctx, self, peer)
+	}
 	if err != nil {
 		return newCopyError(address, err)
+	}
+	return nil
+}
+
+// checkSurvivorStamp returns an error if one of self and peer has given up the other, has a new address, and lacks
+// a stamp that the other has witnessed. Within one incarnation, its ban would retire the other without that check.
+func (m *Manager) checkSurvivorStamp(ctx context.Context, self, peer inspection) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	switch {
+	// Only the ban shows an unfinished recovery.
+	case m.isDetached() && (m.host.IsBanned(peer.node.ID) || peer.state != nil && peer.isLostTo(self)):
+		stamp, err := m.host.FetchWitnessedStamp(ctx, peer.node.ID, peer.address)
+		if err == nil && !m.host.GetWitness().ContainsStamp(stamp) {
+			return errMissingStamp
+		}
+		return err
+	case peer.state != nil && self.isGivenUpBy(peer) && !self.state.hasRecordedAddress(peer.node):
+		evidence, err := m.findMissingStamp(ctx, peer.node, peer.address)
+		if evidence != "" {
+			return errors.New(evidence)
+		}
+		return err
 	}
 	return nil
 }

@@ -137,8 +137,8 @@ func (m *Manager) listMemberAddresses() (addresses []string) {
 
 // discoverNodes contacts addresses in parallel, and learns from the responses.
 func (m *Manager) discoverNodes(ctx context.Context, addresses []string) map[string]*peerpb.DiscoverResponse {
-	// discoverNode has up to four steps, which each take up to callTimeout.
-	responses, err := callInParallel(ctx, 4*callTimeout, addresses, m.discoverNode)
+	// discoverNode has up to five steps, which each take up to callTimeout.
+	responses, err := callInParallel(ctx, 5*callTimeout, addresses, m.discoverNode)
 	if err != nil {
 		m.config.Logger.Log(ctx, m.getDiscoveryLogLevel(), "a peer address did not answer", "error", err)
 	}

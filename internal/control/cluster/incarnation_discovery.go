@@ -180,16 +180,25 @@ func (m *Manager) findOriginal(ctx context.Context, state *State, moved Node) (e
 	if original == nil || moved.PeerAddress == "" || moved.PeerAddress == original.PeerAddress {
 		return "", nil
 	}
-	if stamp := m.host.GetWitness().GetWitnessedStamp(uint64(moved.ID)); stamp != (lineage.Stamp{}) {
-		var response *peerpb.DiscoverResponse
-		response, err = m.getAnonymousClient(moved.PeerAddress).Discover(ctx,
-			&peerpb.DiscoverRequest{WitnessedEpoch: stamp.Epoch, WitnessedCounter: stamp.Counter})
-		if response.GetLacksWitnessedStamp() && transport.NodeID(response.GetNode().GetId()) == moved.ID {
-			return fmt.Sprintf("node %s at %s lacks part of its log that this node has seen", moved.Name, moved.PeerAddress), nil
-		}
+	if evidence, err = m.findMissingStamp(ctx, moved, moved.PeerAddress); evidence != "" {
+		return evidence, nil
 	}
 	if original.PeerAddress != "" && m.config.Transport.ProbeAddress(ctx, original.ID, original.PeerAddress).HasProcess() {
 		return fmt.Sprintf("node %s is at %s, and a process remains at %s", moved.Name, moved.PeerAddress, original.PeerAddress), nil
+	}
+	return "", err
+}
+
+// findMissingStamp returns evidence that the log of node, at address, lacks the stamp that this node has witnessed.
+func (m *Manager) findMissingStamp(ctx context.Context, node Node, address string) (evidence string, err error) {
+	stamp := m.host.GetWitness().GetWitnessedStamp(uint64(node.ID))
+	if stamp == (lineage.Stamp{}) {
+		return "", nil
+	}
+	response, err := m.getAnonymousClient(address).Discover(ctx,
+		&peerpb.DiscoverRequest{WitnessedEpoch: stamp.Epoch, WitnessedCounter: stamp.Counter})
+	if response.GetLacksWitnessedStamp() && transport.NodeID(response.GetNode().GetId()) == node.ID {
+		return fmt.Sprintf("node %s at %s lacks part of its log that this node has seen", node.Name, address), nil
 	}
 	return "", err
 }

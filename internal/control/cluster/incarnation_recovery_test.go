@@ -125,3 +125,16 @@ func TestNodeThatEntersAnIncarnationNeverListsItsFormerAddresses(t *testing.T) {
 		require.Equal(t, unmoved.PeerAddress, node.config.Transport.GetAddress(unmoved.ID))
 	})
 }
+
+func TestFetchingAStampDoesNotCountAsAnAcceptedStream(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 2).start()
+		caller, recipient := c.nodes[0], c.nodes[1]
+		_, err := caller.host.FetchWitnessedStamp(c.newContext(), recipient.self.ID, recipient.self.PeerAddress)
+		require.NoError(t, err)
+		require.False(t, recipient.host.HasAcceptedStream(caller.self.ID))
+		c.addNode()
+		c.initialize().waitUntil(func(t *assert.CollectT) { require.True(t, recipient.host.HasAcceptedStream(caller.self.ID)) })
+	})
+}

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -48,7 +47,7 @@ func (m *Manager) retireOutdatedLostNode(ctx context.Context, address string, or
 		return newCopyError(address, err)
 	}
 	if _, isOriginal := originalIDs.Load(peer.node.ID); isOriginal {
-		return newCopyError(address, errors.New("it has seen a part of this node's log that the local log lacks"))
+		return newCopyError(address, errMissingStamp)
 	}
 	stamp, err := m.host.FetchWitnessedStamp(ctx, peer.node.ID, address)
 	switch {

@@ -26,6 +26,8 @@ type inboundStream struct {
 	abort      func()
 	// hasNewFrame is cleared by peer.checkCalls.
 	hasNewFrame atomic.Bool
+	// wasIdentified is set by the first stream that is not anonymous.
+	wasIdentified atomic.Bool
 }
 
 func (s *inboundStream) replaceStream(abort func()) (generation uint64) {
@@ -52,6 +54,9 @@ func (h *Host) serveMessageStream(_ context.Context, sender transport.NodeID, st
 func (h *Host) receiveMessages(sender transport.NodeID, stream *transport.Stream) error {
 	defer context.AfterFunc(h.ctx, stream.Close)()
 	inbound := h.peers.getInbound(sender)
+	if !stream.IsAnonymous() {
+		inbound.wasIdentified.Store(true)
+	}
 	generation := inbound.replaceStream(stream.Close)
 	reply := handshake{h.log.GetWitnessedStamp(uint64(sender)), h.log.GetLastEntries()}
 	err := stream.Send(nil, reply.encode())

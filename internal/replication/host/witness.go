@@ -8,10 +8,7 @@ import (
 // GetWitness returns the Raft log as the witness of the data directory's other parts.
 func (h *Host) GetWitness() lineage.Witness { return h.log }
 
-// HasAcceptedStream reports whether node has opened a message stream to this process.
+// HasAcceptedStream reports whether node has opened a message stream to this process, other than by FetchWitnessedStamp.
 func (h *Host) HasAcceptedStream(node transport.NodeID) bool {
-	inbound := h.peers.getInbound(node)
-	inbound.mutex.Lock()
-	defer inbound.mutex.Unlock()
-	return inbound.generation > 0
+	return h.peers.getInbound(node).wasIdentified.Load()
 }

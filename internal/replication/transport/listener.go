@@ -144,6 +144,8 @@ func (t *Transport) serveStream(base *socket, timeout *time.Timer) error {
 		defer stream.WaitUntilDrained()
 		return errors.Join(refusal, stream.Send(nil, []byte(refusal.Error())))
 	}
+	caller, _ := decodeIdentity(header) // checkIdentity has verified it.
+	stream.isAnonymous = caller.clusterID == 0 && caller.senderAddress == ""
 	timeout.Stop()
 	if err := stream.Send(nil, nil); err != nil {
 		return err

@@ -56,7 +56,12 @@ type Stream struct {
 	// stream is shared.
 	budgets *backlogBudgets
 	frames  *frameClock
+	// isAnonymous is set before the stream is shared.
+	isAnonymous bool
 }
+
+// IsAnonymous reports whether the peer opened s with OpenAnonymousStream.
+func (s *Stream) IsAnonymous() bool { return s.isAnonymous }
 
 // StreamHandler serves a Stream, which is closed when it returns or ctx ends.
 type StreamHandler func(ctx context.Context, sender NodeID, stream *Stream) error
