@@ -191,6 +191,9 @@ func (m *Manager) discoverNode(ctx context.Context, address string) (response *p
 	case peer.clusterID != 0 && peer.clusterID != state.ClusterID:
 		return nil, fmt.Errorf("%s belongs to cluster %016x, and this node belongs to cluster %016x",
 			address, peer.clusterID, state.ClusterID)
+	// Such a node is about to stop. It is no survivor, and the addresses that it knows may be those of originals.
+	case peer.state != nil && peer.state.HasDeparted(peer.node.ID) && slices.Contains(peer.state.LostNodes, peer.node.ID):
+		return nil, fmt.Errorf("%s is a lost node that is setting its data aside", address)
 	case peer.state != nil && peer.state.getIncarnationID() != state.getIncarnationID():
 		return nil, m.discoverOtherIncarnation(ctx, state, address, peer)
 	}

@@ -136,7 +136,7 @@ func (m *Manager) checkMayFollow(ctx context.Context, state *State, peer inspect
 	isSurvivorExpected, isDescendant := isLost && state.expectsNode(peer.node), next.descendsFrom(state)
 	switch {
 	// No other process runs as such a survivor in this incarnation, so it is no copy of one.
-	case isLost && isSeed && state.hasKeptAddress(peer):
+	case isLost && isSeed && state.hasKeptAddress(peer) && next.FindNode(peer.node.ID) != nil:
 		return nil
 	case !isDescendant && !isLost:
 		return fmt.Errorf("it is in incarnation %016x, and this node is in %016x",

@@ -138,3 +138,23 @@ func TestFetchingAStampDoesNotCountAsAnAcceptedStream(t *testing.T) {
 		c.initialize().waitUntil(func(t *assert.CollectT) { require.True(t, recipient.host.HasAcceptedStream(caller.self.ID)) })
 	})
 }
+
+func TestOriginalIgnoresAPeerThatIsSettingItsDataAside(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, statemachine.Version4)
+		c.crashAll()
+		retired, original := c.nodes[1].start(), c.nodes[2]
+		recovered := retired.newIncarnationState().Clone()
+		recovered.recordRecovery([]transport.NodeID{retired.self.ID, original.self.ID}, nil)
+		encoded, err := encodeState(recovered)
+		require.NoError(t, err)
+		require.NoError(t, retired.adoptState(encoded))
+		original.join = []string{retired.self.PeerAddress}
+		_, err = original.start().discoverNode(c.newContext(), retired.self.PeerAddress)
+		require.Empty(t, original.failures)
+		require.ErrorContains(t, err, "is a lost node")
+		require.ErrorContains(t, original.inspectMovedSurvivors(original.join), "it has left its cluster")
+		require.Empty(t, original.failures)
+	})
+}
