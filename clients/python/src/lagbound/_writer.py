@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from itertools import chain, islice
 from typing import Any
 
+from lagbound._call_start import Instant, read_clocks
 from lagbound._errors import (
     InvalidArgumentError,
     LagboundError,
@@ -25,7 +26,7 @@ MAX_BATCH_SIZE = 1000
 _MAX_BATCH_BYTES = 2 << 20
 _MAX_CONCURRENCY = 4
 # The cluster keeps an idempotency key for this long beyond the 10 minutes in which a call may be
-# repeated, so no retry outlives its key.
+# repeated, so no request of a repeat outlives its key.
 _MAX_WRITE_TIMEOUT = 300.0
 
 
@@ -56,6 +57,7 @@ class Writer:
         key = idempotency_key or secrets.token_hex(16)
         self._key = hashlib.sha256(key.encode()).hexdigest()
         self._is_repeatable = bool(idempotency_key)
+        self._start = read_clocks()
         self._prefix = b'{"elastic":true,"operations":[' if elastic else b'{"operations":['
         self._results: list[WriteResult] = []
         self._errors_by_id: dict[str, LagboundError] = {}
@@ -144,12 +146,21 @@ class Writer:
 
     def _send_entries(self, key: str, entries: list[_Entry]) -> None:
         """A retry resends every operation of an id, since the cluster counts their positions."""
-        timeout = min(self._transport.timeouts.total, _MAX_WRITE_TIMEOUT)
+        now = read_clocks()
+        # Any call with the caller's key may be a repeat, so its requests share one limit.
+        start = self._start if self._is_repeatable else now
+        elapsed = max(now.monotonic - start.monotonic, now.wall - start.wall)
+        if elapsed >= _MAX_WRITE_TIMEOUT:
+            for entry in entries:
+                entry.result.error = InvalidArgumentError(
+                    f"not sent, because a write with idempotency_key has lasted {elapsed:.0f} s, "
+                    f"expected under {_MAX_WRITE_TIMEOUT:.0f} s: use several calls and keys"
+                )
+            return
+        timeout = min(self._transport.timeouts.total, _MAX_WRITE_TIMEOUT - elapsed)
         schedule = RetrySchedule(self._transport, timeout)
         for attempt_timeout in schedule:
-            request_error = self._attempt_entries(
-                key, entries, attempt_timeout, schedule.started_at
-            )
+            request_error = self._attempt_entries(key, entries, attempt_timeout, start)
             first_errors: dict[str, LagboundError] = {}
             for entry in entries:
                 if entry.result.error is not None:
@@ -164,7 +175,7 @@ class Writer:
         self._fatal_error = self._fatal_error or request_error
 
     def _attempt_entries(
-        self, key: str, entries: list[_Entry], timeout: float, started_at: float
+        self, key: str, entries: list[_Entry], timeout: float, start: Instant
     ) -> LagboundError | None:
         """Record one attempt in `entries`, and return its error if the whole request failed."""
         body = self._prefix + b",".join([entry.encoded for entry in entries]) + b"]}"
@@ -177,7 +188,8 @@ class Writer:
                 Policy.IDEMPOTENT,
                 timeout,
                 {"Idempotency-Key": key},
-                started_at=started_at,
+                started_at=start.monotonic,
+                write_start=start,
             ).get("results", [])
             if len(outcomes) != len(entries):
                 raise OutcomeUnknownError(f"{len(outcomes)} results for {len(entries)} operations")
