@@ -7,6 +7,9 @@ and stayed unready. It logged that its `--join` names a node outside the invitin
 
 **Cause.** An emptied node accepts the invitation of a moved survivor only if the recovery called it without an answer, or its retired metadata lists it as lost. Neither holds here.
 
-**Why it stays.** No fix was tried. That rule keeps a damaged original from joining a recovered copy, which `TestEmptiedOriginalRefusesTheInvitationOfARecoveredCopy` requires. Nothing is lost or answered wrongly.
+**Why it stays.** That rule keeps a damaged original from joining a recovered copy, which `TestEmptiedOriginalRefusesTheInvitationOfARecoveredCopy` requires. Nothing is lost or answered wrongly.
 
 **Test.** `h108_damaged_lost_node_refuses_late_join.py` is expected to fail.
+
+**Attempt in commit fb080b87.** An emptied node accepted any inviter that sought lost nodes at its address, which fixed this case unless the survivor was copied. It then equals W39.
+But a damaged original joined a replacement in a recovered copy ([W76](bug-W76-emptied-original-joins-replacement-in-copy.md)). [That rule](lost-nodes-and-copies.md) caused five new bugs, and was undone.

@@ -20,17 +20,16 @@ which is the whole data log if no write had a key. Damage in them fails the star
 [H58](bug-H58-only-copy-without-metadata.md) covered only `--replicas 1`. That file now exists whenever the metadata names the node as a shard's only voter.
 `TestOnlyVoterWithoutMetadataIsSetAsideOnlyAfterItsRepair` failed without it. The cost is one `stat` per version of the metadata.
 
+**The only voter on an outdated disk.** If it returned to a copy while a replacement was a learner, that learner's handshake gave `ErrStaleDisk`, and the node set aside the only copy.
+Its outdated metadata is the same whether or not the learners have become voters since. It now inspects the peers that it knows, and exits if the newest metadata names it as a shard's only voter.
+`TestStaleSoleVoterIsSetAsideOnlyAfterItsRepair` failed without that, for a copy from before and from after the recovery. The cost is one call per peer, with a timeout of 1 s, before an outdated disk is set aside.
+
 ## Open
 
 **Older saved results of 0.3.0 that no frame reveals.** If the cleaner has deleted the frames of all missing results, the node opens, and a retry applies again.
 `test/knownbugs/scripts/k12_mixed_files_of_old_release.py` shows it with `--change-retention 1s`, and no idempotency key on any later write.
 By reasoning, the same holds for results that came only from a snapshot. Such a store has the content of an intact one whose writes had no keys,
 so no check of it can tell them apart. Refusing every unknown key for 10 minutes after an upgrade would stop all keyed writes.
-
-**The only voter on an outdated disk.** If it returns to a copy while a replacement is a learner, that learner's handshake gives `ErrStaleDisk`,
-and the node sets aside the only copy. Reads get HTTP 503, and the data stays in `retired-*`.
-`test/knownbugs/scripts/k12_stale_sole_voter_is_set_aside.py` shows it. No fix was built. The outdated metadata is the same whether or not
-the learners have become voters since. Exiting in both cases would end the automatic repair in the second, so the handshake must carry the voters.
 
 ## Not reproduced
 

@@ -18,3 +18,6 @@ is older. It ignores the invitation, and logs a warning.
 and messages equal those of L74, so one of the two must fail. L74 follows the documented recovery, whereas the documents tell operators to keep the cluster
 out of a copy's `--join`. Here the data also stays in `retired-*`. Originals that restarted before the recovery could be recognized by its time, which the metadata does not record.
 Originals whose own `--join` names the copy act as in [L66](bug-L66-recovered-copy-retires-original.md).
+
+**Attempt in commit fb080b87.** A survivor on a copied directory invited only at the addresses that its `--join` had during `recover`. That protected restarted originals,
+but lost nodes kept serving once that `--join` changed ([W65](bug-W65-lost-nodes-serve-after-join-changes.md)). [That rule](lost-nodes-and-copies.md) caused five new bugs, and was undone.

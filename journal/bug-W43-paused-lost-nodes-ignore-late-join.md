@@ -12,3 +12,6 @@ If those were paused meanwhile, all disks, flags and messages are the same as he
 Accepting the invitation was the behavior before the fix of L75, and made healthy originals set their data aside. Ignoring it destroys nothing.
 
 **Test.** `w43_paused_lost_nodes_ignore_late_join.py` is expected to fail.
+
+**Attempt in commit fb080b87.** The invitation of a survivor whose directory was not copied was always accepted. That fixed this case. After a move by copying, which equals L75,
+even restarted lost nodes then kept serving. [That rule](lost-nodes-and-copies.md) caused five new bugs, and was undone.

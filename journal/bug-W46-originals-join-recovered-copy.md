@@ -13,4 +13,4 @@ Each case showed in 2 of 2 runs. Before that fix, only n1 set its data aside, an
 
 **Fix.** The fix of H107 was reverted. H107 only leaves nodes unready until a `--join` is corrected.
 
-**Test.** None of its own. `h107_lost_node_awaits_uninvited_node.py` fails the test run if n1 prefers the invitation again.
+**Test.** `TestEmptiedOriginalPrefersItsClusterToARecoveredCopy` failed in 2 of 2 runs with the reverted change applied to commit fb080b87.

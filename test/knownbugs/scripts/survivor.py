@@ -18,8 +18,8 @@ def start_node_at(cluster: Cluster, index: int, name: str, directory_name: str, 
         cluster.processes[index] = subprocess.Popen(arguments, stdout=log, stderr=log)
 
 
-def start_survivor(cluster: Cluster, join_indexes: list[int]) -> None:
-    start_node_at(cluster, SURVIVOR_INDEX, "n0", "n0", join_indexes)
+def start_survivor(cluster: Cluster, join_indexes: list[int], directory_name: str = "n0") -> None:
+    start_node_at(cluster, SURVIVOR_INDEX, "n0", directory_name, join_indexes)
     assert wait_until(lambda: "nodes" in cluster.get_status(SURVIVOR_INDEX), 60), "n0 does not answer"
 
 
