@@ -23,6 +23,7 @@ which is the whole data log if no write had a key. Damage in them fails the star
 **The only voter on an outdated disk.** If it returned to a copy while a replacement was a learner, that learner's handshake gave `ErrStaleDisk`, and the node set aside the only copy.
 Its outdated metadata is the same whether or not the learners have become voters since. It now inspects the peers that it knows, and exits if the newest metadata names it as a shard's only voter.
 `TestStaleSoleVoterIsSetAsideOnlyAfterItsRepair` failed without that, for a copy from before and from after the recovery. The cost is one call per peer, with a timeout of 1 s, before an outdated disk is set aside.
+By reasoning, a repaired node also exits if no peer that answers has recorded the repair yet. A later start sets its data aside.
 
 ## Open
 
