@@ -9,7 +9,10 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
+
+var errMissingStamp = errors.New("it has seen a part of this node's log that the local log lacks")
 
 // inspection describes the node at an address.
 type inspection struct {
@@ -19,11 +22,11 @@ type inspection struct {
 	state     *encodedState
 	// incarnationID is 0 if the node is in no cluster, or runs release 0.3.0 or 0.4.0.
 	incarnationID uint64
-	// address is where the node was reached, and seeds are its listRecoverySeeds.
+	// address is where the node was reached, and seeds are the addresses of its --join.
 	address string
 	seeds   []string
-	// isDetached and isCopied are the results of those methods of its Manager.
-	isDetached, isCopied bool
+	// silentIDs is the content of the node's silentNodes.
+	silentIDs []transport.NodeID
 }
 
 // isAtRecordedAddress reports whether the node's own state lists it at its address.
@@ -43,7 +46,7 @@ func (m *Manager) inspectAddressSince(ctx context.Context, address string, state
 	response, err := m.getAnonymousClient(address).Discover(ctx, &peerpb.DiscoverRequest{StateVersion: stateVersion})
 	result := inspection{
 		node: newNode(response.GetNode()), clusterID: response.GetClusterId(), address: address, seeds: response.GetPeerAddresses(),
-		isDetached: response.GetDetached(), isCopied: response.GetCopied(), incarnationID: response.GetIncarnationId(),
+		silentIDs: convertIDs[transport.NodeID](response.GetSilentNodes()), incarnationID: response.GetIncarnationId(),
 	}
 	if len(response.GetState()) > 0 {
 		result.state, err = decodeState(response.State)
@@ -97,8 +100,13 @@ func (m *Manager) checkNotInCopy(ctx context.Context, state *State, address stri
 	if err == nil && peer.isAtRecordedAddress() {
 		err = m.checkNotDuplicated(ctx, peer.state.State, m.config.Self)
 	}
+	// A recovered copy begins its incarnation only after its first election.
+	self := inspection{node: m.config.Self, state: &encodedState{State: state}}
+	if err == nil && peer.state != nil && !peer.isAtRecordedAddress() && self.isGivenUpBy(peer) && self.mayBeOriginalOf(peer) {
+		err = errors.New("it was recovered at a new address, which it has not recorded yet")
+	}
 	if err == nil {
-		err = m.checkNoDetachedSurvivor(state, peer)
+		err = m.checkSurvivorStamp(ctx, self, peer)
 	}
 	if err != nil {
 		return newCopyError(address, err)
@@ -106,20 +114,25 @@ func (m *Manager) checkNotInCopy(ctx context.Context, state *State, address stri
 	return nil
 }
 
-// checkNoDetachedSurvivor returns an error if one of this node and peer has given up the other, and has yet to begin
-// its incarnation. Within one incarnation, the ban would retire the other without any check for a copy.
-func (m *Manager) checkNoDetachedSurvivor(state *State, peer inspection) error {
-	self := inspection{node: m.config.Self, state: &encodedState{State: state}}
+// checkSurvivorStamp returns an error if one of self and peer has given up the other, has a new address, and lacks
+// a stamp that the other has witnessed. Within one incarnation, its ban would retire the other without that check.
+func (m *Manager) checkSurvivorStamp(ctx context.Context, self, peer inspection) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	switch {
 	// Only the ban shows an unfinished recovery.
-	isPeerLost := slices.Contains(state.LostNodes, peer.node.ID) || peer.state != nil && peer.isLostTo(self) ||
-		m.isCopied() && m.host.IsBanned(peer.node.ID)
-	if isPeerLost && m.isDetached() {
-		return errors.New("this node was recovered at a new address, and has no new incarnation yet")
-	}
-	// Release 0.4.0 does not report isDetached.
-	if peer.state != nil && self.isGivenUpBy(peer) &&
-		(peer.isDetached || !peer.isAtRecordedAddress() && self.mayBeOriginalOf(peer)) {
-		return errors.New("it was recovered at a new address, and has no new incarnation yet")
+	case m.isDetached() && (m.host.IsBanned(peer.node.ID) || peer.state != nil && peer.isLostTo(self)):
+		stamp, err := m.host.FetchWitnessedStamp(ctx, peer.node.ID, peer.address)
+		if err == nil && !m.host.GetWitness().ContainsStamp(stamp) {
+			return errMissingStamp
+		}
+		return err
+	case peer.state != nil && self.isGivenUpBy(peer) && !self.state.hasRecordedAddress(peer.node):
+		evidence, err := m.findMissingStamp(ctx, peer.node, peer.address)
+		if evidence != "" {
+			return errors.New(evidence)
+		}
+		return err
 	}
 	return nil
 }

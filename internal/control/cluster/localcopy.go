@@ -89,7 +89,7 @@ func ReadStoredState(fileSystem vfs.FS, directory string) (*State, error) {
 func (m *Manager) loadLocalCopy() (err error) {
 	local := &m.localCopy
 	local.changed.Store(new(make(chan struct{})))
-	if err := m.loadRecoveryAddresses(); err != nil {
+	if err := m.loadSilentNodes(); err != nil {
 		return err
 	}
 	local.file, local.loaded, err = readLocalCopy(m.config.FS, m.config.Directory)
@@ -201,6 +201,9 @@ func (m *Manager) adoptState(state *encodedState) error {
 	if err != nil {
 		local.isClosed = true
 		return m.fail(err)
+	}
+	if isNewIncarnation {
+		m.discardFormerAddressesLocked(state.State)
 	}
 	if previous == nil {
 		m.recordLeaderContact()

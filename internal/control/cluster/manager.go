@@ -79,8 +79,7 @@ type Config struct {
 	// GetState returns nil until then, and the node must refuse snapshots.
 	BootstrapShard func(id uint64, keyRange record.Range, initial membership.AppliedState) error
 	// OnFailure is called at most once, and must not wait for Close. The error
-	// matches ErrRetired, ErrDecommissioned
-	// or ErrJoinRefused. Any other error is an I/O error or a callback's.
+	// matches ErrRetired, ErrDecommissioned or ErrJoinRefused. Any other error is an I/O error or a callback's.
 	OnFailure func(error)
 	// ReplaceAfter is how long a node stays down before its replicas are
 	// re-created. 0 means 15 minutes.
@@ -102,12 +101,12 @@ type Manager struct {
 	// register is this node's replica of the metadata group, or nil.
 	register atomic.Pointer[register]
 	// registerChanged wakes runRegisterLoop.
-	registerChanged   chan struct{}
-	addresses         addressBook
-	publisher         publisher
-	recoveryAddresses recoveryAddresses
-	// resolvedSeeds holds the addresses of each name in Config.Join, or nil.
-	resolvedSeeds atomic.Pointer[map[string][]string]
+	registerChanged chan struct{}
+	addresses       addressBook
+	publisher       publisher
+	silentNodes     silentNodes
+	// resolvedSeeds holds the addresses of the names in Config.Join, or nil.
+	resolvedSeeds atomic.Pointer[[]string]
 	// formerAddresses is nil if this node never changed its peer address.
 	formerAddresses atomic.Pointer[formerAddresses]
 	// minPublicVersion makes GetPublicID skip the former incarnation while the first state of a new one is stored.
@@ -176,7 +175,7 @@ func (m *Manager) Start(host *host.Host) error {
 	m.isStarted.Store(true)
 	for _, loop := range []func(){
 		m.runRegisterLoop, m.runTargetLoop, m.runDiscoveryLoop, m.runDescriptorLoop, m.runPublishLoop, m.runControlLoop,
-		m.runReservationLoop, m.runLostNodeLoop,
+		m.runReservationLoop, m.runOutdatedLostNodeLoop,
 	} {
 		m.loops.Go(loop)
 	}

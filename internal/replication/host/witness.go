@@ -1,6 +1,14 @@
 package host
 
-import "github.com/lagbound/lagbound/internal/base/lineage"
+import (
+	"github.com/lagbound/lagbound/internal/base/lineage"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
 
 // GetWitness returns the Raft log as the witness of the data directory's other parts.
 func (h *Host) GetWitness() lineage.Witness { return h.log }
+
+// HasAcceptedStream reports whether node has opened a message stream to this process, other than by FetchWitnessedStamp.
+func (h *Host) HasAcceptedStream(node transport.NodeID) bool {
+	return h.peers.getInbound(node).wasIdentified.Load()
+}
