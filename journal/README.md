@@ -131,6 +131,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [A scrape under overload](scrape-under-overload.md)
 - [Two leads that did not reproduce: EIO in a compaction, and a stale schema](leads-result-compaction-and-stale-schema.md)
 - [What the fixes after 0.4.0 cost together](cost-of-fixes.md)
+- [Review of the changes to the fault tests](review-of-fault-tests.md)
 
 ## Bugs
 
@@ -215,8 +216,12 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L82: a long repeat of a Python write outlives its idempotency key](bug-L82-long-python-repeat-outlives-key.md)
 - [L88: import skipped the rows of a partition such as `C#/.NET`](bug-L88-partition-taken-for-hidden-directory.md)
 - [L89: one cell without digits hides a later header](bug-L89-repeated-header-hides-first.md)
-- [L90: a replacement node in a recovered copy made an original set its data aside](bug-L90-replacement-in-copy-retires-original.md)
+- [L90: a replacement node in a recovered copy makes an original set its data aside](bug-L90-replacement-in-copy-retires-original.md)
+- [L91: a recovered copy that joins only itself retires its originals](bug-L91-slow-copy-retires-originals.md)
 - [L93: the Python client drops attributes of a dataclass that 0.4.0 stored](bug-L93-python-drops-dataclass-attributes.md)
+- [L95: a recovered copy retires its originals even after its repair](bug-L95-repaired-copy-retires-originals.md)
+- [L96: a second recovery of a copy retires the originals of the first](bug-L96-second-recovery-retires-paused-originals.md)
+- [L97: a node that was setting its data aside made its peers do so without any check](bug-L97-retired-node-counts-as-survivor.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
@@ -273,12 +278,15 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W62: the Python client rounded a UTC offset](bug-W62-python-rounds-utc-offset.md)
 - [W63: import changed fastparquet's partition values](bug-W63-fastparquet-partition-is-unescaped.md)
 - [W64: a numeric or boolean partition becomes a string in the payload](bug-W64-numeric-partition-becomes-string.md)
+- [W65: lost nodes keep serving after a copied survivor's `--join` changes](bug-W65-lost-nodes-serve-after-join-changes.md)
+- [W66: lost nodes serve beside a moved survivor that has no leader](bug-W66-lost-nodes-ignore-leaderless-moved-survivor.md)
 - [W67: distances that float32 cannot tell apart gave wrong results, even with `exact`](bug-W67-distances-beyond-float32.md)
 - [W68: under `cosine`, a price in one dimension and an unrelated query gave a recall of 0.5 to 0.8](bug-W68-cosine-with-price.md)
 - [W69: a search of a small index missed a record by its own embedding](bug-W69-small-index-misses-outlier.md)
 - [W70: queries with a few dominant components had a recall of 0.84 to 0.90](bug-W70-dominant-components-with-plain-codes.md)
 - [W71: the Python client ignores an enumeration member's value](bug-W71-python-ignores-enum-value.md)
 - [W73: a Hive partition stays escaped for a file of fastparquet](bug-W73-escaped-partition-stays-escaped.md)
+- [W76: an emptied original accepts the invitation of a replacement in a recovered copy](bug-W76-emptied-original-joins-replacement-in-copy.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
 - [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)
@@ -423,6 +431,13 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H108: a damaged lost node does not join a moved survivor whose `--join` gained it only after `recover`](bug-H108-damaged-lost-node-refuses-late-join.md)
 - [H112: Python's `create_purge` waits for an endpoint that it cannot connect to](bug-H112-python-purge-awaits-silent-endpoint.md)
 - [H113: on slow disks, `import --mode patch` never passed an absent id](bug-H113-patch-import-stops-on-slow-disks.md)
+- [H114: after `recover`, a restore with an expiry schedule cannot finish](bug-H114-restore-with-expiry-awaits-lost-nodes.md)
+- [H115: `decommission` of a node with a hung disk does not return](bug-H115-decommission-awaits-hung-disk.md)
+- [H116: a hung disk blocks the decommission of another node](bug-H116-hung-disk-blocks-other-decommission.md)
+- [H123: a node that sends slowly stops a shard when it regains the leadership (open)](bug-H123-slow-leader-keeps-leadership.md)
+- [H124: a leader that receives slowly keeps its leadership (open)](bug-H124-slowly-receiving-leader-stays.md)
+- [H125: a paused leader is not replaced while its socket buffers drain (open)](bug-H125-paused-leader-counts-as-running.md)
+- [H126: a leader of an earlier release never promotes a slow learner under writes (open)](bug-H126-old-leader-never-promotes-slow-learner.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
@@ -484,6 +499,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R60: nodes of earlier releases ignored new fields of `Init`](bug-R60-init-fields-ignored.md)
 - [R61: two long strings in nested JSON arrays failed a whole HTTP batch](bug-R61-array-element-counted-as-key.md)
 - [R66: the Python client retries on idle connections that a firewall has dropped](bug-R66-python-retries-on-dropped-connections.md)
+- [R67: `purge cancel` times out at an endpoint that is cut off](bug-R67-cancel-times-out-at-isolated-endpoint.md)
+- [R68: a restore of many lists is refused by an almost empty cluster](bug-R68-restore-of-lists-is-refused.md)
 - [R69: import ignores pandas' Arrow types of a partition](bug-R69-arrow-text-partition-is-rejected.md)
 - [R71: writes of repeated long keywords were refused although the index kept up](bug-R71-cheap-work-is-refused.md)
 - [R76: the Python client refused a dictionary whose key shadows `items`](bug-R76-python-refuses-key-named-items.md)
@@ -526,6 +543,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [T7: the simulation's commit check skipped a leader, and failed a correct run](bug-T7-commit-check-skipped-a-leader.md)
 - [T8: three tests failed without a fault of the product](bug-T8-three-intermittent-tests.md)
 - [T9: release 0.4.0 passed the seeded test of workload changes](bug-T9-lag-test-passes-old-release.md)
+- [T10: a create is refused although `status` reports room (open)](bug-T10-create-refused-below-capacity.md)
 - [T12: a test filled an index before a dropped one had freed its memory](bug-T12-test-races-with-index-drop.md)
 - [Lead: an empty or null feed cursor silently started at the present](bug-lead-empty-feed-cursor.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)

@@ -9,3 +9,6 @@
 **Fix.** It writes until the new field holds three quarters as many records as the dropped one did. It required no minimum before.
 
 **Cost.** None.
+
+**A second test.** `TestWitnessIsFencedAfterEveryReplicaHasMovedAndRestarted` failed once at a load average above 200, with an empty state machine.
+A fenced replica applies nothing more, so a value can be only in its log. The test now looks in both.

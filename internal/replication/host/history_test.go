@@ -1,6 +1,8 @@
 package host
 
 import (
+	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,7 +31,15 @@ func (c *cluster) requireWitnessKeepsItsData() {
 		return g.GetStatus().IsFenced || g.isRemoved.Load() || p.installCount.Load() > 0
 	})
 	require.True(c.t, g.GetStatus().IsFenced)
-	require.Contains(c.t, p.getMachine().getData().Values, "majority")
+	// A replica can be fenced before it has applied its log again.
+	values := slices.Clone(p.getMachine().getData().Values)
+	base, last := g.log.GetBounds()
+	for index := base.Index + 1; index <= last.Index; index++ {
+		entries, err := g.log.Entries(index, index+1, math.MaxUint64)
+		require.NoError(c.t, err)
+		values = append(values, string(entries[0].GetData()))
+	}
+	require.Contains(c.t, values, "majority")
 }
 
 func TestWitnessIsFencedAfterTheLogIsTruncated(t *testing.T) {
