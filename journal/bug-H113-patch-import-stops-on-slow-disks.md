@@ -17,5 +17,5 @@ with syncs of 400 ms, and with 900 ms and `--payload-columns`.
 **Cost.** A hedged request with a failed operation returns once its hedge does, after at most three times the duration of its first attempt.
 That delay was not measured.
 
-**What remains.** A model tester of the fix saw the import stop in 4 of 4 first runs with syncs of 1.5 s, and in 1 of 4 resumed ones. The cause is not traced.
+**What remains.** A model tester of the fix saw the import stop in 4 of 4 first runs with syncs of 1.5 s, and in 1 of 4 resumed ones. It also stops with one endpoint. The cause is not traced.
 `h113_patch_import_stops_on_slow_disks.py` is expected to fail.

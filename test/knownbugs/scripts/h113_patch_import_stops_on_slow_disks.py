@@ -1,6 +1,6 @@
 """While each sync takes 1.5 s, `import --mode patch` stops with OUTCOME_UNKNOWN at a row for an absent id.
 
---control passes one endpoint instead of three, so that no write is hedged."""
+--control delays each sync by 400 ms."""
 
 import json
 import subprocess
@@ -12,7 +12,7 @@ from pathlib import Path
 from cluster import BASE_PORT, Cluster
 from support import exit_with_verdict, write_all
 
-SYNC_DELAY = "1500ms"
+SYNC_DELAY = "400ms" if "--control" in sys.argv else "1500ms"
 
 
 def delay_syncs(process_id: int, stack: ExitStack) -> None:
@@ -33,7 +33,7 @@ if __name__ == "__main__":
         print(f"an HTTP patch got NOT_FOUND in {time.monotonic() - start:.1f} s")
         path = Path(cluster.directory) / "prices.csv"
         path.write_text("id,price\nabsent,1\n" + "".join(f"a,{price}\n" for price in range(1, 1001)))
-        endpoints = ",".join(cluster.get_address(index, 1) for index in range(1 if "--control" in sys.argv else 3))
+        endpoints = ",".join(cluster.get_address(index, 1) for index in range(3))
         command = [cluster.binary, "import", str(path), "--mode", "patch", "--resume", "--json", "--timeout", "50s"]
         command += ["--checkpoint", f"{path}.checkpoint", "--endpoints", endpoints]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
