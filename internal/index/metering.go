@@ -21,7 +21,10 @@ const (
 
 // GetWorkRates returns the measured rate of each kind of work. Any goroutine may call it.
 func (x *Index) GetWorkRates() admission.WorkRates {
-	return x.meters.GetRates().LimitGraphRate(x.distanceSampler.meter.GetRate())
+	// The cost of an insert rises with the share of tombstones, up to about twice.
+	stats := x.graph.GetStats()
+	tombstoneShare := float64(stats.TombstoneCount) / float64(max(1, stats.TombstoneCount+stats.LiveCount))
+	return x.meters.GetRates().LimitGraphRate(x.distanceSampler.meter.GetRate() / (1 + tombstoneShare))
 }
 
 // HasCostlyKeywords reports whether a write may have to remove a keyword so long that its weight understates that.

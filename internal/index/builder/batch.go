@@ -102,6 +102,15 @@ func (b *batch) addLogged(change *store.Change, hints *hintReader) {
 	})
 }
 
+func (b *batch) countEmbeddings() (count int) {
+	for i := range b.changes {
+		if len(b.changes[i].Embedding) > 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // hasRoom reports whether the batch is below numerator/denominator of limits.
 func (b *batch) hasRoom(limits batchLimits, numerator, denominator int) bool {
 	return len(b.changes)*denominator < limits.changeCount*numerator && len(b.arena)*denominator < limits.byteCount*numerator

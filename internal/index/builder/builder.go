@@ -163,10 +163,13 @@ func (b *Builder) GetRestoreStats() index.Stats {
 // GetDrainRate returns the admission weight per second that the builder can index.
 func (b *Builder) GetDrainRate() float64 { return b.meter.GetRate() }
 
-// GetWorkRates returns the index's rates, which are zero until it is loaded.
+// GetWorkRates returns the index's rates, which are zero until it is loaded. That of graph work includes the sweep
+// that each insert must pay for.
 func (b *Builder) GetWorkRates() admission.WorkRates {
 	if current := b.run.Load(); current != nil {
-		return current.index.GetWorkRates()
+		rates := current.index.GetWorkRates()
+		rates[admission.GraphWork] /= 1 + current.getSweepPace(current.index.GetStats()).timeRatio
+		return rates
 	}
 	return admission.WorkRates{}
 }

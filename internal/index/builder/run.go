@@ -195,7 +195,11 @@ func (r *run) advance() (hasMoreWork bool, err error) {
 	if err := errors.Join(r.suspendBackfillIfFull(), r.updateCatchUp(isBacklogged)); err != nil {
 		return false, err
 	}
-	hasSwept := r.advanceSweep(time.Since(start), isBacklogged || r.catchUp.isActive)
+	embeddingCount := 0
+	if weight > 0 {
+		embeddingCount = r.batch.countEmbeddings()
+	}
+	hasSwept := r.advanceSweep(time.Since(start), embeddingCount, isBacklogged || r.catchUp.isActive)
 	if weight > 0 {
 		// A sweep slows intake only when changes are waiting for it.
 		busy := time.Since(start)

@@ -62,19 +62,21 @@ func (s *sweepSchedule) recordSlice(start, end time.Time) {
 
 // advanceSweep runs one slice of the sweep if one is due. Under a backlog the
 // slice lasts as long as the batch before it did, so both make progress.
-// Otherwise a waiting reader ends it.
-func (r *run) advanceSweep(batchTime time.Duration, isBacklogged bool) (hasWorked bool) {
+// Otherwise a waiting reader ends it, but not before the time that the batch's embeddings require.
+func (r *run) advanceSweep(batchTime time.Duration, embeddingCount int, isBacklogged bool) (hasWorked bool) {
 	start := time.Now()
 	r.sweep.lastSlice = 0
 	stats := r.index.GetStats()
-	if !r.sweep.isDue(start, stats) || r.sweep.canWait(start, stats, isBacklogged) {
+	requiredSlice := r.getSweepPace(stats).computeSlice(embeddingCount)
+	if !r.sweep.isDue(start, stats) || requiredSlice == 0 && r.sweep.canWait(start, stats, isBacklogged) {
 		return false
 	}
 	slice := 5 * minSweepSlice
 	if isBacklogged {
 		slice = min(max(batchTime, minSweepSlice), maxSweepSlice)
 	}
-	if r.index.ReclaimUntil(slice, func() bool { return !isBacklogged && len(r.builder.urgent) > 0 }) {
+	shouldStop := func() bool { return !isBacklogged && len(r.builder.urgent) > 0 && time.Since(start) >= requiredSlice }
+	if r.index.ReclaimUntil(max(slice, requiredSlice), shouldStop) {
 		r.sweep.lastDone = time.Now()
 	}
 	failpoint.Reach("builder/after-repair")

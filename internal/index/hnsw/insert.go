@@ -232,6 +232,8 @@ func (w *worker) insertGroup(slots []uint32, hints []Hint, start, windowSize int
 	for i := range linkers {
 		linkers[i].prepareLink(slots[start+i], admitLive, slots[max(0, start+i-windowSize):start+i])
 		linkers[i].prefixLength = w.prefix.getLength()
+		linkers[i].applyInsertLimits()
+		w.visitBudget.addInsert()
 		if hints != nil {
 			linkers[i].applyHint(hints[start+i])
 		}

@@ -11,6 +11,8 @@ const (
 	// maxLinkVisits bounds that search in a region that is mostly tombstones.
 	// A slot gets this many visits for each of its layers.
 	maxLinkVisits = 4000
+	// maxInsertTombstoneExpansions keeps a search among tombstones within about twice the cost of one without.
+	maxInsertTombstoneExpansions = constructionWidth
 	// groupSize is the number of searches that a worker interleaves.
 	groupSize = 8
 )
@@ -22,17 +24,37 @@ type linker struct {
 	hintBuffer edgeBuffer
 	// isHintFinal says that hintSeeds are the neighbors on layer 0.
 	isHintFinal bool
+	// isInsert is false for the searches of a sweep or a load, whose cost is not limited.
+	isInsert bool
 }
 
 // prepareLink starts the search for the neighbors of slot on its layers.
 func (l *linker) prepareLink(slot uint32, admission admission, baseSeeds []uint32) {
 	level := l.graph.edges.getLevel(slot)
-	l.isHintFinal = false
+	l.isHintFinal, l.isInsert = false, false
 	l.begin(searchPlan{
 		source: slot, targetLayer: level, upperWidth: upperBeamWidth, width: constructionWidth,
 		admission: admission, remainingVisits: maxLinkVisits * (level + 1), baseSeeds: baseSeeds,
 		prefixLength: l.graph.codes.GetCodeLength(),
 	})
+}
+
+// applyInsertLimits limits the cost of the prepared search.
+func (l *linker) applyInsertLimits() {
+	l.isInsert, l.visitCount, l.maxTombstoneExpansions = true, 0, maxInsertTombstoneExpansions
+}
+
+// prepareRepeatedLink starts the linker's search again, with the same limits.
+func (l *linker) prepareRepeatedLink(admission admission) {
+	isInsert := l.isInsert
+	if l.prepareLink(l.source, admission, l.baseSeeds); isInsert {
+		l.applyInsertLimits()
+	}
+}
+
+// lacksLiveNeighbors reports whether a limit has ended the search before it found enough live slots.
+func (l *linker) lacksLiveNeighbors() bool {
+	return l.admission == admitLive && (!l.isComplete() || !l.canExpandTombstone() && len(l.beam.items) < l.width)
 }
 
 // needsSearch is false on the layers that a hint makes unnecessary.
@@ -104,13 +126,16 @@ func (w *worker) linkGroup(linkers []linker, lowestLayer int) {
 				w.addEdges(neighbor, layer, l.source)
 			}
 		}
+		if l.isInsert {
+			w.visitBudget.chargeVisits(l.visitCount)
+		}
 		// Where live slots are too sparse to find, tombstones serve as neighbors
 		// until a sweep replaces them.
-		if !l.isComplete() && l.admission == admitLive {
-			l.prepareLink(l.source, admitUnretired, l.baseSeeds)
+		if l.lacksLiveNeighbors() {
+			l.prepareRepeatedLink(admitUnretired)
 			w.linkGroup(linkers[i:i+1], lowestLayer)
 		}
-		if l.prepareWiderLink() {
+		if (!l.isInsert || w.visitBudget.hasVisits()) && l.prepareWiderLink() {
 			w.linkGroup(linkers[i:i+1], lowestLayer)
 		}
 		l.releaseLargeBuffers()

@@ -68,13 +68,17 @@ func (t *traversal) computeSpacingRatio(neighbor Neighbor) float32 {
 // prepareWiderLink reports whether the finished search for a slot's neighbors has
 // probably missed its cluster. If so, it starts another with a wider upper beam.
 func (l *linker) prepareWiderLink() bool {
+	// Among many tombstones, all live slots seem distant.
+	if !l.canExpandTombstone() {
+		return false
+	}
 	items := l.beam.items
 	next := slices.IndexFunc(relinkWidths[:], func(width int) bool { return width > l.upperWidth })
 	if next < 0 || l.layer > 0 || l.admission != admitLive || len(l.hintSeeds) > 0 || l.graph.config.Metric == vector.Dot ||
 		len(items) <= missedClusterRank || !l.isDistant(items[missedClusterRank]) || l.isNearData(items[missedClusterRank]) {
 		return false
 	}
-	l.prepareLink(l.source, admitLive, l.baseSeeds)
+	l.prepareRepeatedLink(admitLive)
 	l.upperWidth = relinkWidths[next]
 	l.remainingVisits += l.upperWidth * maxDegree
 	l.resetBeam(l.upperWidth)

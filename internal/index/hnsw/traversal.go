@@ -48,6 +48,9 @@ type searchPlan struct {
 	remainingVisits int
 	// remainingTombstones is the number of tombstones that may still be traversed.
 	remainingTombstones int
+	// maxTombstoneExpansions, unless it is 0, limits the tombstones whose edges are followed on each layer.
+	// The search then continues through live slots.
+	maxTombstoneExpansions int
 	// baseSeeds are additional starting points on layer 0.
 	baseSeeds []uint32
 	// entrySeeds are starting points on layer 0 that replace the search of the layers above.
@@ -74,6 +77,10 @@ type traversal struct {
 	filtered slotSet
 	// measured holds every slot that a query has seen on layer 0, so that its beam can be widened.
 	measured []candidate
+	// tombstoneExpansionCount counts the slots taken from rejected on this layer.
+	tombstoneExpansionCount int
+	// visitCount counts the distances of all searches, until its reader resets it.
+	visitCount int
 	// nearestHinted is the nearest admitted slot of hintSeeds.
 	nearestHinted candidate
 
@@ -105,13 +112,17 @@ func (t *traversal) begin(plan searchPlan) {
 
 func (t *traversal) resetBeam(width int) {
 	t.beam.reset(width)
-	t.rejected, t.measured = t.rejected[:0], t.measured[:0]
+	t.rejected, t.measured, t.tombstoneExpansionCount = t.rejected[:0], t.measured[:0], 0
 	t.visited.reset(max(minVisitedLength, min(width, maxVisitedLength/visitedPerBeamItem)*visitedPerBeamItem))
 	t.filtered.reset(minSetLength)
 }
 
 // isComplete reports whether the search has stayed within its limits.
 func (t *traversal) isComplete() bool { return min(t.remainingVisits, t.remainingTombstones) > 0 }
+
+func (t *traversal) canExpandTombstone() bool {
+	return t.maxTombstoneExpansions == 0 || t.tombstoneExpansionCount < t.maxTombstoneExpansions
+}
 
 // searchDownTo runs a traversal alone, from the top to lowestLayer.
 func (t *traversal) searchDownTo(lowestLayer int) {
@@ -243,7 +254,8 @@ func (t *traversal) popNearest() candidate {
 			nearest = noCandidate
 		}
 	}
-	if len(t.rejected) > 0 && t.rejected[0] < min(nearest, threshold) {
+	if len(t.rejected) > 0 && t.rejected[0] < min(nearest, threshold) && t.canExpandTombstone() {
+		t.tombstoneExpansionCount++
 		return t.rejected.Pop()
 	}
 	if nearest != noCandidate {
@@ -289,7 +301,7 @@ func (t *traversal) measurePending() {
 		return
 	}
 	t.measuring = nil
-	t.remainingVisits -= len(slots)
+	t.remainingVisits, t.visitCount = t.remainingVisits-len(slots), t.visitCount+len(slots)
 	distances, threshold, count := t.computeDistances(slots), t.beam.getThreshold(), 0
 	for i := 0; t.query != nil && t.layer == 0 && i < len(slots); i++ {
 		t.measured = append(t.measured, newCandidate(distances[i], slots[i]))
@@ -331,7 +343,7 @@ func (t *traversal) admitCandidates(candidates []candidate) []candidate {
 	for _, item := range candidates {
 		if states.live.contains(item.getSlot()) {
 			admitted = append(admitted, item)
-		} else if t.filtered.add(item.getSlot()) {
+		} else if t.canExpandTombstone() && t.filtered.add(item.getSlot()) {
 			t.rejected.Push(item)
 			t.remainingTombstones--
 		}

@@ -19,6 +19,7 @@ type worker struct {
 	neighborhood neighborhood
 	repairQueue  repairQueue
 	queuedSlots  slotSet
+	visitBudget  visitBudget
 
 	ranked    [maxRankedCount]candidate
 	remaining [maxRankedCount]uint32
