@@ -37,4 +37,4 @@ The first series had samples of 1 ms instead of 3 ms, and only its first pair wa
 
 After the last load, 7,000 creates a second had no refusal in any run.
 
-**Limits.** The figure of 3,000 is measured on small graphs, and is not enforced. An insert that repeats its search with wider beams may compute more distances.
+**Limits.** The figure of 3,000 is measured on small graphs. The fix of [B38](bug-B38-creates-after-a-purge.md) limits the searches that exceeded it.
