@@ -41,4 +41,14 @@ Single runs lagged by 7.7 s after 99% of 200,000 clustered records of 64 dimensi
 
 The limit on wider beams left 300,000 slots in 20,000 clusters at 0.997, against 0.995.
 
+A reduced main job (100,000 records, `churn` at 3,000 changes a second, an 8% purge, no kill) ran alternately with bc6928ce. Three nodes and the driver shared four cores of a busy machine.
+
+| µs of CPU per change | before | after |
+|---|---|---|
+| Loading | 272, 355, 135, 209, 201, 193 | 347, 331, 143, 213, 214, 205 |
+| Churn and purge | 482, 539, 393, 543, 486, 517 | 496, none, 470, 543, 474, 492 |
+
+The second pair ran at a load average of about 200. Both builds refused writes in it, and the fixed one was stopped at a timeout of 70 s.
+The other runs had no refusal after loading, and a recall of at least 0.99 in each class.
+
 **Limits.** The time of a sweep is estimated from the insert rate, not measured. The inserts of a replica that is not yet serving use spare slots without advancing the sweep.
