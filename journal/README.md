@@ -322,6 +322,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B34: gRPC reads were not charged for field names](bug-B34-field-names-not-charged.md)
 - [B35: feed calls on 1,024 shards took a 128 MiB node to 819 MiB](bug-B35-probe-for-each-slow-call.md)
 - [B36: embeddings with an offset exceed the lag bound after cheap embeddings](bug-B36-costly-embeddings-exceed-lag-bound.md)
+- [B38: creates directly after a large purge exceed the lag bound](bug-B38-creates-after-a-purge.md)
 - [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
 - [S2: an invalid tokens file made a revoked token valid again](bug-S2-deleted-token-valid-again.md)
 - [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)
