@@ -187,16 +187,19 @@ func (c *collector) isGroupMisordered(end rank) bool {
 // isGroupFinal reports whether no record of a group that follows its candidate end can be a hit.
 func (c *collector) isGroupFinal(end rank) bool {
 	index, isFull := c.findLastOfFullGroup(end.group)
-	if isFull && index >= 0 && c.groups.ranking.mayMisorder(c.hits[index].rank, end, &c.distanceErrors) {
-		return false
-	}
-	if isFull && index < 0 || !c.groups.isExact && c.groups.outranked[end.Key] == end.group {
-		return true
-	}
 	if !isFull {
 		index, isFull = len(c.hits)-1, len(c.hits) == c.resultLimit
 	}
-	return isFull && c.hits[index].Key != end.Key && c.ranking.compareRanks(c.hits[index].rank, end) < 0
+	if !isFull || index < 0 {
+		return isFull
+	}
+	// Such a record would have to displace last.
+	last := c.hits[index].rank
+	if c.groups.ranking.mayMisorder(last, end, &c.distanceErrors) {
+		return false
+	}
+	return !c.groups.isExact && c.groups.outranked[end.Key] == end.group ||
+		last.Key != end.Key && c.ranking.compareRanks(last, end) < 0
 }
 
 // encodeNextSearchCursor returns "" unless page is full.

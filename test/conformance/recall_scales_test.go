@@ -210,14 +210,31 @@ func TestGroupsAreExactWithUnequalScales(t *testing.T) {
 	d.transform = newScaling(0, 0.5, 1)
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 20 {
-		request := object{
+		c.requireExactResult(object{
 			"embedding": d.generateEmbedding(random, 0), "filter": object{"price": object{"lt": 3}},
 			"group_by": object{"field": "price", "limit": 1},
-		}
-		found := c.requireSuccess("POST /v1/search", request).Records
-		request["exact"] = true
-		require.Equal(t, c.requireSuccess("POST /v1/search", request).Records, found)
+		})
 	}
+}
+
+// A group with fewer hits than its limit may have a nearer record behind the candidates that its node returned.
+func TestPartlyFilledGroupsAllowForErrorMargin(t *testing.T) {
+	t.Parallel()
+	d := distribution{"common_term", vector.Dot, 32, newFlag(1e5, 1)}
+	c, _ := d.loadCluster(t, *recallRecordCount)
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 10 {
+		c.requireExactResult(object{
+			"embedding": d.generateEmbedding(random, 0), "filter": object{"price": object{"lt": 30}},
+			"group_by": object{"field": "price", "limit": 2},
+		})
+	}
+}
+
+func (c *testClient) requireExactResult(request object) {
+	found := c.requireSuccess("POST /v1/search", request).Records
+	request["exact"] = true
+	require.Equal(c.t, c.requireSuccess("POST /v1/search", request).Records, found)
 }
 
 // The near duplicates are indexed apart from the copies and from each other, so no center resolves them.
