@@ -31,7 +31,9 @@ type cellSearch struct {
 	checkedWork float64
 	// hasFailed says that the cells cannot answer.
 	hasFailed bool
-	isDone    bool
+	// isRestricted says that only the cells with outliers remain.
+	isRestricted bool
+	isDone       bool
 }
 
 // searchCells offers the matches of the nearest cells, starting with those of neighbors. It reports false
@@ -93,7 +95,11 @@ func (c *cellSearch) advance() {
 	c.dropSpareFindings()
 	c.findings = c.findings[:min(len(c.findings), c.plan.CountFindings())]
 	c.sortedCount = len(c.findings)
-	c.isDone = c.results.getLast() != nil && !progress.IsUnresolved && c.plan.IsCellWorkSufficient(work, c.findings)
+	if !c.isRestricted && c.results.getLast() != nil && !progress.IsUnresolved &&
+		c.plan.IsCellWorkSufficient(work, c.findings) {
+		c.cursor.RestrictToOutliers(c.getMaxDistance())
+		c.isRestricted = true
+	}
 }
 
 // rerankBatch measures the next proposed rows, and reports false if there were none.

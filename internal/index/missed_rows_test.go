@@ -44,6 +44,40 @@ func TestCellsKeepRecallOfDistantQueries(t *testing.T) {
 	require.GreaterOrEqual(t, recall, 0.99)
 }
 
+// measureSearchRecall compares the first 10 candidates of each search with those of a scan.
+func measureSearchRecall(t *testing.T, x *Index, queries [][]float32) float64 {
+	const k = 10
+	foundCount := 0
+	for _, query := range queries {
+		request := SearchRequest{Scope: fullScope, Embedding: query, Limit: rerankCount}
+		found, err := x.Search(t.Context(), request)
+		require.NoError(t, err)
+		maxDistance := scanAllMatches(t, x, request)[k-1].Distance
+		for _, candidate := range found[:k] {
+			if candidate.Distance <= maxDistance {
+				foundCount++
+			}
+		}
+	}
+	return float64(foundCount) / float64(k*len(queries))
+}
+
+func TestSearchFindsLongEmbeddings(t *testing.T) {
+	for name, test := range map[string]struct {
+		metric     vector.Metric
+		dimensions int
+	}{"dot_cells": {vector.Dot, 256}, "dot_graph": {vector.Dot, 16}, "l2": {vector.L2, 64}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, origin := newCatalog(200_000, test.dimensions), [][]float32{make([]float32, test.dimensions)}
+			embeddings := append(c.generateAround(c.centers, 0.4, 60_000), c.generateAround(origin, 4, 30)...)
+			x := newRecallFixture(t, test.metric, embeddings).index
+			require.GreaterOrEqual(t, measureSearchRecall(t, x, c.generateAround(c.centers, 0.4, 100)), 0.985)
+			require.GreaterOrEqual(t, measureSearchRecall(t, x, c.generateAround(origin, 30, 100)), 0.985)
+		})
+	}
+}
+
 func TestNearlySparseQueryMeasuresEveryMatchAmongPlainCodes(t *testing.T) {
 	t.Parallel()
 	for year, expected := range map[float32]planner.Method{0: planner.Collect, 2020: planner.Traverse} {

@@ -121,10 +121,14 @@ func (s *search) appendMatches(matches, neighbors []hnsw.Neighbor) []hnsw.Neighb
 // distance, as for a dot product with embeddings of unequal lengths.
 func (s *search) measureBeam(beam *planner.Beam, searcher *hnsw.Searcher, neighbors []hnsw.Neighbor) {
 	metric, first, last := s.index.config.Schema.Metric, neighbors[0], neighbors[len(neighbors)-1]
-	var maxProduct float64
+	maxProduct, farDistance := 0.0, searcher.SampleFarDistance()
 	if metric == vector.Dot {
-		maxProduct = s.multiplyLengths(first.Slot)
-		if 16*math.Abs(maxProduct-s.multiplyLengths(last.Slot)) > float64(last.Distance-first.Distance) {
+		codes, query := s.index.graph.GetCodes(), s.request.Embedding
+		queryNorm := math.Sqrt(vector.ComputeProduct(query, query))
+		maxProduct = queryNorm * codes.ComputeSlotNorm(first.Slot)
+		// A much longer embedding may be a result although it is nowhere near the beam.
+		if 16*math.Abs(maxProduct-queryNorm*codes.ComputeSlotNorm(last.Slot)) > float64(last.Distance-first.Distance) ||
+			2*(queryNorm*codes.GetMaxNorm()-maxProduct) > float64(farDistance)-float64(last.Distance) {
 			return
 		}
 	}
@@ -135,15 +139,7 @@ func (s *search) measureBeam(beam *planner.Beam, searcher *hnsw.Searcher, neighb
 		return math.Sqrt(max(0, maxProduct+float64(distance)))
 	}
 	beam.EighthDistance, beam.LastDistance = convert(neighbors[len(neighbors)/8].Distance), convert(last.Distance)
-	beam.FarDistance = convert(searcher.SampleFarDistance())
-}
-
-// multiplyLengths returns the largest dot product that the query could have with an embedding as long as that of slot.
-func (s *search) multiplyLengths(slot uint32) float64 {
-	values, origin := make([]float32, len(s.request.Embedding)), make([]float32, len(s.request.Embedding))
-	s.index.graph.GetCodes().DecodeSlot(slot, values)
-	return float64(vector.ComputeDistance(vector.L2, values, origin)) *
-		float64(vector.ComputeDistance(vector.L2, s.request.Embedding, origin))
+	beam.FarDistance = convert(farDistance)
 }
 
 // filterSlots compacts slots to those that have a matching row. When the lists

@@ -47,6 +47,17 @@ func (t *CodeTable) DecodeSlot(slot uint32, values []float32) {
 	}
 }
 
+// ComputeSlotNorm returns the length of the point that the code of slot represents. The metric must not be Cosine.
+func (t *CodeTable) ComputeSlotNorm(slot uint32) float64 {
+	if !t.isSlotExtended(slot) {
+		return t.getLinkNorm(slot)
+	}
+	buffers := t.acquireBuffers()
+	defer t.buffers.Put(buffers)
+	t.DecodeSlot(slot, buffers.target)
+	return computeNorm(buffers.target)
+}
+
 // GetStep returns the quantization step of slot, in the space of MapQuery.
 func (t *CodeTable) GetStep(slot uint32) float32 {
 	return t.getStep(&Code{components: t.getRow(slot), scale: t.scales.Items[slot]})

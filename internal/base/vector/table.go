@@ -39,6 +39,8 @@ type CodeTable struct {
 	lastCenterID     atomic.Uint32
 	election         centerElection
 	steps            stepRange
+	// maxNormBits holds the result of GetMaxNorm.
+	maxNormBits atomic.Uint32
 }
 
 // EstimateTableBytes returns the bytes that a table charges for slotCount codes.
@@ -144,7 +146,13 @@ func (t *CodeTable) SetCode(slot uint32, code *Code) {
 	if t.stride >= minLongStride {
 		t.hashes.Items[slot] = t.ComputeHash(code)
 	}
+	if t.metric == Dot {
+		storeMaximum(&t.maxNormBits, math.Float32bits(float32(t.ComputeSlotNorm(slot))))
+	}
 }
+
+// GetMaxNorm returns the length of the longest code that a table for Dot has stored, which may round to infinity.
+func (t *CodeTable) GetMaxNorm() float64 { return float64(math.Float32frombits(t.maxNormBits.Load())) }
 
 // Prefetch starts loading the codes of slots into the CPU cache.
 func (t *CodeTable) Prefetch(slots []uint32) { t.PrefetchPrefixes(slots, t.stride) }

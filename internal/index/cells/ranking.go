@@ -109,11 +109,14 @@ func (r *ranking) measureCells(p *Partition, ids []uint32, visit func(entry)) {
 type scaleSummary struct {
 	// bitSum adds their float32 bit patterns, which are about linear in their logarithms.
 	sum, bitSum float64
+	// maximum includes the rows that have left since the centroid was computed.
+	maximum float32
 }
 
 // addScale takes a weight of 1 for a new row, and of -1 for a removed one.
 func (s *scaleSummary) addScale(scale float32, weight float64) {
 	s.sum = max(0, s.sum+weight*float64(scale))
+	s.maximum = max(s.maximum, scale)
 	s.bitSum += weight * float64(math.Float32bits(scale))
 }
 
