@@ -1,6 +1,7 @@
 package index
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -74,6 +75,22 @@ func TestSearchFindsLongEmbeddings(t *testing.T) {
 			x := newRecallFixture(t, test.metric, embeddings).index
 			require.GreaterOrEqual(t, measureSearchRecall(t, x, c.generateAround(c.centers, 0.4, 100)), 0.985)
 			require.GreaterOrEqual(t, measureSearchRecall(t, x, c.generateAround(origin, 30, 100)), 0.985)
+		})
+	}
+}
+
+func TestSearchKeepsRecallBetweenClusters(t *testing.T) {
+	for _, metric := range []vector.Metric{vector.L2, vector.Cosine, vector.Dot} {
+		t.Run(metric.String(), func(t *testing.T) {
+			t.Parallel()
+			const dimensions = 14
+			c, origin := newCatalog(200_000, dimensions), [][]float32{make([]float32, dimensions)}
+			embeddings := c.generateAround(c.centers, 0.4, 60_000)
+			for i := 0; metric == vector.Dot && i < len(embeddings); i++ {
+				scaleVector(embeddings[i], 100/math.Sqrt(vector.ComputeProduct(embeddings[i], embeddings[i])))
+			}
+			x := newRecallFixture(t, metric, embeddings).index
+			require.GreaterOrEqual(t, measureSearchRecall(t, x, c.generateAround(origin, 0.5, 300)), 0.98)
 		})
 	}
 }

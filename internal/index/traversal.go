@@ -140,6 +140,12 @@ func (s *search) measureBeam(beam *planner.Beam, searcher *hnsw.Searcher, neighb
 	}
 	beam.EighthDistance, beam.LastDistance = convert(neighbors[len(neighbors)/8].Distance), convert(last.Distance)
 	beam.FarDistance = convert(farDistance)
+	gap := neighbors[min(len(neighbors), planner.GapRank)-1].Distance
+	if metric == vector.Dot {
+		// Link distances are those between inverses.
+		gap = float32(convert(gap) * math.Sqrt(2/maxProduct) / s.index.graph.GetCodes().ComputeSlotNorm(first.Slot))
+	}
+	beam.GapRatio = searcher.ComputeGapRatio(neighbors, gap)
 }
 
 // filterSlots compacts slots to those that have a matching row. When the lists

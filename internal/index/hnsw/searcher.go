@@ -119,6 +119,23 @@ func (s *Searcher) SampleFarDistance() float32 {
 	return slices.Max(append(t.computeDistances(t.sampleSlots()), -math.MaxFloat32))
 }
 
+// ComputeGapRatio returns the square of linkDistance, over that of the typical spacing of the slots in beam.
+// linkDistance is in the units of vector.CodeTable.ComputeLinkDistances.
+func (s *Searcher) ComputeGapRatio(beam []Neighbor, linkDistance float32) float64 {
+	var ratios [3]float32
+	for i := range ratios {
+		slot := beam[(i+1)*(len(beam)-1)/len(ratios)].Slot
+		ratios[i] = s.traversal.computeSpacingRatio(Neighbor{Slot: slot, Distance: linkDistance})
+	}
+	slices.Sort(ratios[:])
+	median := float64(ratios[len(ratios)/2])
+	if s.traversal.graph.config.Metric == vector.Dot {
+		// computeSpacingRatio squares only for L2.
+		median *= median
+	}
+	return median
+}
+
 // AreMostCodesExtended examines a few live slots.
 func (s *Searcher) AreMostCodesExtended() bool {
 	slots := s.traversal.sampleSlots()

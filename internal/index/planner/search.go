@@ -24,6 +24,14 @@ const skippedMargin = 1.5
 // as in the Good-Turing estimate.
 const maxSingleLinkShare = 0.13
 
+// GapRank selects the slot of a beam whose distance shows whether the query lies in a gap between clusters.
+// A traversal then stays in the first cluster that it enters, which need not hold the nearest slots.
+const GapRank = 10
+
+// Outside a gap, Beam.GapRatio is rarely above maxGapRatio, times a term for few dimensions: the sphere up to GapRank
+// has about gapVolumeRatio times the volume of that which defines the spacing.
+const maxGapRatio, gapVolumeRatio = 1.8, 3
+
 // In a query with one nonzero component in sparseDivisor or fewer, each has its own neighbors, which neither
 // the graph nor the cells keep together.
 const sparseDivisor = 16
@@ -85,6 +93,8 @@ type Beam struct {
 	// LastDistance and EighthDistance are the Euclidean distances of the last slot, and of that at Length/8.
 	// FarDistance is the largest in a sample of all slots.
 	LastDistance, EighthDistance, FarDistance float64
+	// GapRatio is the squared distance of the slot at GapRank, over the squared spacing of the slots.
+	GapRatio float64
 	// MatchCount slots are known to match. If those are at least Limit, the nearest Limit are among the first ResultEnd slots.
 	// Of the first CountCheckedSlots, SingleLinkCount are the target of at most one edge from the beam.
 	MatchCount, ResultEnd, SingleLinkCount int
@@ -205,7 +215,8 @@ func (s *Search) PlanAfterTraversal(beam Beam) Step {
 	// the data, or whose cluster the traversal missed, sees nearly equal distances, and so a high dimension.
 	// A beam that reaches most of the way to the far slots is no neighborhood, and says nothing about the dimension.
 	dimension := math.Inf(1)
-	if beam.LastDistance > beam.EighthDistance && beam.LastDistance < maxLocalRatio*beam.FarDistance {
+	isInGap := beam.GapRatio > maxGapRatio*math.Pow(gapVolumeRatio, 2/float64(s.Dimensions))
+	if beam.LastDistance > beam.EighthDistance && beam.LastDistance < maxLocalRatio*beam.FarDistance && !isInGap {
 		dimension = math.Log(float64(beam.Length)/float64(beam.Length/8+1)) / math.Log(beam.LastDistance/beam.EighthDistance)
 	}
 	width := s.computeWidth(count, dimension)
