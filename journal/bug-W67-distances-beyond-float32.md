@@ -16,3 +16,5 @@ A response still has the distance as a finite float32. Distances that tie in flo
 
 **Cost.** Such a search becomes exact, and may read every match: 40 to 140 ms among 12,000 records, where others take about 5 ms. A read of a candidate has 9 more bytes.
 With a node or coordinator of an earlier release, the order is that of float32.
+The time grows with the matches. Under `cosine`, with a timestamp in 200,000 records, a search went from 5-14 ms to about 3 s. On 128 MiB nodes, 7 of 8 concurrent
+such searches got `OVERLOADED`. The finest step of a code is about as large as the other components there, so a faster search would need a new code format.
