@@ -4,6 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -67,7 +68,7 @@ func TestRecoveredCopyInvitesNoOriginalAtALearnedAddress(t *testing.T) {
 		require.NoError(t, err)
 		err = copied.discoverOtherIncarnation(c.newContext(), recovered, peer.address, peer)
 		require.False(t, original.isInvitedBy(recovered))
-		require.ErrorIs(t, err, errNotSought)
+		require.ErrorContains(t, err, "--join names no node of its cluster")
 	})
 }
 
@@ -95,4 +96,65 @@ func TestEmptyNodeWaitsForALostNodeOnlyIfTheRecoveredClusterSeeksIt(t *testing.T
 			require.Equal(t, expected, returned.mayFollow(member), "node %d with --join %s", node.ID, seed)
 		}
 	}
+}
+
+func TestNodeThatEntersAnIncarnationNeverListsItsFormerAddresses(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, statemachine.Version4)
+		c.crashAll()
+		node, isEntering, checkCount := c.nodes[0], false, 0
+		node.beforeFileOperation = func() {
+			if isEntering {
+				checkCount++
+				assert.Empty(t, node.listMemberAddresses(), "file operation %d", checkCount)
+			}
+		}
+		node.self.PeerAddress, node.join = "n1:2", nil
+		next := node.start().newIncarnationState().Clone()
+		// This member has entered the incarnation at its former address.
+		unmoved := c.nodes[1].self
+		next.FindNode(unmoved.ID).PeerAddress = unmoved.PeerAddress
+		encoded, err := encodeState(next)
+		require.NoError(t, err)
+		synctest.Wait()
+		isEntering = true
+		require.NoError(t, node.adoptState(encoded))
+		isEntering = false
+		require.Positive(t, checkCount)
+		require.Equal(t, unmoved.PeerAddress, node.config.Transport.GetAddress(unmoved.ID))
+	})
+}
+
+func TestFetchingAStampDoesNotCountAsAnAcceptedStream(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 2).start()
+		caller, recipient := c.nodes[0], c.nodes[1]
+		_, err := caller.host.FetchWitnessedStamp(c.newContext(), recipient.self.ID, recipient.self.PeerAddress)
+		require.NoError(t, err)
+		require.False(t, recipient.host.HasAcceptedStream(caller.self.ID))
+		c.addNode()
+		c.initialize().waitUntil(func(t *assert.CollectT) { require.True(t, recipient.host.HasAcceptedStream(caller.self.ID)) })
+	})
+}
+
+func TestOriginalIgnoresAPeerThatIsSettingItsDataAside(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, statemachine.Version4)
+		c.crashAll()
+		retired, original := c.nodes[1].start(), c.nodes[2]
+		recovered := retired.newIncarnationState().Clone()
+		recovered.recordRecovery([]transport.NodeID{retired.self.ID, original.self.ID}, nil)
+		encoded, err := encodeState(recovered)
+		require.NoError(t, err)
+		require.NoError(t, retired.adoptState(encoded))
+		original.join = []string{retired.self.PeerAddress}
+		_, err = original.start().discoverNode(c.newContext(), retired.self.PeerAddress)
+		require.Empty(t, original.failures)
+		require.ErrorContains(t, err, "is a lost node")
+		require.ErrorContains(t, original.inspectMovedSurvivors(original.join), "it has left its cluster")
+		require.Empty(t, original.failures)
+	})
 }

@@ -15,6 +15,7 @@ from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from urllib.parse import urlsplit
 
 from lagbound._binding import CLUSTER_HEADER
+from lagbound._call_start import ClockReadings
 
 _MAX_IDLE_CONNECTIONS = 32
 # Unlike select, poll accepts any descriptor, and unlike epoll it needs no system call to set up.
@@ -47,6 +48,7 @@ class Endpoint:
         self._is_closed = False
         self._process_id = os.getpid()
         self.failed_at = -math.inf
+        self.clock_readings = ClockReadings()
 
     def is_confidential(self) -> bool:
         """Report whether requests are encrypted or stay on this machine."""
@@ -148,6 +150,10 @@ class Endpoint:
                 self.failed_at = time.monotonic()
             is_reusable = is_sent and not response.will_close
             return response.status, data, response.getheader(CLUSTER_HEADER)
+        except OSError:
+            # A firewall that has dropped this connection has probably dropped the idle ones too.
+            self._close_idle()
+            raise
         finally:
             if is_reusable and not self._is_closed and len(self._idle) < _MAX_IDLE_CONNECTIONS:
                 self._idle.append(connection)

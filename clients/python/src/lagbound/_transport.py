@@ -13,6 +13,7 @@ from http.client import HTTPException
 from typing import Any, TypeAlias
 
 from lagbound._binding import ClusterBinding
+from lagbound._call_start import CALL_START_HEADER, Instant
 from lagbound._endpoint import Endpoint
 from lagbound._errors import (
     InvalidArgumentError,
@@ -143,23 +144,40 @@ class Transport:
         affinity: Affinity | None = None,
         monitored_timeout: float | None = None,
         started_at: float,
+        write_start: Instant | None = None,
     ) -> dict[str, Any]:
-        """Make one attempt of the call that began at `started_at`, or raise LagboundError."""
+        """Make one attempt of the call that began at `started_at`, or raise LagboundError.
+
+        With `write_start`, a refusal with a new reading of a node's clock is part of the attempt,
+        which then sends the request again.
+        """
         endpoint = self._select_endpoint(affinity, started_at)
         if affinity:
             affinity.endpoint = endpoint
         is_mutation = policy in (Policy.IDEMPOTENT, Policy.AT_MOST_ONCE)
         all_headers = {**self._headers, **self._binding.headers, **(headers or {})}
         request = (method, path, body, all_headers)
-        connection = None
+        connection, readings = None, endpoint.clock_readings
+        clock_ids: set[str] = set()
         try:
-            connection = endpoint.acquire_connection(timeout)
-            if wait:
-                # A silent node takes one interval and one health check.
-                timeout, monitored_timeout = timeout / 2, timeout + wait
-            status, data, cluster_id = endpoint.send_request(
-                connection, request, timeout, monitored_timeout=monitored_timeout
-            )
+            while True:
+                connection = endpoint.acquire_connection(timeout)
+                if policy is Policy.AT_MOST_ONCE:
+                    # A request that cannot be repeated gets all the time.
+                    timeout = self.timeouts.total
+                if wait:
+                    # A silent node takes one interval and one health check.
+                    timeout, monitored_timeout = timeout / 2, timeout + wait
+                if write_start:
+                    all_headers[CALL_START_HEADER] = readings.format_header(write_start)
+                status, data, cluster_id = endpoint.send_request(
+                    connection, request, timeout, monitored_timeout=monitored_timeout
+                )
+                clock_id = readings.record_time(data) if status == 428 else None
+                if clock_id is None or clock_id in clock_ids:
+                    break
+                clock_ids.add(clock_id)
+                connection = None
         except (OSError, HTTPException) as error:
             endpoint.failed_at = time.monotonic()
             is_unknown = is_mutation and connection is not None
@@ -203,9 +221,7 @@ class Transport:
         headers = {"Idempotency-Key": uuid.uuid4().hex} if policy is Policy.IDEMPOTENT else None
         for timeout in schedule:
             try:
-                # An attempt that cannot be repeated gets all the time.
-                is_single = policy is Policy.AT_MOST_ONCE
-                limit = self.timeouts.total if is_single else timeout
+                limit = timeout
                 monitored_timeout = math.inf if policy is Policy.LONG_RUNNING else None
                 if awaits_index and needs_monitor:
                     remaining = schedule.started_at + self.timeouts.total - time.monotonic()
@@ -228,7 +244,7 @@ class Transport:
                 failure, schedule.retry_after = error, error.retry_after
             needs_monitor = needs_monitor or isinstance(failure.__cause__, TimeoutError)
             may_be_applied = may_be_applied or isinstance(failure, OutcomeUnknownError)
-            if not failure.is_retryable or (may_be_applied and is_single):
+            if not failure.is_retryable or (may_be_applied and policy is Policy.AT_MOST_ONCE):
                 break
         raise mark_unknown(failure) if may_be_applied else failure
 
