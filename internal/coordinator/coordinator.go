@@ -77,6 +77,7 @@ type Coordinator struct {
 	// lastRouteRefresh is when GetRoutes last collected reports.
 	lastRouteRefresh atomic.Pointer[time.Time]
 	shedder          admission.Shedder
+	verifications    *verifyQueue
 }
 
 // New returns a coordinator, and starts running purges whenever this node leads
@@ -90,6 +91,7 @@ func New(config Config) *Coordinator {
 		changePageSlots:  semaphore.NewWeighted(max(1, config.Budget.Limit()/2/changePageMemory)),
 		changeProbeSlots: semaphore.NewWeighted(maxExtraChangeProbes),
 		outages:          outageTracker{probes: concurrent.NewGroup()},
+		verifications:    newVerifyQueue(),
 	}
 	c.purges = purge.NewManager(config.Cluster, router, c.countByFilter, config.Logger)
 	return c

@@ -4,17 +4,19 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -26,6 +28,8 @@ const (
 	verifyRetryFactor = 5
 	// maxProbeFailures consecutive failed probes abandon a node's verification.
 	maxProbeFailures = 3
+	// maxChecksumCalls bounds the concurrent StartChecksum calls, each of which takes goroutines on two nodes.
+	maxChecksumCalls = 32
 )
 
 // Verify compares every index with its base data, and replicas with each other.
@@ -34,6 +38,10 @@ func (c *Coordinator) Verify(ctx context.Context, _ *lagboundv1.VerifyRequest) (
 	if _, err := c.getTable(); err != nil {
 		return nil, err
 	}
+	return c.verifications.waitForResult(ctx, c.verifyWithRetries)
+}
+
+func (c *Coordinator) verifyWithRetries(ctx context.Context) (*lagboundv1.VerifyResponse, error) {
 	deadline := time.Now().Add(verifyRetryFactor * c.retryTimeout)
 	for attemptCount := 1; ; attemptCount++ {
 		response, err := c.verifyOnce(ctx)
@@ -47,7 +55,7 @@ func (c *Coordinator) Verify(ctx context.Context, _ *lagboundv1.VerifyRequest) (
 }
 
 func (c *Coordinator) verifyOnce(ctx context.Context) (*lagboundv1.VerifyResponse, error) {
-	checksumID := rand.Uint64()
+	checksumID := c.verifications.newChecksumID()
 	shardIDs, inLogOrder, err := c.startChecksums(ctx, checksumID)
 	if err != nil {
 		return nil, err
@@ -75,8 +83,12 @@ func (c *Coordinator) startChecksums(
 	ctx context.Context, checksumID uint64,
 ) (shardIDs map[transport.NodeID][]uint64, allowsLogOrder bool, err error) {
 	var mutex sync.Mutex
+	var hasFailed atomic.Bool
 	shardIDs = map[transport.NodeID][]uint64{}
 	step := func(ctx context.Context, client peerpb.DataClient, keyRange record.Range) (bool, *peerpb.Refusal, error) {
+		if hasFailed.Load() {
+			return true, nil, nil // The attempt ends with another shard's error, and would not claim this snapshot.
+		}
 		response, err := client.StartChecksum(ctx, &peerpb.StartChecksumRequest{Range: peerpb.NewRange(keyRange), ChecksumId: checksumID})
 		if err != nil || response.Refusal != nil {
 			return false, response.GetRefusal(), err
@@ -92,9 +104,15 @@ func (c *Coordinator) startChecksums(
 		}
 		return true, nil, nil
 	}
-	deadline := time.Now().Add(c.retryTimeout)
-	err = c.router.StepShards(ctx, record.FullRange, step, func(cause *apierror.Error) bool {
-		return cause.Code != apierror.OutcomeUnknown && time.Now().Before(deadline)
+	// Shards wait for their turn, so the time for retries starts at the first failure.
+	getDeadline := sync.OnceValue(func() time.Time { return time.Now().Add(c.retryTimeout) })
+	limit := routing.StepLimit{Semaphore: semaphore.NewWeighted(maxChecksumCalls), Weight: 1}
+	err = c.router.StepShardsWithin(ctx, limit, record.FullRange, step, func(cause *apierror.Error) bool {
+		if cause.Code == apierror.OutcomeUnknown || !time.Now().Before(getDeadline()) {
+			hasFailed.Store(true)
+			return false
+		}
+		return true
 	})
 	return shardIDs, allowsLogOrder, err
 }

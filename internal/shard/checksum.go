@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/diskspace"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
@@ -34,12 +35,29 @@ type checksumSnapshots struct {
 func (c *checksumSnapshots) expire(now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for len(c.held) > 0 && (now.IsZero() || now.After(c.held[0].expiresAt) || len(c.held) > maxChecksumCount) {
-		if snapshot := c.held[0].snapshot; snapshot != nil {
-			_ = snapshot.Close() // Closing a snapshot cannot fail.
-		}
-		c.held = c.held[1:]
+	for len(c.held) > 0 && (now.IsZero() || now.After(c.held[0].expiresAt)) {
+		c.removeSnapshotLocked(0)
 	}
+}
+
+// addSnapshot closes the snapshot that an earlier attempt of the same coordinator has abandoned.
+func (c *checksumSnapshots) addSnapshot(id uint64, snapshot *store.Snapshot) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isSuperseded := func(held checksumSnapshot) bool { return peerpb.IsChecksumSuperseded(held.id, id) }
+	if index := slices.IndexFunc(c.held, isSuperseded); index >= 0 {
+		c.removeSnapshotLocked(index)
+	} else if len(c.held) == maxChecksumCount {
+		c.removeSnapshotLocked(0)
+	}
+	c.held = append(c.held, checksumSnapshot{id, time.Now().Add(checksumLifetime), snapshot})
+}
+
+func (c *checksumSnapshots) removeSnapshotLocked(index int) {
+	if snapshot := c.held[index].snapshot; snapshot != nil {
+		_ = snapshot.Close() // Closing a snapshot cannot fail.
+	}
+	c.held = slices.Delete(c.held, index, index+1)
 }
 
 // beginChecksumSnapshot returns nil rather than use the disk's reserve, because a node without it gives up a replica.
@@ -56,7 +74,7 @@ func (r *Replica) beginChecksumSnapshot() (*store.Snapshot, error) {
 		releaseBytes()
 		return nil, err
 	}
-	set.tasks.Go(func() {
+	set.checksumTables.addTask(&set.tasks, func() {
 		defer releaseBytes()
 		snapshot.FinishOpening()
 	})
@@ -68,9 +86,7 @@ func (r *Replica) keepChecksumSnapshot(id uint64) error {
 	if err != nil {
 		return err
 	}
-	r.checksums.mutex.Lock()
-	defer r.checksums.mutex.Unlock()
-	r.checksums.held = append(r.checksums.held, checksumSnapshot{id, time.Now().Add(checksumLifetime), snapshot})
+	r.checksums.addSnapshot(id, snapshot)
 	return nil
 }
 

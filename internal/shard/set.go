@@ -61,6 +61,8 @@ type Set struct {
 	staged []*stagedSnapshot
 	// awaitedBytes sums that field of the snapshots that are being received.
 	awaitedBytes atomic.Int64
+	// checksumTables writes the tables of the snapshots for Checksum commands.
+	checksumTables taskQueue
 	// isOpen is false while Open adds the stored replicas.
 	isOpen atomic.Bool
 	// divergedAt is the Unix time at which a replica was last found to have diverged.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -48,11 +48,12 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 			return nil, apierror.New(apierror.Unavailable, "this node has no replica of shard %d", id)
 		}
 	}
-	errs, sequences := make([]error, len(replicas)), make([]uint64, len(replicas))
 	// The barrier names the cause if the replica is cut off from its leader.
-	concurrent.RunParallel(len(replicas), func(i int) { sequences[i], errs[i] = replicas[i].ReadBarrier(ctx) })
-	if err := errors.Join(errs...); err != nil {
-		return nil, apierror.From(err, apierror.Unavailable)
+	barriers := shard.PassBarriers(ctx, replicas, shard.BarrierRequest{Since: time.Now()})
+	for _, barrier := range barriers {
+		if barrier.Err != nil {
+			return nil, apierror.From(barrier.Err, apierror.Unavailable)
+		}
 	}
 	response := &peerpb.VerifyResponse{}
 	order := store.KeyOrder
@@ -77,9 +78,10 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 				return errors.Join(err, closeSnapshot())
 			}})
 	}
-	concurrent.RunParallel(len(replicas), func(i int) { _, errs[i] = replicas[i].WaitForIndex(ctx, false, sequences[i]) })
-	if err := errors.Join(errs...); err != nil {
-		return nil, apierror.From(err, apierror.Unavailable)
+	for i, replica := range replicas {
+		if _, err := replica.WaitForIndex(ctx, false, barriers[i].Sequence); err != nil {
+			return nil, apierror.From(err, apierror.Unavailable)
+		}
 	}
 	// The check of the index's structure outlasts ctx. Retries wait here, where ctx frees their snapshots.
 	if err := s.verification.Acquire(ctx, 1); err != nil {

@@ -112,6 +112,15 @@ func (t *Table) Sync() error { return t.file.Sync() }
 // Close closes the table's file.
 func (t *Table) Close() error { return t.file.Close() }
 
+// OpenCopy opens the file of a finished table again, even after Close. The caller must close the result.
+func (t *Table) OpenCopy(fs vfs.FS) (*Table, error) {
+	file, err := fs.Open(t.path)
+	if err != nil {
+		return nil, err
+	}
+	return &Table{path: t.path, file: file, count: t.count, lastHashes: t.lastHashes}, nil
+}
+
 // GetCount returns the number of entries.
 func (t *Table) GetCount() int { return t.count }
 

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
@@ -14,13 +16,16 @@ import (
 
 // Snapshot is one shard at one log index. Its directory entries are in a file, so
 // unlike a View it may stay open for a long scan. It keeps overwritten data on disk.
+// It holds a descriptor only during FinishOpening and WithView.
 type Snapshot struct {
 	State   *ShardState
 	store   *Store
 	pin     *pin
 	results *resultstore.Snapshot
 	tableID uint64
-	table   *keydir.Table
+	// table is closed once it is written. Each view opens a copy.
+	table    *keydir.Table
+	isClosed atomic.Bool
 	// writeTable creates table at its first call. Reads report its error instead of
 	// OpenSnapshot, whose caller may be applying a command that cannot fail.
 	writeTable func() error
@@ -39,7 +44,7 @@ func (s *Store) OpenSnapshot(shardID uint64) (*Snapshot, error) {
 }
 
 // BeginSnapshot is the part of OpenSnapshot that takes constant time. The snapshot
-// holds a View until FinishOpening, which the caller must start at once.
+// holds a View until FinishOpening, which the caller must start soon.
 func (s *Store) BeginSnapshot(shardID uint64) (*Snapshot, error) {
 	snapshot := &Snapshot{store: s, tableID: s.tableCount.Add(1)}
 	s.ownershipMutex.Lock()
@@ -48,17 +53,17 @@ func (s *Store) BeginSnapshot(shardID uint64) (*Snapshot, error) {
 		return nil, err
 	}
 	s.writer.mutex.Lock()
-	view := s.NewView()
-	state, err := view.GetState(shardID)
-	if state != nil {
+	pinned, state, err := s.pinShard(shardID)
+	if err == nil {
 		snapshot.State, snapshot.results = state, s.results.OpenSnapshot(listResultGroups(state))
 	}
 	s.writer.mutex.Unlock()
 	s.flusher.group.mutex.Unlock()
 	s.ownershipMutex.Unlock()
-	if state == nil {
-		return nil, errors.Join(fmt.Errorf("the node has no replica of shard %d", shardID), err, view.Close())
+	if err != nil {
+		return nil, err
 	}
+	view := s.newView(pinned)
 	snapshot.pin = s.pins.add(&pin{
 		version: version{end: view.pin.end, states: view.pin.states, logs: view.pin.logs}, isDetached: true,
 	})
@@ -71,6 +76,9 @@ func (s *Store) BeginSnapshot(shardID uint64) (*Snapshot, error) {
 func (s *Snapshot) FinishOpening() { _ = s.writeTable() }
 
 func (s *Snapshot) copyEntries(view *View) (err error) {
+	if s.isClosed.Load() {
+		return fs.ErrClosed
+	}
 	s.table, err = keydir.CreateTable(s.store.config.BulkFS, s.store.getTablePath(s.tableID, entriesSuffix))
 	if err != nil {
 		return err
@@ -83,7 +91,7 @@ func (s *Snapshot) copyEntries(view *View) (err error) {
 		}
 		return true, nil
 	})
-	return errors.Join(err, s.table.Finish())
+	return errors.Join(err, s.table.Finish(), s.table.Close())
 }
 
 // WithView calls read with a new view of the snapshot, and closes the view. The
@@ -92,17 +100,22 @@ func (s *Snapshot) WithView(read func(*View) error) error {
 	if err := s.writeTable(); err != nil {
 		return fmt.Errorf("open a snapshot of shard %d: %w", s.State.ID, err)
 	}
+	table, err := s.table.OpenCopy(s.store.config.BulkFS)
+	if err != nil {
+		return fmt.Errorf("read a snapshot of shard %d: %w", s.State.ID, err)
+	}
+	defer func() { s.store.logCleanupError(table.Close()) }()
 	view := s.store.newView(&pin{version: s.pin.version})
-	view.snapshot = s
+	view.snapshot, view.table = s, table
 	return view.readAndClose(read)
 }
 
 // Close frees the snapshot.
 func (s *Snapshot) Close() error {
+	s.isClosed.Store(true)
 	s.FinishOpening()
 	s.store.pins.remove(s.pin)
 	if s.table != nil {
-		s.store.logCleanupError(s.table.Close())
 		s.store.removeTableFiles(s.tableID)
 	}
 	return s.results.Close()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -72,6 +73,26 @@ func (s *Store) pinCurrent() *pin {
 	s.directoryMutex.RLock()
 	defer s.directoryMutex.RUnlock()
 	return s.pins.add(&pin{version: s.current})
+}
+
+// pinShard is pinCurrent with only the state and the change logs of one shard. Each commit copies those of all shards,
+// so whole versions for every shard would take quadratic memory. The caller must hold writer.mutex.
+func (s *Store) pinShard(shardID uint64) (*pin, *ShardState, error) {
+	encoded := s.current.states.getState(shardID)
+	if encoded == nil {
+		return nil, nil, fmt.Errorf("the node has no replica of shard %d", shardID)
+	}
+	state, err := decodeShardState(encoded)
+	if err != nil {
+		return nil, nil, err
+	}
+	pinned := &pin{version: s.current}
+	pinned.states, pinned.logs = stateTable{}, map[uint64]changeLog{}
+	pinned.states.setState(shardID, encoded)
+	for _, log := range state.listLogs() {
+		pinned.logs[log.ShardID] = s.current.logs[log.ShardID]
+	}
+	return s.pins.add(pinned), state, nil
 }
 
 func (s *Store) listStatesAndUnpin(pinned *pin) ([]*ShardState, error) {

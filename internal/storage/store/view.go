@@ -17,8 +17,9 @@ import (
 type View struct {
 	store *Store
 	pin   *pin
-	// snapshot, unless nil, supplies the entries and the saved results.
+	// snapshot, unless nil, supplies the saved results, and table then supplies the entries.
 	snapshot *Snapshot
+	table    *keydir.Table
 	results  resultstore.Reader
 
 	// last is the item of the latest lookup, in itemBuffer.
@@ -58,7 +59,7 @@ func (v *View) readAndClose(read func(*View) error) (err error) {
 
 func (v *View) appendEntries(buffer []keydir.Entry, first, last uint64, limit int) (_ []keydir.Entry, covered uint64, err error) {
 	if v.snapshot != nil {
-		buffer, covered, err = v.snapshot.table.AppendRange(buffer, first, last, limit)
+		buffer, covered, err = v.table.AppendRange(buffer, first, last, limit)
 	} else {
 		buffer, covered, err = v.store.appendEntries(buffer, &v.pin.version, first, last, limit)
 	}
