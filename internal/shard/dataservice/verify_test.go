@@ -76,3 +76,19 @@ func TestVerifyClaimsItsSnapshotBeforeItWaitsForTheIndex(t *testing.T) {
 	require.ErrorContains(t, err, "has no snapshot for checksum 1")
 	require.NoError(t, ctx.Err())
 }
+
+func TestChecksumReplacesOnlyAnEarlierAttemptOfItsCoordinator(t *testing.T) {
+	f := startSplitFixture(t)
+	abandonedID := peerpb.NewChecksumID(7, 1)
+	// The last is a delayed command of an earlier attempt.
+	keptIDs := []uint64{peerpb.NewChecksumID(6, 1), peerpb.NewChecksumID(7, 3), peerpb.NewChecksumID(7, 2)}
+	for _, id := range append([]uint64{abandonedID}, keptIDs...) {
+		f.executeCommand(&statemachine.Checksum{ID: id})
+	}
+	for _, id := range keptIDs {
+		_, err := f.service.Verify(t.Context(), &peerpb.VerifyRequest{ChecksumId: id, ShardIds: []uint64{parentID}})
+		require.NoError(t, err)
+	}
+	_, err := f.service.Verify(t.Context(), &peerpb.VerifyRequest{ChecksumId: abandonedID, ShardIds: []uint64{parentID}})
+	require.ErrorContains(t, err, "has no snapshot for checksum")
+}
