@@ -11,7 +11,7 @@ import (
 // maxShortFacetValues is the number of values that are counted in about the time of a search.
 const maxShortFacetValues = 128 << 10
 
-// ErrFacetTooLarge reports a field with more keywords than Config.ScanBudget has room to count.
+// ErrFacetTooLarge reports a facet whose Limit or Values alone exceed Config.ScanBudget. No coordinator asks for one.
 var ErrFacetTooLarge = errors.New("a facet's counters exceed this node's scan memory")
 
 // Facet says how to count one field.
@@ -47,14 +47,50 @@ func (x *Index) CountFacets(ctx context.Context, scope Scope, facets []Facet) (F
 		return FacetResult{Count: first.Count, Facets: append(first.Facets, second.Facets...)}, err
 	}
 	if counterBytes > limit {
-		return FacetResult{}, fmt.Errorf("%w: they need %d bytes, and --memory-limit allows %d",
-			ErrFacetTooLarge, counterBytes, limit)
+		return x.countFacetInParts(ctx, scope, facets[0], size+limit)
 	}
 	r, err := x.openReader(ctx, &scope, size+counterBytes)
 	if err != nil {
 		return FacetResult{}, err
 	}
 	defer r.close()
+	return r.countFacets(scope, facets)
+}
+
+// countFacetInParts reads the rows once for each part of the keywords whose counters fit in Config.ScanBudget.
+// All passes share one reservation, so that no later one is refused.
+func (x *Index) countFacetInParts(ctx context.Context, scope Scope, facet Facet, size int) (FacetResult, error) {
+	scratch, err := x.reserveScratch(ctx, &scope, size)
+	if err != nil {
+		return FacetResult{}, err
+	}
+	defer x.releaseScratch(scratch)
+	var parts []Facet
+	err = x.runShortRead(func() error {
+		limit := int(x.config.ScanBudget.Limit())
+		if parts = x.table.PartitionFacet(facet, limit); parts == nil {
+			return fmt.Errorf("%w: %d values need over %d bytes", ErrFacetTooLarge, facet.Limit+len(facet.Values), limit)
+		}
+		return nil
+	})
+	if err != nil {
+		return FacetResult{}, err
+	}
+	merged := FacetResult{Facets: make([]fieldindex.FacetCounts, 1)}
+	for _, part := range parts {
+		x.lifetime.RLock()
+		r := x.newUnlockedReader(ctx)
+		result, err := r.countFacets(scope, []Facet{part})
+		r.close()
+		if err != nil {
+			return FacetResult{}, err
+		}
+		merged.Count, merged.Facets[0] = result.Count, facet.MergeCounts(merged.Facets[0], result.Facets[0])
+	}
+	return merged, nil
+}
+
+func (r *reader) countFacets(scope Scope, facets []Facet) (FacetResult, error) {
 	scan := facetScan{reader: r, facets: facets}
 	if err := scan.countMatches(scope); err != nil {
 		return FacetResult{}, err

@@ -27,6 +27,8 @@ type Facet struct {
 	Limit int
 	// Values asks for the counts of distinct keywords.
 	Values []string
+	// partition selects the keywords that are counted.
+	partition idPartition
 }
 
 // FacetCounts is the result of a Facet.
@@ -68,7 +70,8 @@ func (m *Matcher) NewFacetCounter(facet *Facet) (FacetCounter, error) {
 func (t *Table) EstimateFacetBytes(facet *Facet) int {
 	size := counterBytes + facet.Limit*keywordCountBytes + 16*(len(facet.Values)+len(facet.Boundaries))
 	if c, err := t.findColumn(facet.Field); err == nil && c.dictionary != nil {
-		size += estimateIDCountsBytes(c.index.entryCount, c.dictionary.keywordCount, t.cells.GetLimit())
+		idLimit := facet.partition.getLocalLimit(t.cells.GetLimit())
+		size += estimateIDCountsBytes(c.index.entryCount, min(c.dictionary.keywordCount, idLimit), idLimit)
 	}
 	return size
 }

@@ -23,9 +23,12 @@ type keywordCounter struct {
 	column     *column
 	dictionary *dictionary
 	facet      *Facet
-	counts     idCounts
-	idChanges  idLogCursor
-	ids        []uint32
+	// counts has the local IDs of facet.partition.
+	counts    idCounts
+	idChanges idLogCursor
+	ids       []uint32
+	// isPartial holds the IDs of the keywords that entered the partition during the count. An earlier one has counted them.
+	isPartial map[uint32]bool
 	// prefetchedBatch is the last batch of a list's bitmaps that was loaded.
 	prefetchedBatch [1]uint32
 
@@ -40,7 +43,26 @@ type keywordCounter struct {
 func newKeywordCounter(c *column, facet *Facet) *keywordCounter {
 	d := c.dictionary
 	return &keywordCounter{
-		column: c, dictionary: d, facet: facet, counts: newIDCounts(d.cells.GetLimit()), idChanges: d.newIDLogCursor(),
+		column: c, dictionary: d, facet: facet, idChanges: d.newIDLogCursor(), isPartial: map[uint32]bool{},
+		counts: newIDCounts(facet.partition.getLocalLimit(d.cells.GetLimit())),
+	}
+}
+
+// getLocalID returns noKeyword for a keyword that is not counted.
+func (k *keywordCounter) getLocalID(id uint32) uint32 {
+	if !k.facet.partition.containsID(id) || k.isPartial[id] {
+		return noKeyword
+	}
+	return id - k.facet.partition.offset
+}
+
+func (k *keywordCounter) applyChange(change idChange) {
+	from := k.getLocalID(change.from)
+	delete(k.isPartial, change.from)
+	if from != noKeyword {
+		k.counts.applyChange(idChange{from, k.getLocalID(change.to)})
+	} else if k.facet.partition.containsID(change.to) {
+		k.isPartial[change.to] = true
 	}
 }
 
@@ -58,7 +80,7 @@ func (k *keywordCounter) PrefetchRows(rows []uint32) {
 
 func (k *keywordCounter) CountRows(rows []uint32) {
 	k.countGatheredIDs()
-	k.idChanges.visitChanges(k.counts.applyChange)
+	k.idChanges.visitChanges(k.applyChange)
 	if lists := k.column.lists; lists != nil && lists.shouldCountByBitmaps(rows) {
 		k.countByBitmaps(&lists.bitmaps, rows)
 		return
@@ -70,7 +92,13 @@ func (k *keywordCounter) CountRows(rows []uint32) {
 // countGatheredIDs runs one call after gatherIDs, when the counts are in the cache. It must precede the
 // changes of IDs since then.
 func (k *keywordCounter) countGatheredIDs() {
-	k.counts.countIDs(k.ids, k.dictionary.cells.GetLimit())
+	if k.facet.partition != (idPartition{}) {
+		for i, id := range k.ids {
+			k.ids[i] = k.getLocalID(id)
+		}
+		k.ids = slices.DeleteFunc(k.ids, func(id uint32) bool { return id == noKeyword })
+	}
+	k.counts.countIDs(k.ids, k.facet.partition.getLocalLimit(k.dictionary.cells.GetLimit()))
 	k.ids = k.ids[:0]
 }
 
@@ -93,7 +121,7 @@ func (k *keywordCounter) countByBitmaps(bitmaps *keywordBitmaps, rows []uint32) 
 			start, end = min(start, index), max(end, index+1)
 		}
 		for i, id := range &bitmaps.keywordIDs {
-			if id != noKeyword {
+			if id := k.getLocalID(id); id != noKeyword {
 				k.counts.table.addCount(id, countCommonBits(selected[start:end], bitmaps.batches.Items[batchIndex][i][start:end]))
 			}
 		}
@@ -124,14 +152,14 @@ func (k *keywordCounter) gatherIDs(rows []uint32) {
 func (k *keywordCounter) SelectCounts() (result FacetCounts, isDone bool) {
 	k.countGatheredIDs()
 	k.idChanges.visitChanges(func(change idChange) {
-		k.counts.applyChange(change)
+		k.applyChange(change)
 		if change.to != noKeyword {
 			k.nextSlot = 0
 		}
 	})
 	if k.facet.Limit == 0 {
 		for _, value := range k.facet.Values {
-			id := k.dictionary.find([]byte(value))
+			id := k.getLocalID(k.dictionary.find([]byte(value)))
 			result.Counts = append(result.Counts, k.counts.removeCount(id)*uint32(convertToInt(id != noKeyword)))
 		}
 		k.counts.releaseBytes()
@@ -184,7 +212,7 @@ func (k *keywordCounter) offerKeyword(id, count uint32) {
 	if count < k.last.count || id == noKeyword {
 		return
 	}
-	keyword := k.dictionary.getBytes(id, &k.buffer)
+	keyword := k.dictionary.getBytes(id+k.facet.partition.offset, &k.buffer)
 	if count == k.last.count && string(keyword) > k.last.value {
 		return
 	}
@@ -194,10 +222,12 @@ func (k *keywordCounter) offerKeyword(id, count uint32) {
 	}
 }
 
+func compareKeywordCounts(a, b keywordCount) int {
+	return cmp.Or(cmp.Compare(b.count, a.count), strings.Compare(a.value, b.value))
+}
+
 func (k *keywordCounter) sortSelected() {
-	slices.SortFunc(k.selected, func(a, b keywordCount) int {
-		return cmp.Or(cmp.Compare(b.count, a.count), strings.Compare(a.value, b.value))
-	})
+	slices.SortFunc(k.selected, compareKeywordCounts)
 	if limit := k.facet.Limit; len(k.selected) >= limit {
 		k.selected, k.last = k.selected[:limit], k.selected[limit-1]
 	}
