@@ -1,7 +1,6 @@
 package keydir
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,8 +17,9 @@ const (
 	// EntryBytes is the size of an encoded Entry.
 	EntryBytes = 16
 
-	blockEntryCount = 512
-	blockBytes      = blockEntryCount*EntryBytes + 4
+	blockEntryCount   = 512
+	blockBytes        = blockEntryCount*EntryBytes + 4
+	maxUnwrittenBytes = 16 * blockBytes
 )
 
 // AppendEncoded appends the encoding of entries to buffer.
@@ -48,8 +48,9 @@ type Table struct {
 	// lastHashes holds the last hash of each block.
 	lastHashes []uint64
 
-	writer  *bufio.Writer
-	pending []Entry
+	// unwritten holds encoded blocks. It grows on demand, because verify writes a table for every replica.
+	unwritten []byte
+	pending   []Entry
 }
 
 // CreateTable starts a table. The caller must call Finish before it reads.
@@ -58,7 +59,7 @@ func CreateTable(fs vfs.FS, path string) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Table{path: path, file: file, writer: bufio.NewWriterSize(file, 16*blockBytes)}, nil
+	return &Table{path: path, file: file}, nil
 }
 
 // OpenTable opens a finished table of count entries.
@@ -84,26 +85,35 @@ func (t *Table) Add(entry Entry) error {
 	if t.pending = append(t.pending, entry); len(t.pending) < blockEntryCount {
 		return nil
 	}
-	return t.writeBlock()
+	if t.encodeBlock(); len(t.unwritten) < maxUnwrittenBytes {
+		return nil
+	}
+	return t.writeBlocks()
 }
 
-func (t *Table) writeBlock() error {
-	data := AppendEncoded(t.writer.AvailableBuffer(), t.pending)
-	data = binary.BigEndian.AppendUint32(data, datalog.ComputeChecksum(uint64(len(t.lastHashes)), data))
+func (t *Table) encodeBlock() {
+	start := len(t.unwritten)
+	data := AppendEncoded(slices.Grow(t.unwritten, len(t.pending)*EntryBytes+4), t.pending)
+	t.unwritten = binary.BigEndian.AppendUint32(data, datalog.ComputeChecksum(uint64(len(t.lastHashes)), data[start:]))
 	t.lastHashes, t.pending = append(t.lastHashes, t.pending[len(t.pending)-1].Hash), t.pending[:0]
-	_, err := t.writer.Write(data)
+}
+
+func (t *Table) writeBlocks() error {
+	if len(t.unwritten) == 0 {
+		return nil
+	}
+	_, err := t.file.Write(t.unwritten)
+	t.unwritten = t.unwritten[:0]
 	return err
 }
 
 // Finish writes the last block.
 func (t *Table) Finish() error {
-	defer func() { t.writer, t.pending = nil, nil }()
+	defer func() { t.unwritten, t.pending = nil, nil }()
 	if len(t.pending) > 0 {
-		if err := t.writeBlock(); err != nil {
-			return err
-		}
+		t.encodeBlock()
 	}
-	return t.writer.Flush()
+	return t.writeBlocks()
 }
 
 // Sync makes the content of a finished table durable.
@@ -140,7 +150,7 @@ func (t *Table) readBlock(entries []Entry, block int) ([]Entry, error) {
 // AppendRange is like Directory.AppendRange.
 func (t *Table) AppendRange(buffer []Entry, first, last uint64, limit int) (_ []Entry, covered uint64, err error) {
 	collector := collector{buffer, len(buffer) + limit, last}
-	entries := make([]Entry, 0, blockEntryCount)
+	entries := make([]Entry, 0, min(t.count, blockEntryCount))
 	for block, _ := slices.BinarySearch(t.lastHashes, first); block < len(t.lastHashes); block++ {
 		if entries, err = t.readBlock(entries[:0], block); err != nil {
 			return nil, 0, err
