@@ -15,6 +15,7 @@
 | CON-10 | The comment of `CreatePurge` names the records that never expire. |
 | The errors of CON-11 | The Go client's manual names `NotFound`. |
 | CON-12 | The comment of `Condition` names the empty `all`. |
+| CON-14 | [A facet above the scan budget is counted in parts](bug-K48-facet-above-scan-budget.md). |
 | CON-16 | The keywords of a dropped index free memory for records after a compaction, without a restart. |
 | CON-17 | The operations manual uses the fault model's definition of a repair, and recommends `verify` after it. |
 | CON-19 | [An export keeps a payload's line breaks](bug-K48-export-loses-line-breaks.md). |

@@ -7,7 +7,11 @@ Release 0.4.0 promises key reads and deletes under too low a limit.
 
 **Cause.** The store keeps 20 bytes for each key in memory. Above some count, that promise and the memory limit cannot both hold.
 
-**Why it is open.** No fix was built. Both promises need a directory that pages to disk; a mapped file counts toward RSS.
+**Attempt.** A prototype put the pages beyond the budget in a mapped temporary file, and unmapped its resident pages after every 128 accesses.
+With 5,000,000 records and 128 MiB, it peaked at 93 MiB. But it answered no key read in its first 120 s, and then took 20 s for 65,000 deletes (one run, on four cores of a busy machine).
+It was not kept. A read error of that file would be a `SIGBUS`, an insert has no way to fail on a full disk, and the pages have no checksums, although checkpoints are written from them.
+
+**Why it is open.** Both promises need a directory that pages to disk, with checksums and an error path in each operation.
 Undoing the refusal restores B18, where the node exceeded its limit without naming the cause. The refusal keeps the data and names the remedy.
 
 The check misses records that only the Raft log has, so a node can start once and be refused at its next restart.

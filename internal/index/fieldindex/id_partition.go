@@ -21,8 +21,8 @@ func (p idPartition) getLocalLimit(idLimit int) int {
 	return max(idLimit-int(p.offset), 0)
 }
 
-// PartitionFacet divides a keyword facet into parts whose counters each need at most maxBytes, or returns nil if it
-// cannot. A compaction only lowers IDs, so the parts, which have falling IDs, miss no keyword if they are counted in order.
+// PartitionFacet divides a keyword facet into parts whose counters each need at most maxBytes, or returns nil.
+// The parts have falling IDs, and a compaction only lowers IDs, so counting them in order misses no keyword.
 func (t *Table) PartitionFacet(facet Facet, maxBytes int) (parts []Facet) {
 	idLimit := t.cells.GetLimit()
 	idCount := idLimit
@@ -41,7 +41,8 @@ func (t *Table) PartitionFacet(facet Facet, maxBytes int) (parts []Facet) {
 	return parts
 }
 
-// MergeCounts combines the results of two parts of a facet. Both have counted a keyword that moved between them.
+// MergeCounts combines the results of two parts of a facet. A keyword that moved after its part was counted
+// is in both, perhaps incomplete in the later one, so its higher count applies.
 func (f *Facet) MergeCounts(a, b FacetCounts) FacetCounts {
 	if f.Limit == 0 {
 		for i, count := range a.Counts {

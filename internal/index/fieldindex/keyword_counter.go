@@ -27,8 +27,6 @@ type keywordCounter struct {
 	counts    idCounts
 	idChanges idLogCursor
 	ids       []uint32
-	// isPartial holds the IDs of the keywords that entered the partition during the count. An earlier one has counted them.
-	isPartial map[uint32]bool
 	// prefetchedBatch is the last batch of a list's bitmaps that was loaded.
 	prefetchedBatch [1]uint32
 
@@ -43,27 +41,21 @@ type keywordCounter struct {
 func newKeywordCounter(c *column, facet *Facet) *keywordCounter {
 	d := c.dictionary
 	return &keywordCounter{
-		column: c, dictionary: d, facet: facet, idChanges: d.newIDLogCursor(), isPartial: map[uint32]bool{},
+		column: c, dictionary: d, facet: facet, idChanges: d.newIDLogCursor(),
 		counts: newIDCounts(facet.partition.getLocalLimit(d.cells.GetLimit())),
 	}
 }
 
 // getLocalID returns noKeyword for a keyword that is not counted.
 func (k *keywordCounter) getLocalID(id uint32) uint32 {
-	if !k.facet.partition.containsID(id) || k.isPartial[id] {
+	if !k.facet.partition.containsID(id) {
 		return noKeyword
 	}
 	return id - k.facet.partition.offset
 }
 
 func (k *keywordCounter) applyChange(change idChange) {
-	from := k.getLocalID(change.from)
-	delete(k.isPartial, change.from)
-	if from != noKeyword {
-		k.counts.applyChange(idChange{from, k.getLocalID(change.to)})
-	} else if k.facet.partition.containsID(change.to) {
-		k.isPartial[change.to] = true
-	}
+	k.counts.applyChange(idChange{k.getLocalID(change.from), k.getLocalID(change.to)})
 }
 
 func (k *keywordCounter) PrefetchRows(rows []uint32) {

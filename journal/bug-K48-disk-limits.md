@@ -1,0 +1,31 @@
+# K48: three promises end at a limit of the disk (open)
+
+**Found by** a model reviewer of the documents, as CON-3, CON-15 and CON-18. Each was then reproduced on nodes with disks of 400 MiB. No fix was built.
+
+## Deletes on a disk that another program keeps full
+
+**How it showed.** A program took every free byte each 5 ms. After 16,000 deletes of 256-byte ids, the next ones were `UNAVAILABLE` for the 20 s that they were retried.
+
+**Cause.** A delete must be logged before it frees anything, and the program takes most of each reserve file that the node releases.
+A fix needs logs that reuse their files without freeing them.
+
+**Test.** `k48_filled_disk_refuses_deletes.py` is expected to fail.
+
+## Large HTTP responses on a full disk
+
+**How it showed.** A read of 30 MB from a 128 MiB node was `UNAVAILABLE`.
+
+**Cause.** A response is complete before its status is sent, and this one fits neither in memory nor on disk. Letting it use the headroom would take the space
+of deletes and the cleaner. A fix needs responses that are streamed, and so may fail after their status.
+The retryable `OVERLOADED` while other responses hold all 512 MiB of temporary files was not reproduced.
+
+**Test.** `k48_full_disk_refuses_large_response.py` is expected to fail.
+
+## A snapshot after a short outage
+
+**How it showed.** A node missed 150 MB of writes, and then installed three snapshots, although its peers' disks were always 68% free. It became ready.
+
+**Cause.** The log for absent members is limited to a quarter of the disk, and by the 12 bytes of memory for each entry's position.
+Without the first limit, the second would remain, and it is needed for the memory limit. A fix needs those positions on disk.
+
+**Test.** `k48_short_outage_needs_snapshot.py` is expected to fail.
