@@ -84,6 +84,8 @@ func (c *Coordinator) startChecksums(
 ) (shardIDs map[transport.NodeID][]uint64, allowsLogOrder bool, err error) {
 	var mutex sync.Mutex
 	var hasFailed atomic.Bool
+	// Shards wait for their turn, so each success extends the time for retries.
+	deadline := time.Now().Add(c.retryTimeout)
 	shardIDs = map[transport.NodeID][]uint64{}
 	step := func(ctx context.Context, client peerpb.DataClient, keyRange record.Range) (bool, *peerpb.Refusal, error) {
 		if hasFailed.Load() {
@@ -98,17 +100,18 @@ func (c *Coordinator) startChecksums(
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		deadline = time.Now().Add(c.retryTimeout)
 		allowsLogOrder = allowsLogOrder || response.AllowsLogOrder
 		for _, node := range listMemberNodes(response.Shard) {
 			shardIDs[node] = append(shardIDs[node], response.Shard.Id)
 		}
 		return true, nil, nil
 	}
-	// Shards wait for their turn, so the time for retries starts at the first failure.
-	getDeadline := sync.OnceValue(func() time.Time { return time.Now().Add(c.retryTimeout) })
 	limit := routing.StepLimit{Semaphore: semaphore.NewWeighted(maxChecksumCalls), Weight: 1}
 	err = c.router.StepShardsWithin(ctx, limit, record.FullRange, step, func(cause *apierror.Error) bool {
-		if cause.Code == apierror.OutcomeUnknown || !time.Now().Before(getDeadline()) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if cause.Code == apierror.OutcomeUnknown || !time.Now().Before(deadline) {
 			hasFailed.Store(true)
 			return false
 		}
