@@ -46,7 +46,7 @@ func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster
 	// A removal needs no clocks, so that it works before a recovered cluster has the nodes to start a purge.
 	var now time.Time
 	if expiry.Field != "" {
-		current, err := m.refreshState(ctx)
+		current, err := m.refreshState(ctx, cluster.RefreshTimeout)
 		if err != nil {
 			return cluster.Expiry{}, err
 		}

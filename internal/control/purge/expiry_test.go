@@ -254,3 +254,21 @@ func TestRequestsToAnIsolatedNodeLeaveTimeForAnother(t *testing.T) {
 		require.NoError(t, ctx.Err())
 	})
 }
+
+// slowCluster takes longer than cluster.RefreshTimeout for each Refresh.
+type slowCluster struct{ Cluster }
+
+func (slowCluster) Refresh(ctx context.Context) (*cluster.State, error) {
+	time.Sleep(cluster.RefreshTimeout + time.Second)
+	return &cluster.State{Purges: []cluster.Purge{{ID: 1, State: cluster.PurgeCanceling}}}, ctx.Err()
+}
+
+func TestGetJobWaitsForSlowDisks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		manager, c := newClockCluster(1)
+		manager.cluster = slowCluster{c}
+		job, err := manager.GetJob(t.Context(), 1)
+		require.NoError(t, err)
+		require.Equal(t, cluster.PurgeCanceling, job.State)
+	})
+}

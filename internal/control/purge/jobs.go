@@ -168,15 +168,15 @@ func (m *Manager) GetJob(ctx context.Context, id uint64) (cluster.Purge, error) 
 	if job := m.cluster.GetState().FindPurge(id); job != nil && !isActive(job) {
 		return *job, nil
 	}
-	state, err := m.refreshState(ctx)
+	state, err := m.refreshState(ctx, requestTimeout)
 	if err != nil {
 		return cluster.Purge{}, err
 	}
 	return findJob(state, id)
 }
 
-func (m *Manager) refreshState(ctx context.Context) (*cluster.State, error) {
-	ctx, cancel := context.WithTimeout(ctx, cluster.RefreshTimeout)
+func (m *Manager) refreshState(ctx context.Context, timeout time.Duration) (*cluster.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	state, err := m.cluster.Refresh(ctx)
 	if err != nil {
@@ -188,7 +188,10 @@ func (m *Manager) refreshState(ctx context.Context) (*cluster.State, error) {
 // CancelJob returns the job once it has ended in every shard, so that it can
 // delete no further record. A finished job is returned unchanged.
 func (m *Manager) CancelJob(ctx context.Context, id uint64) (cluster.Purge, error) {
-	job, err := m.GetJob(ctx, id)
+	// Clients hedge a read, but send this request to another node only after a refusal.
+	readContext, cancelRead := context.WithTimeout(ctx, cluster.RefreshTimeout)
+	defer cancelRead()
+	job, err := m.GetJob(readContext, id)
 	if err != nil || !isActive(&job) {
 		return job, err
 	}
