@@ -34,9 +34,11 @@ type liveness struct {
 	outdatedStates outdatedStates
 }
 
-// runPlanner calls model.Plan with the time for which each node has been unready.
+// runPlanner calls model.Plan with the time for which each node has been unready, and whether its disk may be hung.
 func (l *liveness) runPlanner(model *placement.Cluster) {
 	for i, node := range model.Nodes {
+		outdated, isOutdated := l.outdatedStates[transport.NodeID(node.ID)]
+		model.Nodes[i].MayBeHung = node.Downtime == 0 && isOutdated && !outdated.hasAdvanced
 		if since, isUnready := l.unreadySince[node.ID]; isUnready {
 			model.Nodes[i].UnreadyDuration = l.lastPoll.Sub(since)
 		}

@@ -16,6 +16,8 @@ const hungDiskTimeout = 2 * updateTimeout
 type outdatedState struct {
 	version  uint64
 	duration time.Duration
+	// hasAdvanced means that the node has stored version since the previous poll.
+	hasAdvanced bool
 }
 
 func (s outdatedState) isHung() bool { return s.duration >= hungDiskTimeout }
@@ -39,9 +41,9 @@ func (s outdatedStates) addPoll(
 				next[node.ID] = previous
 			}
 		case wasOutdated && response.StateVersion == previous.version:
-			next[node.ID] = outdatedState{previous.version, previous.duration + step}
+			next[node.ID] = outdatedState{version: previous.version, duration: previous.duration + step}
 		case response.StateVersion < newestVersion:
-			next[node.ID] = outdatedState{version: response.StateVersion}
+			next[node.ID] = outdatedState{version: response.StateVersion, hasAdvanced: wasOutdated}
 		}
 	}
 	return next

@@ -3,13 +3,17 @@ package cluster
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 // blockStateWrites makes the node store no further state, and report its present replicas as not serving.
@@ -72,5 +76,74 @@ func TestDecommissionNamesTheHungDiskThatBlocksIt(t *testing.T) {
 		hung.crash()
 		hung.start()
 		require.ErrorIs(t, leaving.waitForFailure(), ErrDecommissioned)
+	})
+}
+
+func TestMetadataGroupDoesNotShrinkToAHungDisk(t *testing.T) {
+	t.Parallel()
+	for hungIndex := range 2 {
+		t.Run(fmt.Sprint(hungIndex), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newTestCluster(t, 3).start()
+				_, err := c.nodes[0].Init(c.newContext(), &lagboundv1.InitRequest{ExpectNodes: 3, Replicas: 1})
+				require.NoError(t, err)
+				c.waitUntilSettled()
+				leaving, followers := c.waitForLeader(), c.listFollowers()
+				hung, healthy := followers[hungIndex], followers[1-hungIndex]
+				hung.blockStateWrites()
+				require.NoError(t, healthy.Decommission(c.newContext(), leaving.self.Name))
+				require.Equal(t, []transport.NodeID{healthy.self.ID}, healthy.GetState().Metadata.Target)
+			})
+		})
+	}
+}
+
+func TestNewLeaderMovesNoReplicaBackToAHungDisk(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 5)
+		c.replaceAfter = 2 * hungDiskTimeout
+		hung := c.initialize().listFollowers()[0]
+		hung.blockStateWrites()
+		healthy := c.waitForLeader()
+		_, err := healthy.Update(c.newContext(), incrementPurgeID)
+		require.NoError(t, err)
+		isInTarget := func() bool {
+			return slices.ContainsFunc(healthy.GetState().listGroups(), func(group *Shard) bool {
+				return slices.Contains(group.Target, hung.self.ID)
+			})
+		}
+		c.waitUntil(func(t *assert.CollectT) { require.False(t, isInTarget()) })
+		time.Sleep(hungDiskTimeout)
+
+		leader := c.waitForLeader()
+		leader.crash()
+		leader.start()
+		require.Never(t, isInTarget, 2*hungDiskTimeout, c.pollInterval)
+	})
+}
+
+func TestUpdateSucceedsIfASwapTakesLongerThanOneCall(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3)
+		var isSlow atomic.Bool
+		for _, node := range c.nodes {
+			node.beforeFileOperation = func() {
+				// The simulated clock stops while a goroutine waits for a mutex, so the holder of this one must not sleep.
+				if isSlow.Load() && node.localCopy.mutex.TryLock() {
+					node.localCopy.mutex.Unlock()
+					time.Sleep(callTimeout / 4)
+				}
+			}
+		}
+		c.initialize()
+		isSlow.Store(true)
+		for _, node := range c.nodes {
+			expectedID := c.waitUntilSettled().NextPurgeID + 1
+			state, err := node.Update(c.newContext(), incrementPurgeID)
+			require.NoError(t, err)
+			require.Equal(t, expectedID, state.NextPurgeID)
+		}
 	})
 }

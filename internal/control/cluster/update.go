@@ -112,17 +112,20 @@ func (m *Manager) swapState(ctx context.Context, base, next *State) (result *Sta
 }
 
 // exchangeWithLeader repeats request until a metadata leader serves it, and
-// adopts the response. Repeating a swap is safe, as it names its version.
+// adopts the response. Repeating a swap is safe, as it names its version. Slow disks may need
+// more than callTimeout for each repetition, so a swap that may have been served is first followed by a read.
 func (m *Manager) exchangeWithLeader(ctx context.Context, request *peerpb.ExchangeRequest) (*State, error) {
 	code, lastErr := apierror.Unavailable, errors.New("no leader is known")
+	attempt := request
 	for ctx.Err() == nil && m.lifetime.Err() == nil {
 		for _, node := range m.listLeaderCandidates() {
 			if ctx.Err() != nil {
 				break
 			}
-			response, mayBeServed, err := m.callExchange(ctx, node, request)
-			if len(request.State) > 0 && mayBeServed {
-				code = apierror.OutcomeUnknown
+			response, mayBeServed, err := m.callExchange(ctx, node, attempt)
+			isOutcomeRead := attempt != request
+			if len(attempt.State) > 0 && mayBeServed {
+				code, attempt = apierror.OutcomeUnknown, &peerpb.ExchangeRequest{StateVersion: request.StateVersion}
 			}
 			if err != nil {
 				m.leaderHint.CompareAndSwap(uint64(node), 0)
@@ -134,6 +137,10 @@ func (m *Manager) exchangeWithLeader(ctx context.Context, request *peerpb.Exchan
 			}
 			if !response.Served {
 				continue
+			}
+			if isOutcomeRead && len(response.State) == 0 {
+				attempt = request
+				break
 			}
 			if len(response.State) > 0 {
 				// A hung disk must leave the caller time to try another node.

@@ -7,15 +7,19 @@ import (
 
 // PlanMetadata returns the next target of the metadata group. While one of its voters is decommissioning,
 // the target loses the nodes that went down before they could vote, if ReplicaCount nodes remain in it.
+// It returns target while the next would include a node that MayBeHung: the group could come to need that node's vote.
 func (c *Cluster) PlanMetadata(target, voters []NodeID) []NodeID {
-	p := newPlanner(c)
+	p, next := newPlanner(c), c.PlaceMetadata(target)
 	if c.Stable && slices.ContainsFunc(voters, p.isDecommissioning) {
 		canVote := func(id NodeID) bool { return p.nodesByID[id].isLive() || slices.Contains(voters, id) }
-		if next := c.PlaceMetadata(listMatches(target, canVote)); len(next) >= c.ReplicaCount {
-			return next
+		if reachable := c.PlaceMetadata(listMatches(target, canVote)); len(reachable) >= c.ReplicaCount {
+			next = reachable
 		}
 	}
-	return c.PlaceMetadata(target)
+	if slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.MayBeHung && slices.Contains(next, node.ID) }) {
+		return target
+	}
+	return next
 }
 
 // PlaceMetadata returns the voters of the metadata group: 1 below three nodes,

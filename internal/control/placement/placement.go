@@ -45,6 +45,9 @@ type Node struct {
 	Capacity uint64
 	// Downtime is how long the node has been unreachable, or 0 if it is live.
 	Downtime time.Duration
+	// MayBeHung means that the live node has yet to store the newest state. It soon does so or counts
+	// as down, and balancing and a new metadata target that includes it wait until then.
+	MayBeHung bool
 	// SpareDiskBytes is the free disk space above the node's reserve, if HasDiskReport.
 	SpareDiskBytes uint64
 	HasDiskReport  bool
@@ -145,7 +148,8 @@ func (c *Cluster) Plan() {
 	blocked := slices.Concat(p.repairShards(), p.drainNodes())
 	if hasEnoughNodes {
 		p.splitOversizedShards(blocked)
-		if c.Stable && !slices.ContainsFunc(p.eligible, func(node *Node) bool { return !node.isLive() }) && !p.splitForGrowth() {
+		mayBeDown := func(node *Node) bool { return !node.isLive() || node.MayBeHung }
+		if c.Stable && !slices.ContainsFunc(p.eligible, mayBeDown) && !p.splitForGrowth() {
 			p.balanceReplicas()
 		}
 	}
