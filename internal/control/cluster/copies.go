@@ -127,7 +127,8 @@ func (m *Manager) checkSurvivorStamp(ctx context.Context, self, peer inspection)
 			return errMissingStamp
 		}
 		return err
-	case peer.state != nil && self.isGivenUpBy(peer) && !self.state.hasRecordedAddress(peer.node):
+	case peer.state != nil && self.isGivenUpBy(peer) && !peer.isAtRecordedAddress() &&
+		!self.state.hasRecordedAddress(peer.node):
 		evidence, err := m.findMissingStamp(ctx, peer.node, peer.address)
 		if evidence != "" {
 			return errors.New(evidence)

@@ -84,19 +84,6 @@ func (h *Host) receiveMessages(sender transport.NodeID, stream *transport.Stream
 		}
 		return err
 	}
-	stream.SetProgressHandler(func() {
-		defer h.startRound()
-		inbound.mutex.Lock()
-		defer inbound.mutex.Unlock()
-		if inbound.generation != generation || h.checkNotBanned(sender) != nil {
-			return
-		}
-		for _, g := range h.listGroups() {
-			if h.acceptsMessages(g.id) {
-				g.step(replica.FrameProgressed{Node: sender})
-			}
-		}
-	})
 	for err == nil {
 		err = stream.ReceiveOrSkip(h.inboundFrames, consume) // Raft repeats what is lost.
 	}

@@ -29,7 +29,6 @@ type electionState struct {
 	rejectionTick int64
 	// transferRequest is the last MsgTimeoutNow.
 	transferRequest *raftpb.Message
-	slowFrames      slowFrameState
 }
 
 // getVoterRank returns how many voters other than excluded precede this replica. All precede a slow one.
@@ -123,7 +122,6 @@ func (r *Replica) tickFollower() {
 	switch {
 	case r.isUnconfirmedCopy():
 	case hasLeader && r.countTicksSince(r.election.leaderTick) >= ElectionTicks:
-		r.noteContactTimeout()
 		r.suspectLeader()
 	case !hasLeader && r.isAwaitingVoteSyncs():
 	case hasLeader || elapsed >= ElectionTicks || r.hardState.Term != r.election.term:

@@ -71,11 +71,6 @@ type (
 		event
 		Node transport.NodeID
 	}
-	// FrameProgressed says that a slow frame from Node is still arriving. Node's later messages wait behind it.
-	FrameProgressed struct {
-		event
-		Node transport.NodeID
-	}
 	// Handshake gives the last entry of Node's replica, before Node joins Environment.ConfirmedBy.
 	Handshake struct {
 		event

@@ -47,7 +47,6 @@ func (r *Replica) tickLeader(e Tick) {
 		return
 	}
 	if !r.hasRecentMajority() {
-		r.noteContactTimeout()
 		r.resignLeadership()
 		return
 	}

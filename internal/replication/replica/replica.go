@@ -160,8 +160,6 @@ func (r *Replica) handleWhileRunning(input Event) {
 		r.node.ReportUnreachable(e.ReplicaID)
 	case StreamClosed:
 		r.handleStreamClosed(e.Node)
-	case FrameProgressed:
-		r.handleFrameProgressed(e.Node)
 	case Activate:
 		r.scheduleFirstCampaign()
 	case HandOver:

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -172,4 +173,16 @@ func (s *Stream) flushLocked() error {
 	s.delayed.timer.Stop()
 	_, err := s.writer.Write(*buffer)
 	return err
+}
+
+// timedReader records when its latest read returned. Every request read so far began before that time.
+type timedReader struct {
+	source   io.Reader
+	lastRead time.Time
+}
+
+func (r *timedReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	r.lastRead = time.Now()
+	return count, err
 }

@@ -67,7 +67,7 @@ func (s *Stream) IsAnonymous() bool { return s.isAnonymous }
 type StreamHandler func(ctx context.Context, sender NodeID, stream *Stream) error
 
 func newStream(base *socket, secured net.Conn, frames *frameClock) *Stream {
-	input := &timedReader{source: secured, frames: frames, onProgress: func() {}}
+	input := &timedReader{source: secured}
 	return &Stream{
 		socket: base, writer: secured,
 		reader: bufio.NewReaderSize(input, readBufferBytes), input: input, frames: frames,
@@ -141,22 +141,16 @@ func (s *Stream) ReceiveOrSkip(budget *memory.Budget, consume func(frame []byte)
 		return s.skipBytes(size)
 	}
 	defer budget.Release(charge)
-	// The timeout frees the reservation of a peer that stops.
-	s.input.stallTimer = time.AfterFunc(stallTimeout, s.Close)
-	defer func() {
-		s.input.stallTimer.Stop()
-		s.input.stallTimer = nil
-	}()
+	// The timeout frees the reservation of a peer that stops, and allows 1 MiB/s.
+	defer time.AfterFunc(stallTimeout+time.Duration(size>>20)*time.Second, s.Close).Stop()
 	return s.readBody(size, consume)
 }
 
 func (s *Stream) readLength(limit int) (int, error) {
-	s.input.reportedAt = time.Time{}
 	header, err := s.reader.Peek(lengthBytes)
 	if err != nil {
 		return 0, err
 	}
-	s.input.reportedAt = s.input.lastRead
 	s.frames.recordFrame()
 	size := int(binary.LittleEndian.Uint32(header))
 	if size > limit {
