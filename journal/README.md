@@ -222,6 +222,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L95: a recovered copy retires its originals even after its repair](bug-L95-repaired-copy-retires-originals.md)
 - [L96: a second recovery of a copy retires the originals of the first](bug-L96-second-recovery-retires-paused-originals.md)
 - [L97: a node that was setting its data aside made its peers do so without any check](bug-L97-retired-node-counts-as-survivor.md)
+- [L102: lost nodes that an older disk does not know make the survivor set its data aside](bug-L102-unknown-lost-nodes-stop-survivor.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
@@ -272,6 +273,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W48: the Python client stores a wrong `datetime.time`](bug-W48-python-stores-wrong-time.md)
 - [W49: import trims Unicode spaces from unquoted list elements](bug-W49-list-element-loses-unicode-space.md)
 - [W50: a query far from tightly grouped records had a recall@10 of 0.6](bug-W50-distant-query-loses-recall.md)
+- [W51: under `dot`, a few long embeddings lowered recall](bug-W51-dot-search-misses-long-embeddings.md)
+- [W52: `group_by` with a limit above 1 lost recall where the codes could not rank](bug-W52-grouped-search-ignores-error-margin.md)
+- [W53: in few dimensions, queries between clusters had a recall of 0.69 to 0.94](bug-W53-query-between-clusters.md)
 - [W54: import changed CRLF inside a quoted CSV cell to LF](bug-W54-csv-cell-loses-carriage-return.md)
 - [W55: the index of a TSV file became part of each id](bug-W55-tsv-index-becomes-part-of-id.md)
 - [W61: import split a list element at a line break between digits](bug-W61-list-element-split-at-line-break.md)
@@ -287,6 +291,11 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W71: the Python client ignores an enumeration member's value](bug-W71-python-ignores-enum-value.md)
 - [W73: a Hive partition stays escaped for a file of fastparquet](bug-W73-escaped-partition-stays-escaped.md)
 - [W76: an emptied original accepts the invitation of a replacement in a recovered copy](bug-W76-emptied-original-joins-replacement-in-copy.md)
+- [W77: lost nodes ignore a survivor that was recovered from an older disk and moved later](bug-W77-lost-nodes-ignore-later-move.md)
+- [W81: under `dot`, a few embeddings that are 1.25 to 1.5 times as long lower recall](bug-W81-dot-search-misses-boosted-embeddings.md)
+- [W82: queries midway between two wide clusters have a recall of 0.89](bug-W82-query-between-wide-clusters.md)
+- [W85: an unnamed last column of a TSV file becomes part of each id](bug-W85-last-tsv-column-in-id.md)
+- [W87: lost nodes ignore a survivor that was recovered from an older disk at a new address](bug-W87-lost-nodes-ignore-older-moved-disk.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
 - [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)
@@ -322,7 +331,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B34: gRPC reads were not charged for field names](bug-B34-field-names-not-charged.md)
 - [B35: feed calls on 1,024 shards took a 128 MiB node to 819 MiB](bug-B35-probe-for-each-slow-call.md)
 - [B36: embeddings with an offset exceed the lag bound after cheap embeddings](bug-B36-costly-embeddings-exceed-lag-bound.md)
+- [B37: concurrent calls of `verify` exceeded the memory limit](bug-B37-concurrent-verify-memory.md)
 - [B38: creates directly after a large purge exceed the lag bound](bug-B38-creates-after-a-purge.md)
+- [B41: one batch of costly embeddings exceeds a short lag bound](bug-B41-one-batch-exceeds-short-lag-bound.md)
 - [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
 - [S2: an invalid tokens file made a revoked token valid again](bug-S2-deleted-token-valid-again.md)
 - [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)
@@ -430,15 +441,24 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H106: a node with a full disk refused reads of records with many fields](bug-H106-wide-reads-on-full-disk.md)
 - [H107: a lost node that a moved survivor has invited waits for one that it has not](bug-H107-lost-node-awaits-uninvited-node.md)
 - [H108: a damaged lost node does not join a moved survivor whose `--join` gained it only after `recover`](bug-H108-damaged-lost-node-refuses-late-join.md)
+- [H109: `verify` used up the descriptors, and every node failed](bug-H109-verify-exhausts-descriptors.md)
+- [H110: `verify` failed on a healthy small node with 1,024 shards](bug-H110-verify-fails-on-many-shards.md)
 - [H112: Python's `create_purge` waits for an endpoint that it cannot connect to](bug-H112-python-purge-awaits-silent-endpoint.md)
 - [H113: on slow disks, `import --mode patch` never passed an absent id](bug-H113-patch-import-stops-on-slow-disks.md)
 - [H114: after `recover`, a restore with an expiry schedule cannot finish](bug-H114-restore-with-expiry-awaits-lost-nodes.md)
 - [H115: `decommission` of a node with a hung disk does not return](bug-H115-decommission-awaits-hung-disk.md)
 - [H116: a hung disk blocks the decommission of another node](bug-H116-hung-disk-blocks-other-decommission.md)
-- [H123: a node that sends slowly stops a shard when it regains the leadership (open)](bug-H123-slow-leader-keeps-leadership.md)
-- [H124: a leader that receives slowly keeps its leadership (open)](bug-H124-slowly-receiving-leader-stays.md)
-- [H125: a paused leader is not replaced while its socket buffers drain (open)](bug-H125-paused-leader-counts-as-running.md)
+- [H117: an outdated node that was once the only voter exits beside two healthy voters](bug-H117-stale-former-sole-voter-exits.md)
+- [H120: a decommission shrinks the metadata group to a node with a hung disk](bug-H120-metadata-shrinks-to-hung-disk.md)
+- [H121: on slow disks, every change of the metadata times out](bug-H121-metadata-update-on-slow-disks.md)
+- [H122: `verify` at several small nodes with 1,024 replicas fails (open)](bug-H122-verify-at-several-nodes.md)
+- [H123: a node that sends slowly stops a shard when it regains the leadership](bug-H123-slow-leader-keeps-leadership.md)
+- [H124: a leader that receives slowly keeps its leadership](bug-H124-slowly-receiving-leader-stays.md)
+- [H125: a paused leader is not replaced while its socket buffers drain](bug-H125-paused-leader-counts-as-running.md)
 - [H126: a leader of an earlier release never promotes a slow learner under writes (open)](bug-H126-old-leader-never-promotes-slow-learner.md)
+- [H127: a node without cells scans every record for unfiltered searches, and refuses them under load](bug-H127-full-node-refuses-unfiltered-searches.md)
+- [H129: a new metadata leader moves replicas back to a hung disk](bug-H129-new-leader-balances-onto-hung-disk.md)
+- [H134: a slow link stops writes after another node's link has recovered](bug-H134-second-slow-link.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
@@ -505,6 +525,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R69: import ignores pandas' Arrow types of a partition](bug-R69-arrow-text-partition-is-rejected.md)
 - [R71: writes of repeated long keywords were refused although the index kept up](bug-R71-cheap-work-is-refused.md)
 - [R76: the Python client refused a dictionary whose key shadows `items`](bug-R76-python-refuses-key-named-items.md)
+- [R77: on slow disks, a read of a running purge is refused](bug-R77-purge-read-on-slow-disks.md)
+- [R83: import refuses a CSV file whose last column is aligned with tabs](bug-R83-tab-aligned-csv.md)
+- [R85: with a short lag bound, a mostly idle node refuses a steady load](bug-R85-short-lag-bound-refuses-steady-load.md)
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)
@@ -520,7 +543,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [K24: the reported lag could not show a breach](bug-K24-lag-breach.md)
 - [K25: a suspend hid the age of a replica's index](bug-K25-suspend-stops-the-clock.md)
 - [K32: a purge waited for a full index, and failing checkpoints retained the change log](bug-K32-full-index-purge-and-change-log.md)
-- [K35: a large entry does not commit over slow peer links (fixed in part)](bug-K35-large-entry-on-a-slow-link.md)
+- [K35: a large entry does not commit over slow peer links (open)](bug-K35-large-entry-on-a-slow-link.md)
 - [K37: a killed Parquet export blocked the next one](bug-K37-killed-parquet-export-blocks-next.md)
 - [K39: one client's calls make another's reads fail](bug-K39-calls-crowd-out-reads.md)
 - [K40: a slow replica's index lags without limit (open)](bug-K40-slow-replica-lags.md)
@@ -529,8 +552,10 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [K44: a batch of existing keywords was refused as if they were new](bug-K44-existing-keywords-refused-as-new.md)
 - [K45: the backup of a full 0.3.0 cluster did not fit in the same memory](bug-K45-backup-of-a-full-older-cluster.md)
 - [K46: a replica without a leader deferred all sweeps of a restarted node](bug-K46-catch-up-never-ends.md)
+- [K48: three promises end at a limit of the disk (open)](bug-K48-disk-limits.md)
 - [K48: documents contradicted each other](bug-K48-documents-disagree.md)
 - [K48: a JSON Lines export lost a payload's line breaks](bug-K48-export-loses-line-breaks.md)
+- [K48: a facet above the scan budget was refused](bug-K48-facet-above-scan-budget.md)
 - [K48: half an emoji in one keyword failed a whole batch](bug-K48-surrogate-fails-batch.md)
 - [K49: a new node at a member's former address tried to join that member's cluster](bug-K49-invitation-at-a-reused-address.md)
 - [T0: CI failed on a busy machine](bug-T0-ci-fails-on-a-busy-machine.md)

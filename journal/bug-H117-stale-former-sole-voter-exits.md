@@ -9,3 +9,5 @@ It set its data aside without the purges, and on commit 140fe322 and on 0.4.0.
 **Cause.** `FetchNewestState` selects the highest version. n0 was the only voter of its outdated metadata, and had committed more versions alone than the repaired cluster.
 
 **Test.** `test/knownbugs/scripts/h117_stale_former_sole_voter_exits.py`.
+
+**Why it is open.** No fix was tried. Undoing that of K12 would again set a shard's only copy aside.

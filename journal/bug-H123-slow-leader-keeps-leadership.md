@@ -1,4 +1,4 @@
-# H123: a node that sends slowly stops a shard when it regains the leadership (open)
+# H123: a node that sends slowly stops a shard when it regains the leadership
 
 **Found by** a model tester of the fix of [K35](bug-K35-large-entry-on-a-slow-link.md).
 
@@ -9,4 +9,4 @@ had stops of 4 to 13 s, against at most 2.4 s.
 **Cause.** The first election sets `waitEndTick`, which is not tied to a leader, so the followers then wait for the same slow link.
 In the longest run the node was found slow after 2 s and replaced after 13 s: `handOverIfSlow` needs a successor that has caught up.
 
-**Test.** `h123_slow_leader_keeps_leadership.py`, as an expected failure.
+**Fix.** The fix of K35 was undone, so no code or test of it remains.

@@ -1,4 +1,4 @@
-# H124: a leader that receives slowly keeps its leadership (open)
+# H124: a leader that receives slowly keeps its leadership
 
 **Found by** a model tester of the fix of [K35](bug-K35-large-entry-on-a-slow-link.md).
 
@@ -8,4 +8,4 @@ the leadership moved, and it took 2 to 5 s. In one run with `tc`, no such batch 
 **Cause.** From reading the code: the responses to call 0 in `serveCalls` reset `silentCount` in `peer.checkCalls`, so `handOverIfUnreachable`
 does not run. Unlike progress on the Raft stream, they count from the first slow frame.
 
-**Test.** `h124_slowly_receiving_leader_stays.py`, as an expected failure.
+**Fix.** The fix of K35 was undone, so no code or test of it remains.

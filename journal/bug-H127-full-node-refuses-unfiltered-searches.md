@@ -11,3 +11,5 @@ like the records. Recall was at least 0.998 before and after that fix.
 
 **Cause.** `PlanAfterTraversal` takes a high gap ratio for an infinite dimension, which without cells leaves only measuring every match.
 The ratio is also high for a query that is near one cluster, but outside the subspace of its records.
+
+**Why it is open.** No fix was tried. Undoing that of W53 would restore wrong answers.

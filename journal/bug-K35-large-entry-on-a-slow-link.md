@@ -1,4 +1,4 @@
-# K35: a large entry does not commit over slow peer links (fixed in part)
+# K35: a large entry does not commit over slow peer links (open)
 
 **Found by** a model developer, in a test on a starved machine. Another tried it on three node processes with one shard.
 
@@ -15,28 +15,21 @@
 **Cause.** Heartbeats wait behind the entry on the same stream, and a frame counts only once it is complete. So the followers campaign and the leader resigns.
 The receiver also closes a stream whose large frame takes over 3 s plus 1 s per MiB.
 
-**Fix.** The transport reports a frame's progress every 50 ms, and four timeouts use that.
+**Attempt.** The transport reported a frame's progress every 50 ms. After one election during a slow frame, a replica counted that progress as contact,
+by giving Raft an empty append or a heartbeat's response. The receiver's timeout measured progress too. No format changed.
 
-- A replica gives Raft an empty append, or a heartbeat's response without a context. The peer could have sent either earlier in the term,
-  so they acknowledge no entry and confirm no read. No format changes.
-- It does so only after it has lost a leader during a slow frame. Waiting from the start would keep a leader whose own link is the slow one.
-- The receiver closes a stream only if 64 KiB take 3 s, which is the sender's rule.
-- A node that receives a slow request answers call 0 meanwhile, so that its caller does not report it as unreachable. It does not count itself as isolated either.
-
-One run of each case on a busy machine, through proxies, with a batch sent to each node and repeated for 40 s:
-
-| rate, batch, shards | batches that succeed before | after |
+| links, batch, shards | batches that succeeded before | with the attempt |
 |---|---|---|
-| 8 Mbit/s, 3 MB, 1 | 0 of 3 | 3, in 10 to 22 s |
-| 8 Mbit/s, 3 MB, 12 | 2 of 3 | 3, in 9 to 13 s |
-| 2 Mbit/s, 900 KB, 1 | 0 of 3 | 3, in 7 to 19 s |
-| the same, with a node down | 0 of 2 | 1 |
-| 2 Mbit/s, 3 MB, 1 or 12 | 0 of 3 | 0 |
+| proxies at 8 Mbit/s, 3 MB, 1 | 0 of 3 | 3 |
+| proxies at 2 Mbit/s, 900 KB, 1 | 0 of 3 | 3 |
+| proxies at 2 Mbit/s, 3 MB, 1 or 12 | 0 of 3 | 0, because a call to the leader ends after 5 s |
+| second version, `tc` at 20 Mbit/s, 3 MB, 1 | 0 and 1 in 45 s | 10 and 10 |
+| the same at 50 Mbit/s | 21 | 22 |
 
-**What remains.** A call to the leader ends after 5 s, which bounds the wait for a leader that hangs. A retry sends the batch again.
+The first version caused H123, H124 and H125. The second did not wait for the leader that had just been replaced, and still had H125 and H134.
+With either, one faulty node could stop writes for 9 s or more instead of about 2 s. That is worse than a fault that needs slow links on a majority, so both were undone.
 
-**Test.** `TestEntryThatIsSlowerThanTheElectionTimeoutCommits`, `TestSlowFramesCountAsContactAfterAnElection`, `TestFrameTimesOutOnlyBelowTheMinimumRate`
-and `TestSlowRequestIsNotSilence` fail without the fix. `test/knownbugs/scripts/k35_large_entry_never_commits.py` shows what remains.
+**Why it is open.** Arriving bytes show neither that a leader runs nor that the others are as slow. A fix needs heartbeats on their own stream, and a handover
+to a follower that has not caught up.
 
-**Cost.** A leader whose link becomes slow within 30 s of such an election stays until it is found to be a slow node.
-A slow sender can hold half of the memory for inbound frames longer. Throughput was not measured.
+**Test.** `test/knownbugs/scripts/k35_large_entry_never_commits.py`, as an expected failure.

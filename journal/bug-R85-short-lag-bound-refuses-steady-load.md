@@ -20,3 +20,5 @@ Since the fix of [B36](bug-B36-costly-embeddings-exceed-lag-bound.md), `LimitGra
 The wait of [R71](bug-R71-cheap-work-is-refused.md) absorbs one more window, but does not raise that rate.
 
 **Test.** `test/knownbugs/scripts/r85_short_lag_bound_refuses_steady_load.py`, which is expected to fail.
+
+**Why it is open.** No fix was tried. Undoing that of B36 would restore a breach of the default lag bound.

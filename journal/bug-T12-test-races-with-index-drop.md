@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **A second test.** `TestWitnessIsFencedAfterEveryReplicaHasMovedAndRestarted` failed once at a load average above 200, with an empty state machine.
-A fenced replica applies nothing more, so a value can be only in its log. The test now looks in both.
+A fenced replica applies nothing more, so a value can be only in its log. The test now also looks in the entries that are not applied.

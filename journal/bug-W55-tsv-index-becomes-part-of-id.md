@@ -6,8 +6,8 @@
 
 **Cause.** `NewCSVReader` took the first delimiter that gave an `id` column, and tried the comma first. That parser trims the leading tab of the header, and so finds one column called `id`.
 
-**Fix.** It takes the delimiter that gives the most columns before `id`.
+**Fix.** It takes the first delimiter that gives `id` and another column, or else the first that gives `id`.
 
-**Test.** `TestTabAfterAnUnnamedColumnIsADelimiter` fails without the fix.
+**Test.** `TestTabBesideAnUnnamedColumnIsADelimiter` fails without the fix.
 
 **Cost.** The header is parsed four times.

@@ -8,4 +8,6 @@ They served a deleted record and acknowledged a write that n0 never had. They se
 **Cause.** The second case of `checkSurvivorStamp` compares the survivor's address with the lost node's metadata, so it also applies to a survivor that has recorded its move.
 The older disk lacks the witnessed stamp for good. The survivor has a leader and knows every member's address, so it never contacts the lost nodes.
 
-**Test.** `test/knownbugs/scripts/w77_lost_nodes_ignore_later_move.py`.
+**Fix.** That case applies only while the survivor's own metadata lacks its address. It costs nothing.
+
+**Test.** `TestLostNodesSetTheirDataAsideForAnOlderDiskThatHasRecordedItsMove` fails without the fix.

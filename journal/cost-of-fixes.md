@@ -46,6 +46,20 @@ The same commands. The host withheld 25, 2 and 3 CPU seconds from the runs of 0.
 | Then `churn` | 53, 60, 60 | 58, 60, 60 |
 | Single writes from 16 clients, for 6 s | 5.3, 5.5, 5.6 | 4.1, 4.3, 4.4 |
 
+## Throughput and faults, at c725446c
+
+The same commands, after the fixes of B36, B38 and W50, and before those of W51 to W53. The host withheld 32, 2 and 2 CPU seconds from the runs of 0.4.0, and 3, 19 and 1 from the others.
+
+| load | 0.4.0 | c725446c |
+|---|---|---|
+| Loading 500,000 records of 64 dimensions | 54, 62, 61 | 52, 53, 57 |
+| Then `churn` | 100, 120, 118 | 106, 105, 114 |
+| Loading 100,000 records of 768 dimensions | 30, 30, 32 | 16, 17, 17 |
+| Then `churn` | 52, 58, 62 | 49, 46, 49 |
+| CPU µs per search of the mix, among 1,000,000 records | 848, 807, 761 | 954, 915, 887 |
+
+With the purge and the kill of the next section, all six runs counted, without a violation or a refusal. The highest RSS was 370 and 373 MiB, and the highest lag 40 and 54 ms.
+
 ## Faults, at ba69494e
 
 `lagbound bench --nodes 3 --mix churn --duration 30s --purge-fraction 0.08 --purge-start 5s --kill n2@15s`, with 1,000,000 records.

@@ -11,6 +11,11 @@ Model testers collected these from the documents, the journal and the code of 0.
 ## Seen once on later code
 
 - The change feed had no success for 6 s in a run with restored and empty disks.
+- Three 128 MiB nodes with 1,024 replicas each, on four shared cores, refused writes for 90 s after `init` in 2 of 5 runs.
+- With `--replicas 1`, `decommission` of a node whose disk hangs made every node fail `/readyz` until that disk resumed.
+- Import stores fastparquet's partition value `a/` as `a`, a decimal partition as a keyword such as `0E-8`, and DuckDB's one-element list `[10  1]` as two keywords.
+- From reading: a member that reports a higher state version than the metadata leader makes `addPoll` count every other node as hung.
+- From reading: the metadata group loses its majority if the voter that it shrinks to fails before the last demotion.
 - From reading: administrative calls send no `Lagbound-Call-Start`, so one that a proxy holds through 256 later ones could apply again.
 
 ## Documents that disagree
@@ -21,13 +26,12 @@ These remain of K48. [The others](bug-K48-documents-disagree.md) are resolved.
 |---|---|---|---|
 | CON-1, CON-4 | Every index has a change within 5 s, and a lagging replica catches up. | [K40](bug-K40-slow-replica-lags.md). | its script |
 | CON-2, CON-6 | Writes survive any minority failure, and a replica that lost data never votes under its old ID. | L25 in the [known issues](../README.md#known-issues). | its script |
-| CON-3 | Deletes work on a full disk. | They get `UNAVAILABLE` while another program keeps a majority below half of its reserve. | stated |
+| CON-3 | Deletes work on a full disk. | They get `UNAVAILABLE` while another program keeps a majority below half of its reserve. | [its script](bug-K48-disk-limits.md) |
 | CON-5 | Indexing slows no writes, and a burst starves no queries. | Admission delays writes, and [K41](bug-K41-reads-in-a-burst.md). | stated |
 | CON-7 | Answers are right with a damaged minority. | A replica that diverges answers until the next comparison of digests, which is made every second. | stated |
 | CON-8 | A copy exits if its original is running. | H17. | its script |
 | CON-11 | `Update` replaces the fields. | L14, for other gRPC clients than the project's. | its script |
-| CON-14 | A scan above the whole budget runs alone. | Such a facet is `INVALID_ARGUMENT`. | stated |
-| CON-15 | An HTTP response has no size limit. | One above the gRPC limit gets a retryable error while the disk or the space for temporary files is full. | stated |
-| CON-18 | A node that returns within `--replace-after` fetches only the missed log. | It needs a snapshot if that log has exceeded its share of the disk or of memory. | stated |
+| CON-15 | An HTTP response has no size limit. | One above the gRPC limit gets a retryable error while the disk or the space for temporary files is full. | [its script](bug-K48-disk-limits.md) |
+| CON-18 | A node that returns within `--replace-after` fetches only the missed log. | It needs a snapshot if that log has exceeded its share of the disk or of memory. | [its script](bug-K48-disk-limits.md) |
 | CON-20 | Each class of search has a recall of 0.95. | K21. | stated |
 | CON-21 | `tombstone_count` reaches 0 within 30 s at a million records. | P5 has no time limit. One node took about 1 s after a purge of all its 1,000,000 records of 2 dimensions. | one run |

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -69,4 +70,39 @@ func TestLostNodesSetTheirDataAsideForAMovedSurvivorWithoutALeader(t *testing.T)
 		waitForLog(t, node, "is set aside")
 	}
 	require.NotContains(t, readFile(t, survivor.LogPath), "has a new incarnation")
+}
+
+func TestLostNodesSetTheirDataAsideForAnOlderDiskThatHasRecordedItsMove(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithRecords(t)
+	first, lost := c.nodes[0], c.nodes[1:]
+	first.Kill()
+	directory := copyDataDirectory(t, first)
+	require.NoError(t, first.Start())
+	c.putRecords("b", 10)
+	c.requireHealthy(20)
+	c.Kill()
+	first.DataDirectory = directory
+	require.NoError(t, first.Start())
+	c.recoverWithout(first, lost...)
+
+	recovered := newCluster(t, localcluster.Config{NodeCount: 3})
+	for _, node := range recovered.nodes[1:] {
+		node.Arguments = buildJoinArguments(first)
+		require.NoError(t, node.Start())
+	}
+	recovered.requireHealthy(10)
+	first.Kill()
+	moved := recovered.nodes[0]
+	moved.DataDirectory, moved.Arguments = directory, buildJoinArguments(slices.Concat(recovered.nodes, lost)...)
+	require.NoError(t, moved.Start())
+	require.NoError(t, moved.WaitUntilReady(newContext(t)))
+	recovered.requireHealthy(10)
+	for _, node := range lost {
+		node.Arguments = buildJoinArguments(moved, lost[0], lost[1])
+		require.NoError(t, node.Start())
+	}
+	for _, node := range lost {
+		waitForLog(t, node, "is set aside")
+	}
 }

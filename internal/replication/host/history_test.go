@@ -32,9 +32,10 @@ func (c *cluster) requireWitnessKeepsItsData() {
 	})
 	require.True(c.t, g.GetStatus().IsFenced)
 	// A replica can be fenced before it has applied its log again.
-	values := slices.Clone(p.getMachine().getData().Values)
-	base, last := g.log.GetBounds()
-	for index := base.Index + 1; index <= last.Index; index++ {
+	applied := p.getMachine().getData()
+	values := slices.Clone(applied.Values)
+	_, last := g.log.GetBounds()
+	for index := applied.State.Index + 1; index <= last.Index; index++ {
 		entries, err := g.log.Entries(index, index+1, math.MaxUint64)
 		require.NoError(c.t, err)
 		values = append(values, string(entries[0].GetData()))

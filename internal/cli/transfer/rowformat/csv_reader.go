@@ -44,15 +44,14 @@ func NewCSVReader(input io.Reader, options ReadOptions) (Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	idIndex := -1
 	for _, delimiter := range csvDelimiters {
-		// A wrong delimiter may well make the header invalid, or trim the tabs that precede id.
+		// A wrong delimiter may well make the header invalid, or trim the tabs around id.
 		header, err := newCSVParser(strings.NewReader(line), delimiter).Read()
-		if index := findName(header, "id"); err == nil && index > idIndex {
-			r.rows, r.header, r.lastLine, idIndex = newCSVParser(&r.lines, delimiter), header, r.headerLine, index
+		if err == nil && findName(header, "id") >= 0 && len(r.header) < min(len(header), 2) {
+			r.rows, r.header, r.lastLine = newCSVParser(&r.lines, delimiter), header, r.headerLine
 		}
 	}
-	if idIndex < 0 {
+	if r.header == nil {
 		return nil, fmt.Errorf("line %d is %.80q, expected a header with an id column, "+
 			"delimited by commas, semicolons, tabs or |", r.headerLine, line)
 	}

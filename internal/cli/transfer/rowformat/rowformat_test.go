@@ -220,11 +220,15 @@ func TestTablesRefuseFieldWithoutColumn(t *testing.T) {
 	require.ErrorContains(t, NewParquetWriter(io.Discard, schema).WriteRecords(records), "schema changed")
 }
 
-func TestTabAfterAnUnnamedColumnIsADelimiter(t *testing.T) {
-	options := newOptions(t, nil)
-	options.IgnoredColumns = []string{"#1"}
-	records, err := readRecords(CSV, "\tid\n0\tm1\n", options)
-	require.NoError(t, err)
-	require.Len(t, records, 1)
-	require.Equal(t, "m1", records[0].Id)
+func TestTabBesideAnUnnamedColumnIsADelimiter(t *testing.T) {
+	for data, ignored := range map[string]string{
+		"\tid\n0\tm1\n": "#1", "id\t\nm1\tx\n": "#2", "note,\t\tid\nx,\t\tm1\n": "note", "id,a|id\nm1,x\n": "a|id",
+	} {
+		options := newOptions(t, nil)
+		options.IgnoredColumns = []string{ignored}
+		records, err := readRecords(CSV, data, options)
+		require.NoError(t, err, "%q", data)
+		require.Len(t, records, 1)
+		require.Equal(t, "m1", records[0].Id)
+	}
 }
