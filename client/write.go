@@ -24,6 +24,8 @@ const (
 	maxBatchBytes = record.MaxRequestBytes / 4
 	// operationFramingBytes bounds the tag and length that precede an encoded operation.
 	operationFramingBytes = 6
+	// These bound what a node counts toward record.MaxDecodedRequestBytes, beyond the encoded size.
+	decodedOperationBytes, decodedFieldBytes, decodedElementBytes = 1024, 224, 16
 )
 
 // Write applies any number of operations, each atomic by itself. Those on one id
@@ -132,6 +134,7 @@ func (w *writeCall) planStages(operations []*lagboundv1.Operation) [][]*idGroup 
 		operation = guardOperation(operation.KeepUnreadParts())
 		byteCount := proto.Size(operation) + operationFramingBytes
 		state.operation, state.failure = operation, checkEncodable(operation, byteCount)
+		byteCount = computeBatchBytes(operation, byteCount)
 		group := lastGroups[operation.GetId()]
 		if group == nil || state.failure != nil || len(group.operations) == MaxBatchSize || group.byteCount+byteCount > maxBatchBytes {
 			group = &idGroup{previous: group}
@@ -148,6 +151,16 @@ func (w *writeCall) planStages(operations []*lagboundv1.Operation) [][]*idGroup 
 		group.byteCount += byteCount
 	}
 	return stages
+}
+
+// computeBatchBytes returns what operation counts toward maxBatchBytes. That exceeds encodedBytes
+// if its values are so short that a request would reach the limit on its decoded size first.
+func computeBatchBytes(operation *lagboundv1.Operation, encodedBytes int) int {
+	decodedBytes := encodedBytes + decodedOperationBytes
+	for _, value := range operation.GetFields() {
+		decodedBytes += decodedFieldBytes + decodedElementBytes*len(value.GetKeywordList().GetKeywords())
+	}
+	return max(encodedBytes, decodedBytes/(record.MaxDecodedRequestBytes/maxBatchBytes))
 }
 
 // checkEncodable rejects an operation that would make its whole request fail.

@@ -16,6 +16,8 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/coordinator/inflight/edgetest"
+	"github.com/lagbound/lagbound/internal/frontend/httpapi"
 )
 
 func TestWriteAppliesOnceAndInOrderDespiteFailures(t *testing.T) {
@@ -65,6 +67,23 @@ func TestWriteSplitsByBytes(t *testing.T) {
 		operations = append(operations, newPut(strconv.Itoa(i%2), strings.Repeat("1", record.MaxPayloadBytes)))
 	}
 	require.NoError(t, GetFirstError(writeOperations(t, client, operations...)))
+}
+
+func TestWriteSplitsByDecodedSize(t *testing.T) {
+	servers := edgetest.Start(t, httpapi.Config{Service: &edgetest.Service{}})
+	client := newTestClient(t, Config{Timeout: MaxWriteTimeout}, servers.GRPCAddress)
+	fields := Fields{}
+	for i := range record.MaxFieldCount {
+		fields[fmt.Sprint("f", i)] = KeywordList(slices.Repeat([]string{"a"}, 18)...)
+	}
+	for _, idCount := range []int{1, MaxBatchSize} {
+		operations := make([]*lagboundv1.Operation, MaxBatchSize)
+		for i := range operations {
+			operations[i] = newPut(strconv.Itoa(i%idCount), "1")
+			operations[i].Fields = fields
+		}
+		require.NoError(t, GetFirstError(writeOperations(t, client, operations...)))
+	}
 }
 
 func TestRetryResendsEveryOperationOfAffectedIDOnly(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/placement"
 	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -105,6 +106,7 @@ func (r *changeReader) pollShards(ctx context.Context, deadline time.Time) error
 			if c.longPollCount.Add(1) > maxLongPollCount {
 				return apierror.NewOverloaded(time.Second, "%d requests are waiting for changes on this node, which is the limit", maxLongPollCount)
 			}
+			defer inflight.BeginLongPoll(ctx)()
 		}
 		if !concurrent.Sleep(ctx, min(delay, time.Until(deadline))) {
 			return apierror.From(ctx.Err(), apierror.Unavailable)

@@ -13,6 +13,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -112,6 +113,36 @@ func TestConsumersWithoutChangesHoldNoPageMemory(t *testing.T) {
 		})
 		_, err := f.ReadChanges(t.Context(), request)
 		require.NoError(t, err)
+	})
+}
+
+func TestWaitingConsumersLeaveRoomForTheLargestWrite(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const cursorBytes = 48 << 10
+		f := newFixture(t, 3)
+		request := f.openFeed(func(context.Context, *peerpb.ScanChangesRequest) bool { return false })
+		request.WaitMs = 1000
+		limiter := inflight.NewLimiter(f.budget, nil, 0)
+		admit := func(class inflight.Class) *inflight.Reservation {
+			admitted, err := limiter.Admit(t.Context(), class)
+			require.NoError(t, err)
+			t.Cleanup(admitted.Release)
+			return admitted
+		}
+		var consumers sync.WaitGroup
+		for range maxLongPollCount {
+			admitted := admit(inflight.Read)
+			require.NoError(t, admitted.Charge(cursorBytes))
+			consumers.Go(func() {
+				_, err := f.ReadChanges(inflight.WithReservation(t.Context(), admitted), request)
+				assert.NoError(t, err)
+			})
+		}
+		synctest.Wait()
+		assert.NoError(t, admit(inflight.Write).Charge(f.budget.Limit()))
+		assert.Error(t, admit(inflight.Read).Charge(f.budget.Limit()), "a second request above its reservation")
+		consumers.Wait()
 	})
 }
 

@@ -67,6 +67,7 @@ type Coordinator struct {
 	batcher       queryBatcher
 	retryTimeout  time.Duration
 	leaderClocks  leaderClocks
+	reportLimiter reportLimiter
 	// longPollCount is the number of ReadChanges calls that are waiting.
 	longPollCount atomic.Int32
 	// changePageSlots limits the pages of the change feed to half of budget.
@@ -86,12 +87,13 @@ func New(config Config) *Coordinator {
 	c := &Coordinator{
 		fanOut:  fanOutLimiters{newFanOutLimiter(), newFanOutLimiter()},
 		cluster: config.Cluster, budget: config.Budget, router: router, retryTimeout: retryTimeout,
+		reportLimiter:    newReportLimiter(config),
 		schemaChanges:    schemachange.NewManager(config.Cluster, router, config.Logger),
 		changePageSlots:  semaphore.NewWeighted(max(1, config.Budget.Limit()/2/changePageMemory)),
 		changeProbeSlots: semaphore.NewWeighted(maxExtraChangeProbes),
 		outages:          outageTracker{probes: concurrent.NewGroup()},
 	}
-	c.purges = purge.NewManager(config.Cluster, router, c.countByFilter, config.Logger)
+	c.purges = purge.NewManager(c.reportLimiter, router, c.countByFilter, config.Logger)
 	return c
 }
 

@@ -55,6 +55,11 @@ func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequ
 			return nil, err
 		}
 	}
+	release, err := c.reportLimiter.reserveMemory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	reports, table := c.collectReports(ctx)
 	response := &lagboundv1.StatusResponse{
 		Schema: describeSchema(table.State.Schema), LagBoundMs: uint64(table.State.LagBound.Milliseconds()),

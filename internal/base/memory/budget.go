@@ -20,6 +20,9 @@ var ErrExhausted = errors.New("memory budget exhausted")
 // Budget counts reserved bytes against a fixed limit. Callers reserve before
 // they allocate. It is safe for concurrent use.
 type Budget struct {
+	// LongPollBytes is the part of Used that waiting calls hold. Their servers maintain it.
+	LongPollBytes atomic.Int64
+
 	name      string
 	limit     int64
 	used      atomic.Int64

@@ -28,6 +28,8 @@ const (
 	writeBacklogShare = 8
 	// A secondary read leaves primaryShare free, for the reads of connections that have no other.
 	primaryShare = 1
+	// Long polls lower the cap by at most maxLongPollShare, so that two capped reservations never fit beside them.
+	maxLongPollShare = 16
 )
 
 const (
@@ -129,7 +131,7 @@ func (l *Limiter) reserveCall(ctx context.Context, class Class, isSecondary bool
 // ReserveHeadroom reserves room for size more bytes of charges. Reserving a large request
 // in one step keeps several from each getting part of what they need.
 func (r *Reservation) ReserveHeadroom(size int64) error {
-	return r.growTo(min(r.chargedBytes+size, r.limiter.getShare(maxReservationShare)))
+	return r.growTo(min(r.chargedBytes+size, r.limiter.getMaxReservation()))
 }
 
 func (r *Reservation) growTo(total int64) error {

@@ -167,5 +167,6 @@ func (s *server) interceptStream(service any, stream grpc.ServerStream, info *gr
 	if err := reservation.ReserveHeadroom(streamWindowBytes); err != nil {
 		return err
 	}
+	defer inflight.BeginLongPoll(inflight.WithReservation(stream.Context(), reservation))()
 	return handler(service, stream)
 }
