@@ -78,6 +78,7 @@ type Coordinator struct {
 	// lastRouteRefresh is when GetRoutes last collected reports.
 	lastRouteRefresh atomic.Pointer[time.Time]
 	shedder          admission.Shedder
+	verifications    *verifyQueue
 }
 
 // New returns a coordinator, and starts running purges whenever this node leads
@@ -92,6 +93,7 @@ func New(config Config) *Coordinator {
 		changePageSlots:  semaphore.NewWeighted(max(1, config.Budget.Limit()/2/changePageMemory)),
 		changeProbeSlots: semaphore.NewWeighted(maxExtraChangeProbes),
 		outages:          outageTracker{probes: concurrent.NewGroup()},
+		verifications:    newVerifyQueue(),
 	}
 	c.purges = purge.NewManager(c.reportLimiter, router, c.countByFilter, config.Logger)
 	return c

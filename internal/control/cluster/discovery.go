@@ -94,8 +94,9 @@ func (m *Manager) serveDiscover(_ context.Context, request *peerpb.DiscoverReque
 		PeerAddresses: slices.Concat(m.config.Join, m.addresses.listAddresses()),
 	}
 	if request.Node == nil {
-		// An inspection tells where this node seeks lost nodes. Any caller can add to the learned addresses.
-		response.PeerAddresses, response.Detached, response.Copied = m.listRecoverySeeds(), m.isDetached(), m.isCopied()
+		// An inspection tells whom this node seeks. Any caller can add to the learned addresses.
+		response.PeerAddresses = m.listSeeds()
+		response.SilentNodes = convertIDs[uint64](m.silentNodes.listIDs())
 	}
 	callerAddress := request.Node.GetPeerAddress()
 	switch current := m.localCopy.current.Load(); {
@@ -190,6 +191,9 @@ func (m *Manager) discoverNode(ctx context.Context, address string) (response *p
 	case peer.clusterID != 0 && peer.clusterID != state.ClusterID:
 		return nil, fmt.Errorf("%s belongs to cluster %016x, and this node belongs to cluster %016x",
 			address, peer.clusterID, state.ClusterID)
+	// Such a node is about to stop. It is no survivor, and the addresses that it knows may be those of originals.
+	case peer.state != nil && peer.state.HasDeparted(peer.node.ID) && slices.Contains(peer.state.LostNodes, peer.node.ID):
+		return nil, fmt.Errorf("%s is a lost node that is setting its data aside", address)
 	case peer.state != nil && peer.state.getIncarnationID() != state.getIncarnationID():
 		return nil, m.discoverOtherIncarnation(ctx, state, address, peer)
 	}
@@ -225,9 +229,6 @@ func (m *Manager) exchangeAddresses(ctx context.Context, state *State, address s
 		if m.GetState().FindNode(peer.ID) != nil {
 			m.config.Transport.SetAddress(peer.ID, peer.PeerAddress)
 		}
-	case response.ClusterId == 0 && state.hasMovedFromLostNodes() && !m.isCopied() && slices.Contains(m.listSeeds(), address):
-		// An emptied lost node waits for the other lost nodes in its own --join, so they need an invitation too.
-		m.addresses.addAddresses(response.PeerAddresses...)
 	}
 	return response, err
 }
