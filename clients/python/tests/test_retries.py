@@ -172,6 +172,19 @@ def test_write_through_a_round_robin_balancer_reads_each_clock_once(
     assert proxy.statuses.count(428) == len(cluster.http_addresses)
 
 
+def test_resends_for_new_clocks_end_at_the_timeout(
+    cluster: Cluster, proxy: FaultProxy, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def iterate_slowly() -> Iterator[str]:
+        for address in itertools.cycle(cluster.http_addresses):
+            time.sleep(0.6)
+            yield address
+
+    monkeypatch.setattr(proxy, "targets", iterate_slowly())
+    with Client(proxy.address, timeout=1.0) as proxied, pytest.raises(lagbound.LagboundError):
+        proxied.delete("absent")
+
+
 def test_refusal_after_lost_response_stays_unknown(proxy: FaultProxy) -> None:
     proxy.faults = ["drop_response", "overload"]
     with Client(proxy.address, timeout=1) as proxied:

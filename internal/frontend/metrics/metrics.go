@@ -76,7 +76,17 @@ func (m *Metrics) ObserveCertificate(getExpiry func() time.Time) {
 }
 
 // Handler serves the metrics. It does not compress them, since a compressor
-// takes more memory than a scrape is charged.
+// takes more memory than a scrape is charged. So does gathering, which scrapes therefore do one at a time.
 func (m *Metrics) Handler() http.Handler {
-	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{DisableCompression: true})
+	gatherer := prometheus.GathererFunc(serializeCalls(m.registry.Gather))
+	return promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{DisableCompression: true})
+}
+
+func serializeCalls[T any](function func() (T, error)) func() (T, error) {
+	var mutex sync.Mutex
+	return func() (T, error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return function()
+	}
 }

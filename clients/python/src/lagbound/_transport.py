@@ -145,11 +145,12 @@ class Transport:
         monitored_timeout: float | None = None,
         started_at: float,
         write_start: Instant | None = None,
+        deadline: float = math.inf,
     ) -> dict[str, Any]:
         """Make one attempt of the call that began at `started_at`, or raise LagboundError.
 
         With `write_start`, a refusal with a new reading of a node's clock is part of the attempt,
-        which then sends the request again.
+        which then sends the request again, until `deadline`.
         """
         endpoint = self._select_endpoint(affinity, started_at)
         if affinity:
@@ -174,8 +175,10 @@ class Transport:
                     connection, request, timeout, monitored_timeout=monitored_timeout
                 )
                 clock_id = readings.record_time(data) if status == 428 else None
-                if clock_id is None or clock_id in clock_ids:
+                remaining = deadline - time.monotonic()
+                if clock_id is None or clock_id in clock_ids or remaining <= 0:
                     break
+                timeout = min(timeout, max(remaining, _MIN_ATTEMPT_TIMEOUT))
                 clock_ids.add(clock_id)
                 connection = None
         except (OSError, HTTPException) as error:

@@ -159,8 +159,9 @@ class Writer:
             return
         timeout = min(self._transport.timeouts.total, _MAX_WRITE_TIMEOUT - elapsed)
         schedule = RetrySchedule(self._transport, timeout)
+        deadline = schedule.started_at + timeout
         for attempt_timeout in schedule:
-            request_error = self._attempt_entries(key, entries, attempt_timeout, start)
+            request_error = self._attempt_entries(key, entries, attempt_timeout, start, deadline)
             first_errors: dict[str, LagboundError] = {}
             for entry in entries:
                 if entry.result.error is not None:
@@ -175,7 +176,7 @@ class Writer:
         self._fatal_error = self._fatal_error or request_error
 
     def _attempt_entries(
-        self, key: str, entries: list[_Entry], timeout: float, start: Instant
+        self, key: str, entries: list[_Entry], timeout: float, start: Instant, deadline: float
     ) -> LagboundError | None:
         """Record one attempt in `entries`, and return its error if the whole request failed."""
         body = self._prefix + b",".join([entry.encoded for entry in entries]) + b"]}"
@@ -190,6 +191,7 @@ class Writer:
                 {"Idempotency-Key": key},
                 started_at=start.monotonic,
                 write_start=start,
+                deadline=deadline,
             ).get("results", [])
             if len(outcomes) != len(entries):
                 raise OutcomeUnknownError(f"{len(outcomes)} results for {len(entries)} operations")
