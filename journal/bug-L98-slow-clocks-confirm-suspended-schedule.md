@@ -1,0 +1,9 @@
+# L98: slow clocks confirm a suspended schedule that never passed a check
+
+**Found by** a model tester of the fix of [L68](bug-L68-slow-clocks-bypass-expiry-check.md).
+
+**How it showed.** A schedule was set on an empty cluster, and was suspended once its field held creation times.
+All clocks went back an hour, and were corrected after 8 s. The next purge deleted all 100 records, in 3 of 3 runs. Release 0.4.0 keeps them.
+
+**Cause.** The fix of [K7](bug-K7-expiry-and-clocks.md) rewinds `NextRunAt`, so a check runs at the slow time. That of L68 protects only a `CheckedAt` above 0.
+With 0, `checkValues` takes the slow time as its cutoff, finds only future values, and confirms the field.
