@@ -222,6 +222,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L95: a recovered copy retires its originals even after its repair](bug-L95-repaired-copy-retires-originals.md)
 - [L96: a second recovery of a copy retires the originals of the first](bug-L96-second-recovery-retires-paused-originals.md)
 - [L97: a node that was setting its data aside made its peers do so without any check](bug-L97-retired-node-counts-as-survivor.md)
+- [L98: slow clocks confirm a suspended schedule that never passed a check](bug-L98-slow-clocks-confirm-suspended-schedule.md)
+- [L99: one slow clock bypasses the check of a new expiry field](bug-L99-one-slow-clock-bypasses-expiry-check.md)
 - [L102: lost nodes that an older disk does not know make the survivor set its data aside](bug-L102-unknown-lost-nodes-stop-survivor.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
@@ -334,6 +336,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B37: concurrent calls of `verify` exceeded the memory limit](bug-B37-concurrent-verify-memory.md)
 - [B38: creates directly after a large purge exceed the lag bound](bug-B38-creates-after-a-purge.md)
 - [B41: one batch of costly embeddings exceeds a short lag bound](bug-B41-one-batch-exceeds-short-lag-bound.md)
+- [B48: concurrent counts take a full node with many shards above its memory limit](bug-B48-counts-exceed-memory-limit.md)
 - [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
 - [S2: an invalid tokens file made a revoked token valid again](bug-S2-deleted-token-valid-again.md)
 - [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)
@@ -458,7 +461,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H126: a leader of an earlier release never promotes a slow learner under writes (open)](bug-H126-old-leader-never-promotes-slow-learner.md)
 - [H127: a node without cells scans every record for unfiltered searches, and refuses them under load](bug-H127-full-node-refuses-unfiltered-searches.md)
 - [H129: a new metadata leader moves replicas back to a hung disk](bug-H129-new-leader-balances-onto-hung-disk.md)
+- [H131: a full index stops scheduled expiry on a field other than `expires_at`](bug-H131-full-index-stops-expiry.md)
 - [H134: a slow link stops writes after another node's link has recovered](bug-H134-second-slow-link.md)
+- [H138: calls of `verify` at many nodes evict each other's snapshots (open)](bug-H138-verify-at-many-nodes.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
@@ -519,11 +524,15 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R59: an HTTP batch with a malformed long string was applied](bug-R59-malformed-long-string.md)
 - [R60: nodes of earlier releases ignored new fields of `Init`](bug-R60-init-fields-ignored.md)
 - [R61: two long strings in nested JSON arrays failed a whole HTTP batch](bug-R61-array-element-counted-as-key.md)
+- [R62: concurrent status requests exceed the memory limit](bug-R62-concurrent-status-memory.md)
+- [R64: the Go client's `Write` exceeds the limit on a decoded request](bug-R64-go-write-exceeds-decoded-limit.md)
+- [R65: waiting feed consumers block an import of wide rows](bug-R65-waiting-consumers-block-wide-import.md)
 - [R66: the Python client retries on idle connections that a firewall has dropped](bug-R66-python-retries-on-dropped-connections.md)
 - [R67: `purge cancel` times out at an endpoint that is cut off](bug-R67-cancel-times-out-at-isolated-endpoint.md)
 - [R68: a restore of many lists is refused by an almost empty cluster](bug-R68-restore-of-lists-is-refused.md)
 - [R69: import ignores pandas' Arrow types of a partition](bug-R69-arrow-text-partition-is-rejected.md)
 - [R71: writes of repeated long keywords were refused although the index kept up](bug-R71-cheap-work-is-refused.md)
+- [R72: a Python write behind a load balancer outlasted its timeout](bug-R72-python-resends-exceed-timeout.md)
 - [R76: the Python client refused a dictionary whose key shadows `items`](bug-R76-python-refuses-key-named-items.md)
 - [R77: on slow disks, a read of a running purge is refused](bug-R77-purge-read-on-slow-disks.md)
 - [R83: import refuses a CSV file whose last column is aligned with tabs](bug-R83-tab-aligned-csv.md)

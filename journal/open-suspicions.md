@@ -11,6 +11,9 @@ Model testers collected these from the documents, the journal and the code of 0.
 ## Seen once on later code
 
 - The change feed had no success for 6 s in a run with restored and empty disks.
+- 300 concurrent feed calls without a cursor took a 128 MiB node to 135 MiB. Their probes are not charged.
+- Three 128 MiB nodes with 1,024 shards, on four shared cores, had elections and a lag of 425 s under four writers.
+- With `--lag-bound 2m` under load, a purge without matches took over 150 s.
 - Three 128 MiB nodes with 1,024 replicas each, on four shared cores, refused writes for 90 s after `init` in 2 of 5 runs.
 - With `--replicas 1`, `decommission` of a node whose disk hangs made every node fail `/readyz` until that disk resumed.
 - Import stores fastparquet's partition value `a/` as `a`, a decimal partition as a keyword such as `0E-8`, and DuckDB's one-element list `[10  1]` as two keywords.
