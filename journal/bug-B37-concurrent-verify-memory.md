@@ -25,3 +25,5 @@ four backups, four exports and the first 86 transfers of a decommission took at 
 19 calls in 8 s in two runs, against 11 and 15 before (four cores of a busy machine).
 
 **Limit.** Calls at different nodes still run concurrently. Their snapshots are bounded in number, but no budget is charged.
+
+With syncs of 200 ms on three nodes with 256 shards, one call took 10.7 s instead of 2.5 s.

@@ -10,3 +10,5 @@ With 12 nodes and 64 shards, all calls succeeded, in about twice their earlier t
 Each coordinator also visits the shards 32 at a time, in its own random order. So nearly every attempt is the oldest on some replica, and the retries overlap again.
 
 **Test.** `h138_verify_at_many_nodes_fails.py` is expected to fail.
+
+**Attempt.** With the eviction left to the next probe again, 0 and 15 of 20 calls failed in two runs, so that was undone. Undoing the fix of B37 would let `verify` end nodes again.
