@@ -7,3 +7,11 @@ All clocks went back an hour, and were corrected after 8 s. The next purge delet
 
 **Cause.** The fix of [K7](bug-K7-expiry-and-clocks.md) rewinds `NextRunAt`, so a check runs at the slow time. That of L68 protects only a `CheckedAt` above 0.
 With 0, `checkValues` takes the slow time as its cutoff, finds only future values, and confirms the field.
+
+**Fix.** A schedule that awaits its first successful check keeps its `NextRunAt`, so no check runs at the slow time. That includes one that was not yet suspended, which lost its records too.
+It is now suspended, so that `status` warns. Setting it again checks the field, and rewinds `NextRunAt`.
+
+**Test.** Both cases of `TestClocksThatStepBackConfirmNoField` fail without the fix.
+
+**Cost.** After fast clocks are corrected, such a schedule has to be set again: the cluster cannot tell that step from one to a wrong time.
+For the same reason, a schedule that is set while a majority of the clocks is slow is still checked at their time.

@@ -2,6 +2,7 @@ package purge
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -44,24 +45,26 @@ func NewExpiry(field string, intervalSeconds uint64, dailyAt string) (cluster.Ex
 // removes it. A purge that is running continues.
 func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster.Expiry, error) {
 	// A removal needs no clocks, so that it works before a recovered cluster has the nodes to start a purge.
-	var now time.Time
+	var now, upperTime time.Time
 	if expiry.Field != "" {
 		current, err := m.refreshState(ctx, cluster.RefreshTimeout)
 		if err != nil {
 			return cluster.Expiry{}, err
 		}
-		if now, err = m.readMajorityTime(ctx, current); err != nil {
+		if now, upperTime, err = m.readMajorityTime(ctx, current); err != nil {
 			return cluster.Expiry{}, err
 		}
 		if !expiry.AllowExpiredMajority {
-			check, err := m.checkNewField(ctx, current, expiry.Field, now)
+			check, err := m.checkNewField(ctx, current, expiry.Field, now, upperTime)
 			if err != nil {
 				return cluster.Expiry{}, err
 			}
 			check.saveResult(&expiry, now)
 		}
 	}
-	state, err := m.updateState(ctx, func(state *cluster.State) error { return replaceExpiry(state, expiry, now) })
+	state, err := m.updateState(ctx, func(state *cluster.State) error {
+		return replaceExpiry(state, expiry, now, upperTime)
+	})
 	if err != nil {
 		return cluster.Expiry{}, apierror.From(err, apierror.OutcomeUnknown)
 	}
@@ -76,7 +79,7 @@ func (m *Manager) updateState(ctx context.Context, mutate func(*cluster.State) e
 }
 
 // replaceExpiry keeps the results of earlier checks if the field stays the same.
-func replaceExpiry(state *cluster.State, expiry cluster.Expiry, now time.Time) error {
+func replaceExpiry(state *cluster.State, expiry cluster.Expiry, now, upperTime time.Time) error {
 	if expiry.Field == "" {
 		state.Expiry = cluster.Expiry{}
 		return nil
@@ -98,6 +101,8 @@ func replaceExpiry(state *cluster.State, expiry cluster.Expiry, now time.Time) e
 	expiry.LastPurgeID, expiry.NextRunAt = previous.LastPurgeID, previous.NextRunAt
 	if !isSameField || expiry.IntervalSeconds != previous.IntervalSeconds || expiry.OffsetSeconds != previous.OffsetSeconds {
 		expiry.ScheduleAfter(now)
+	} else if isScheduleAhead(&previous, upperTime.Unix()) && previous.SuspensionReason != "" {
+		expiry.ScheduleAfter(upperTime)
 	}
 	state.Expiry = expiry
 	return nil
@@ -140,7 +145,7 @@ func (m *Manager) startDueExpiry(ctx context.Context) error {
 	if err != nil || !isExpiryDue(checked, now) {
 		return err
 	}
-	check, err := m.checkDuePurge(ctx, checked, now)
+	check, err := m.checkDuePurge(ctx, checked, now, upperTime)
 	if err != nil {
 		return err
 	}
@@ -163,25 +168,35 @@ func isScheduleAhead(expiry *cluster.Expiry, unixSeconds int64) bool {
 }
 
 // rewindExpiry replaces the NextRunAt that clocks which were ahead have left, unless the schedule differs from expected.
+// It suspends the schedule of an unconfirmed field instead: if now is too low, past times would confirm that field.
 func (m *Manager) rewindExpiry(ctx context.Context, expected cluster.Expiry, now time.Time) error {
+	updated := expected
+	switch {
+	case expected.CheckedAt != 0 || !isCheckRequired(&expected):
+		updated.ScheduleAfter(now)
+	case expected.SuspensionReason != "":
+		return nil
+	default:
+		updated.SuspensionReason = fmt.Sprintf("the clocks stepped back to the Unix time %d before %q had passed a check; "+
+			"correct the clocks, or set the schedule again if they are correct", now.Unix(), expected.Field)
+	}
 	_, err := m.updateState(ctx, func(state *cluster.State) error {
 		if state.Expiry == expected {
-			state.Expiry.ScheduleAfter(now)
+			state.Expiry = updated
 		}
 		return nil
 	})
 	return err
 }
 
-// readMajorityTime returns the time from which a new schedule starts. During a restore, that time confirms no
-// field and only sets the first due time, so the restore does not wait for the nodes that a recovery has left vacant.
-func (m *Manager) readMajorityTime(ctx context.Context, state *cluster.State) (time.Time, error) {
+// readMajorityTime returns the readMajorityTimes of a new schedule. During a restore, they confirm no
+// field and only set the first due time, so the restore does not wait for the nodes that a recovery has left vacant.
+func (m *Manager) readMajorityTime(ctx context.Context, state *cluster.State) (lower, upper time.Time, err error) {
 	nodes := state.Nodes
 	if state.GetRestoringBackupID() != "" {
 		nodes = state.ListNonVacantNodes()
 	}
-	now, _, err := m.readMajorityTimes(ctx, nodes)
-	return now, err
+	return m.readMajorityTimes(ctx, nodes)
 }
 
 // readMajorityTimes returns the latest time that the clocks of a majority of nodes have reached, and the

@@ -35,12 +35,15 @@ func (c expiryCheck) saveResult(expiry *cluster.Expiry, now time.Time) {
 }
 
 // checkValues refuses a field if more than half of its positive values had passed at checkedAt,
-// or have at now if checkedAt is 0. Such a field is likely a price or a creation time.
-func (m *Manager) checkValues(ctx context.Context, field record.Field, checkedAt int64, now time.Time) (expiryCheck, error) {
+// or have at upperTime if checkedAt is 0. Such a field is likely a price or a creation time.
+// A minority of slow clocks can lower now, which bounds the purge, but not upperTime.
+func (m *Manager) checkValues(
+	ctx context.Context, field record.Field, checkedAt int64, now, upperTime time.Time,
+) (expiryCheck, error) {
 	// Each of the two counts may wait for the lag bound.
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout+2*m.cluster.GetState().LagBound)
 	defer cancel()
-	cutoff := cmp.Or(checkedAt, now.Unix())
+	cutoff := cmp.Or(checkedAt, upperTime.Unix())
 	passedCount, err := m.countByFilter(ctx, newIntervalFilter(field, 0, cutoff))
 	if err != nil {
 		return expiryCheck{}, err
@@ -66,10 +69,17 @@ func (m *Manager) checkValues(ctx context.Context, field record.Field, checkedAt
 		passedCount, passedCount+laterCount, field.Name, cutoff)}, nil
 }
 
+// isCheckRequired reports whether the values are checked at each due time of expiry.
+func isCheckRequired(expiry *cluster.Expiry) bool {
+	return !expiry.AllowExpiredMajority && (expiry.Field != defaultExpiryField || expiry.Restored)
+}
+
 // checkDuePurge checks the scheduled field, whose records may have been loaded after the schedule was set.
-func (m *Manager) checkDuePurge(ctx context.Context, state *cluster.State, now time.Time) (expiryCheck, error) {
+func (m *Manager) checkDuePurge(
+	ctx context.Context, state *cluster.State, now, upperTime time.Time,
+) (expiryCheck, error) {
 	expiry := state.Expiry
-	if expiry.AllowExpiredMajority || expiry.Field == defaultExpiryField && !expiry.Restored {
+	if !isCheckRequired(&expiry) {
 		return expiryCheck{}, nil
 	}
 	field, _ := state.Schema.FindField(expiry.Field)
@@ -78,13 +88,13 @@ func (m *Manager) checkDuePurge(ctx context.Context, state *cluster.State, now t
 		// The clocks have stepped back, so the previous due time stands for the last check.
 		checkedAt = max(expiry.NextRunAt-expiry.IntervalSeconds, 0)
 	}
-	return m.checkValues(ctx, field, checkedAt, now)
+	return m.checkValues(ctx, field, checkedAt, now, upperTime)
 }
 
 // checkNewField returns a refusal as an error. It leaves two cases to checkDuePurge: the
 // field of a schedule that is not suspended, and any field during a restore.
 func (m *Manager) checkNewField(
-	ctx context.Context, state *cluster.State, name string, now time.Time,
+	ctx context.Context, state *cluster.State, name string, now, upperTime time.Time,
 ) (expiryCheck, error) {
 	field, err := findExpiryField(state.Schema, name)
 	isRunning := name == state.Expiry.Field && state.Expiry.SuspensionReason == ""
@@ -94,7 +104,7 @@ func (m *Manager) checkNewField(
 	if err := m.waitForIndex(ctx, field); err != nil {
 		return expiryCheck{}, err
 	}
-	check, err := m.checkValues(ctx, field, 0, now)
+	check, err := m.checkValues(ctx, field, 0, now, upperTime)
 	if check.refusal != "" {
 		return check, apierror.New(apierror.InvalidArgument, "%s", check.refusal)
 	}

@@ -80,3 +80,110 @@ func TestSlowClocksDoNotBypassTheCheck(t *testing.T) {
 		})
 	}
 }
+
+// runExpiryAt sets every reported clock to each of unixTimes, and finishes the purge that is then due.
+func (c *clockCluster) runExpiryAt(t *testing.T, manager *Manager, unixTimes ...int64) {
+	t.Helper()
+	for _, unixTime := range unixTimes {
+		for _, report := range c.reports {
+			report.UnixSeconds = unixTime
+		}
+		require.NoError(t, manager.startDueExpiry(t.Context()))
+		c.finishPurge(t)
+	}
+}
+
+func TestOneSlowClockConfirmsNoField(t *testing.T) {
+	const start, slowTime, interval = 1_800_000_000, 1_800_000_000 - 3600, 100
+	schedule := cluster.Expiry{Field: "price", IntervalSeconds: interval}
+	t.Run("new field", func(t *testing.T) {
+		manager, c := newClockCluster(start, slowTime, start)
+		delete(c.reports, 3)
+		c.values = []int64{start - 60}
+		_, err := manager.SetExpiry(t.Context(), schedule)
+		require.ErrorContains(t, err, "would delete 1 of the 1 records")
+
+		c.values = []int64{start + 60}
+		_, err = manager.SetExpiry(t.Context(), schedule)
+		require.NoError(t, err)
+		c.runExpiryAt(t, manager, start+interval)
+		require.Empty(t, c.values)
+	})
+	t.Run("due time", func(t *testing.T) {
+		manager, c := newClockCluster(start, slowTime, start)
+		delete(c.reports, 3)
+		_, err := manager.SetExpiry(t.Context(), schedule)
+		require.NoError(t, err)
+		c.values = []int64{start - 60}
+		c.reports[2].UnixSeconds += interval
+		require.NoError(t, manager.startDueExpiry(t.Context()))
+		c.finishPurge(t)
+		c.runExpiryAt(t, manager, start+interval)
+		require.Len(t, c.values, 1)
+	})
+}
+
+func TestOneFastClockDoesNotSuspendAConfirmedField(t *testing.T) {
+	const start, interval = 1_800_000_000, 100
+	manager, c := newClockCluster(start, start+secondsPerDay, start)
+	delete(c.reports, 3)
+	c.values = []int64{2 * start}
+	_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
+	require.NoError(t, err)
+	c.values = []int64{start + 50, start + 150, start + 250}
+	for range 2 {
+		c.reports[1].UnixSeconds += interval
+		require.NoError(t, manager.startDueExpiry(t.Context()))
+		c.finishPurge(t)
+	}
+	require.Equal(t, []int64{start + 250}, c.values)
+}
+
+func TestClocksThatStepBackConfirmNoField(t *testing.T) {
+	const start, slowTime, interval = 1_800_000_000, 1_800_000_000 - 3600, 100
+	for name, firstTime := range map[string]int64{"suspended": start + interval, "before the first due time": start} {
+		t.Run(name, func(t *testing.T) {
+			manager, c := newClockCluster(start)
+			_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
+			require.NoError(t, err)
+			c.values = []int64{start - 60}
+			c.runExpiryAt(t, manager, firstTime, slowTime, slowTime+interval, start+2*interval)
+			require.Len(t, c.values, 1)
+
+			c.values = append(c.values, 2*start)
+			c.runExpiryAt(t, manager, start+3*interval)
+			require.Equal(t, []int64{2 * start}, c.values)
+		})
+	}
+}
+
+func TestUnconfirmedScheduleFromFastClocksResumesWhenSetAgain(t *testing.T) {
+	const start, interval = 1_800_000_000, 100
+	manager, c := newClockCluster(start + secondsPerDay)
+	schedule := cluster.Expiry{Field: "price", IntervalSeconds: interval}
+	_, err := manager.SetExpiry(t.Context(), schedule)
+	require.NoError(t, err)
+	c.runExpiryAt(t, manager, start)
+	require.Contains(t, c.state.Expiry.SuspensionReason, "set the schedule again")
+
+	_, err = manager.SetExpiry(t.Context(), schedule)
+	require.NoError(t, err)
+	c.values = []int64{start + 150}
+	c.runExpiryAt(t, manager, start+interval, start+2*interval)
+	require.Empty(t, c.values)
+}
+
+func TestScheduleWithoutACheckContinuesAfterClocksStepBack(t *testing.T) {
+	const start, interval = 1_800_000_000, 100
+	for _, schedule := range []cluster.Expiry{
+		{Field: "expires_at", IntervalSeconds: interval},
+		{Field: "price", IntervalSeconds: interval, AllowExpiredMajority: true},
+	} {
+		manager, c := newClockCluster(start + secondsPerDay)
+		_, err := manager.SetExpiry(t.Context(), schedule)
+		require.NoError(t, err)
+		c.values = []int64{start + 50}
+		c.runExpiryAt(t, manager, start, start+interval)
+		require.Empty(t, c.values, schedule.Field)
+	}
+}

@@ -171,7 +171,7 @@ func TestNoMinorityOfClocksAndOutagesAdvancesTheTime(t *testing.T) {
 		for downMask := range 1 << nodeCount {
 			manager, c := newClockCluster(times...)
 			maps.DeleteFunc(c.reports, func(id transport.NodeID, _ *peerpb.NodeReport) bool { return downMask>>(id-1)&1 != 0 })
-			now, err := manager.readMajorityTime(t.Context(), c.state)
+			now, _, err := manager.readMajorityTime(t.Context(), c.state)
 			require.Equal(t, len(c.reports) > nodeCount/2, err == nil, "%d nodes, down mask %b", nodeCount, downMask)
 			require.True(t, err != nil || now.Unix() == trueTime, "%d nodes, down mask %b", nodeCount, downMask)
 		}
