@@ -461,9 +461,11 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H126: a leader of an earlier release never promotes a slow learner under writes (open)](bug-H126-old-leader-never-promotes-slow-learner.md)
 - [H127: a node without cells scans every record for unfiltered searches, and refuses them under load](bug-H127-full-node-refuses-unfiltered-searches.md)
 - [H129: a new metadata leader moves replicas back to a hung disk](bug-H129-new-leader-balances-onto-hung-disk.md)
+- [H130: the metadata group still shrinks to a hung disk if other disks are slow](bug-H130-metadata-plan-uses-earlier-poll.md)
 - [H131: a full index stops scheduled expiry on a field other than `expires_at`](bug-H131-full-index-stops-expiry.md)
 - [H134: a slow link stops writes after another node's link has recovered](bug-H134-second-slow-link.md)
 - [H138: calls of `verify` at many nodes evict each other's snapshots (open)](bug-H138-verify-at-many-nodes.md)
+- [H140: a new node keeps asking a member with a hung disk to admit it](bug-H140-join-repeats-at-slow-member.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
