@@ -1,0 +1,8 @@
+# W56: the index of an appended TSV file becomes part of each id
+
+**Found by** a model tester of the fixes of W55 and W85. Commit 1089ade7 has it too.
+
+**How it showed.** A TSV file with an unnamed column and `id` was appended to a file with only `id`. Import created the id `0\tm2`, and exited with 0.
+With the unnamed column last, it created `m2\tnote`. A later header with other columns should stop the import, as it does with commas.
+
+**Cause.** The first header selects the comma. The parser or `trimCells` removes the tab of the later header before `isHeader` sees it, so it equals the first.
