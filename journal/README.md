@@ -214,6 +214,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L77: the Python client drops fields of a dataclass payload](bug-L77-python-drops-dataclass-fields.md)
 - [L78: a restarted recovered copy retires the originals, although its own original ran after the copy](bug-L78-restarted-copy-retires-originals.md)
 - [L82: a long repeat of a Python write outlives its idempotency key](bug-L82-long-python-repeat-outlives-key.md)
+- [L83: a repaired copy retires the originals, although its own original ran after the copy](bug-L83-repaired-copy-retires-originals.md)
 - [L88: import skipped the rows of a partition such as `C#/.NET`](bug-L88-partition-taken-for-hidden-directory.md)
 - [L89: one cell without digits hides a later header](bug-L89-repeated-header-hides-first.md)
 - [L90: a replacement node in a recovered copy makes an original set its data aside](bug-L90-replacement-in-copy-retires-original.md)
@@ -224,6 +225,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L97: a node that was setting its data aside made its peers do so without any check](bug-L97-retired-node-counts-as-survivor.md)
 - [L98: slow clocks confirm a suspended schedule that never passed a check](bug-L98-slow-clocks-confirm-suspended-schedule.md)
 - [L99: one slow clock bypasses the check of a new expiry field](bug-L99-one-slow-clock-bypasses-expiry-check.md)
+- [L100: creation times written during the check confirmed an expiry field](bug-L100-stale-check-time-confirms-creation-times.md)
+- [L101: one slow clock backdated a successful expiry check](bug-L101-one-slow-clock-backdates-expiry-check.md)
 - [L102: lost nodes that an older disk does not know make the survivor set its data aside](bug-L102-unknown-lost-nodes-stop-survivor.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
@@ -280,6 +283,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W53: in few dimensions, queries between clusters had a recall of 0.69 to 0.94](bug-W53-query-between-clusters.md)
 - [W54: import changed CRLF inside a quoted CSV cell to LF](bug-W54-csv-cell-loses-carriage-return.md)
 - [W55: the index of a TSV file became part of each id](bug-W55-tsv-index-becomes-part-of-id.md)
+- [W56: the index of an appended TSV file becomes part of each id](bug-W56-appended-tsv-index-becomes-part-of-id.md)
 - [W61: import split a list element at a line break between digits](bug-W61-list-element-split-at-line-break.md)
 - [W62: the Python client rounded a UTC offset](bug-W62-python-rounds-utc-offset.md)
 - [W63: import changed fastparquet's partition values](bug-W63-fastparquet-partition-is-unescaped.md)
@@ -538,6 +542,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R76: the Python client refused a dictionary whose key shadows `items`](bug-R76-python-refuses-key-named-items.md)
 - [R77: on slow disks, a read of a running purge is refused](bug-R77-purge-read-on-slow-disks.md)
 - [R83: import refuses a CSV file whose last column is aligned with tabs](bug-R83-tab-aligned-csv.md)
+- [R84: setting an unchanged schedule again confirmed its field at a slow time](bug-R84-repeated-set-confirms-field-at-slow-time.md)
 - [R85: with a short lag bound, a mostly idle node refuses a steady load](bug-R85-short-lag-bound-refuses-steady-load.md)
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)

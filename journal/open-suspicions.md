@@ -11,6 +11,7 @@ Model testers collected these from the documents, the journal and the code of 0.
 ## Seen once on later code
 
 - The change feed had no success for 6 s in a run with restored and empty disks.
+- With syncs of 200 ms on one node and a large purge, new nodes got no replica for 70 s. With `--replicas 2` and a hung disk, `decommission` of another node did not return in 35 s.
 - 300 concurrent feed calls without a cursor took a 128 MiB node to 135 MiB. Their probes are not charged.
 - Three 128 MiB nodes with 1,024 shards, on four shared cores, had elections and a lag of 425 s under four writers.
 - With `--lag-bound 2m` under load, a purge without matches took over 150 s.
