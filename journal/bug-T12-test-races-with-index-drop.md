@@ -12,3 +12,6 @@
 
 **A second test.** `TestWitnessIsFencedAfterEveryReplicaHasMovedAndRestarted` failed once at a load average above 200, with an empty state machine.
 A fenced replica applies nothing more, so a value can be only in its log. The test now also looks in the entries that are not applied.
+
+**A third test.** The case "after the repair" of `TestStaleSoleVoterIsSetAsideOnlyAfterItsRepair` once replaced a disk while the metadata group had only two voters,
+and so destroyed its majority. It waited only for the shards, and now waits for that group too.

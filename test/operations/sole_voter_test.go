@@ -75,6 +75,11 @@ func TestStaleSoleVoterIsSetAsideOnlyAfterItsRepair(t *testing.T) {
 				c.replaceDisks(lost...)
 				c.requireHealthy(10)
 				waitForState(t, lost[0], func(shard cluster.Shard) bool { return len(shard.Members) == 3 })
+				waitUntil(t, func(t *assert.CollectT) {
+					state, err := node.ReadClusterState(lost[0].DataDirectory)
+					require.NoError(t, err)
+					require.Len(t, state.Metadata.Members, 3)
+				})
 			} else {
 				c.putRandomPayloads(1000) // They keep the replacement a learner for a minute.
 				c.replaceDisks(lost[0])
