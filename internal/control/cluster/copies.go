@@ -152,6 +152,10 @@ func (m *Manager) checkSeedsNotInCopy(address string, seeds map[string]*peerpb.D
 	refuse := func(cause error) error {
 		return fmt.Errorf("%w: --join names both a cluster and a copy of it: %w", ErrJoinRefused, cause)
 	}
+	// The --join of a survivor may lead to a lost node by another name.
+	mayFollow := func(node, other inspection) bool {
+		return node.mayFollow(other) || node.isGivenUpBy(other) && m.containsAlias(other.seeds, node.node.PeerAddress)
+	}
 	for _, seedAddress := range slices.Sorted(maps.Keys(seeds)) {
 		response := seeds[seedAddress]
 		if member.isAtRecordedAddress() {
@@ -164,7 +168,7 @@ func (m *Manager) checkSeedsNotInCopy(address string, seeds map[string]*peerpb.D
 		}
 		err = fmt.Errorf("%s and %s are in different incarnations of the cluster", address, seedAddress)
 		seed, _ := m.inspectAddress(m.lifetime, seedAddress) // The next round asks again.
-		if seed.state != nil && !seed.mayFollow(member) && !member.mayFollow(seed) {
+		if seed.state != nil && !mayFollow(seed, member) && !mayFollow(member, seed) {
 			return refuse(err)
 		}
 	}
