@@ -283,7 +283,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W53: in few dimensions, queries between clusters had a recall of 0.69 to 0.94](bug-W53-query-between-clusters.md)
 - [W54: import changed CRLF inside a quoted CSV cell to LF](bug-W54-csv-cell-loses-carriage-return.md)
 - [W55: the index of a TSV file became part of each id](bug-W55-tsv-index-becomes-part-of-id.md)
-- [W56: the index of an appended TSV file becomes part of each id](bug-W56-appended-tsv-index-becomes-part-of-id.md)
+- [W56: the index of an appended TSV file became part of each id](bug-W56-appended-tsv-index-becomes-part-of-id.md)
 - [W61: import split a list element at a line break between digits](bug-W61-list-element-split-at-line-break.md)
 - [W62: the Python client rounded a UTC offset](bug-W62-python-rounds-utc-offset.md)
 - [W63: import changed fastparquet's partition values](bug-W63-fastparquet-partition-is-unescaped.md)

@@ -52,6 +52,23 @@ func TestNoRowBelowAHeaderWithOtherColumnsIsImported(t *testing.T) {
 	}
 }
 
+func TestUnnamedColumnBelowASingleColumnIsNoPartOfAnID(t *testing.T) {
+	options := newOptions(t, record.DefaultFieldTypes)
+	for _, delimiter := range csvDelimiters {
+		for _, second := range []string{
+			",id\n0,b\n", "id,\nb,note\n", "\uFEFF,ID\n0,b\n", `,"id"` + "\r\n0,b\r\n", `"","id"` + "\n0,b\n",
+		} {
+			data := "id\na\n" + strings.ReplaceAll(second, ",", string(delimiter))
+			records, err := readRecords(CSV, data, options)
+			require.Error(t, err, "%q", data)
+			require.Len(t, records, 1, "%q", data)
+		}
+	}
+	records, err := readRecords(CSV, "id\na\n id \r\n\tb\n", options)
+	require.NoError(t, err)
+	require.Len(t, records, 2)
+}
+
 func TestRowWithMoreCellsThanTheHeaderIsRejected(t *testing.T) {
 	for _, data := range []string{
 		"id,price,category\na,900,\nb,1,250,\n", "id,price,category\nb,1,250,\na,900,\n",

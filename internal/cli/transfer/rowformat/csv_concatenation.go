@@ -84,6 +84,10 @@ func (r *csvReader) endsWithOtherHeader(cells []string) (bool, error) {
 	parts := cells
 	if len(parts) == 0 {
 		parts = strings.Split(strings.ReplaceAll(r.lines.line, `"`, ""), string(r.rows.Comma))
+		// The quotes of a header with another delimiter are a syntax error.
+		if len(parts) == 1 && strings.ContainsAny(parts[0], csvDelimiters) {
+			return r.isHeader([]string{strings.TrimSpace(parts[0])})
+		}
 	}
 	if !slices.ContainsFunc(parts, endsWithIDName) || r.hasCurrentColumns(parts) || r.endsWithCurrentHeader(parts) {
 		return false, nil
@@ -147,7 +151,12 @@ func trimMark(text string) string { return strings.TrimPrefix(text, "\uFEFF") }
 func (r *csvReader) replaceHeader(cells []string) error {
 	cells = slices.Clone(cells)
 	cells[0] = trimMark(cells[0])
-	if !r.hasCurrentColumns(cells) {
+	// A tab next to the only name has been trimmed as white space, but delimits an unnamed column.
+	hasOtherDelimiter := len(cells) == 1 && strings.Contains(r.lines.line, "\t")
+	if hasOtherDelimiter {
+		cells = strings.Split(strings.TrimRight(r.lines.line, "\r\n"), "\t")
+	}
+	if hasOtherDelimiter || !r.hasCurrentColumns(cells) {
 		return fmt.Errorf("line %d looks like the header of another file, with the columns %.64q, expected %.64q: "+
 			"import the files separately, or, if it is a row, pass --same-columns or write id as 'id",
 			r.lastLine, cells, r.header)
