@@ -471,6 +471,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H138: calls of `verify` at many nodes evict each other's snapshots (open)](bug-H138-verify-at-many-nodes.md)
 - [H140: a new node keeps asking a member with a hung disk to admit it](bug-H140-join-repeats-at-slow-member.md)
 - [H141: an emptied lost node exited while another still ran on its old data](bug-H141-emptied-lost-node-exits.md)
+- [H150: a failure of the last upgraded node stopped all writes with a key](bug-H150-stale-report-stops-keyed-writes.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/lineage"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -55,5 +56,18 @@ func TestRecordedVersion4NeedsNoPoll(t *testing.T) {
 	for recorded, expected := range map[uint32]uint32{statemachine.RecoveryVersion: 0, statemachine.Version4: statemachine.Version4} {
 		f.service.data.Load().GetRecordedEntryVersion = func(transport.NodeID) uint32 { return recorded }
 		require.Equal(t, expected, newReportExchange(f.service).getEntryVersion(otherNode, &peerReport{}))
+	}
+}
+
+func TestOnlyRecordedVersion4OverridesAnEarlierReport(t *testing.T) {
+	f := startSplitFixture(t)
+	peer := &peerReport{wasPolled: true, report: peerpb.NewIndexedReport(&peerpb.NodeReport{
+		Replicas: []*peerpb.ReplicaReport{{EntryVersion: statemachine.BaselineVersion}},
+	})}
+	for recorded, expected := range map[uint32]uint32{
+		statemachine.RecoveryVersion: statemachine.BaselineVersion, statemachine.Version4: statemachine.Version4,
+	} {
+		f.service.data.Load().GetRecordedEntryVersion = func(transport.NodeID) uint32 { return recorded }
+		require.Equal(t, expected, newReportExchange(f.service).getEntryVersion(otherNode, peer))
 	}
 }
