@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/shard/dataservice"
 	"github.com/lagbound/lagbound/internal/shard/hints"
 	"github.com/lagbound/lagbound/internal/storage/store"
@@ -77,6 +79,7 @@ func (n *node) openRaftHost() (err error) {
 		RetainedLogBytes: n.disk.GetHeadroomBytes(), LacksDiskSpace: n.lacksDiskSpace,
 		IsDiskCritical: n.disk.IsCriticalAfter, IsDiskLow: n.disk.IsLow,
 		SnapshotBytesPerSecond: n.config.SnapshotBytesPerSecond, IsMembershipFrozen: n.isMembershipFrozen,
+		CheckPeer: func(ctx context.Context, id transport.NodeID) error { return n.cluster.CheckUnlistedPeer(ctx, id) },
 	})
 	return err
 }

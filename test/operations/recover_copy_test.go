@@ -4,7 +4,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,4 +70,55 @@ func TestEmptiedOriginalRefusesTheInvitationOfAReplacementInARecoveredCopy(t *te
 	require.NoError(t, c.nodes[1].Start())
 	require.NoError(t, emptied.WaitUntilReady(newContext(t)))
 	c.requireHealthy(20)
+}
+
+// startReplacements replaces the lost nodes of survivor at new addresses, and returns the cluster of the new nodes.
+func startReplacements(t *testing.T, survivor *localcluster.Node) *testCluster {
+	recovered := newCluster(t, localcluster.Config{NodeCount: 3})
+	for _, node := range recovered.nodes[1:] {
+		restartWithJoin(t, node, survivor)
+	}
+	waitForRecordedRepair(t, survivor, recovered.nodes[1], recovered.nodes[2])
+	return recovered
+}
+
+// requireNoInvitationAccepted fails if a node of c sets its data aside within several rounds of discovery.
+func (c *testCluster) requireNoInvitationAccepted() {
+	c.t.Helper()
+	time.Sleep(5 * time.Second)
+	for _, node := range c.nodes {
+		require.NotContains(c.t, readFile(c.t, node.LogPath), "is set aside")
+	}
+}
+
+func TestOriginalsKeepTheirDataIfTheyStartAfterTheRepairOfARecoveredCopy(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithRecords(t)
+	c.nodes[0].Kill()
+	c.putRecords("b", 10)
+	c.Kill()
+	startReplacements(t, c.recoverAtNewAddress(copyDataDirectory(t, c.nodes[0]), c.nodes...))
+	restartNodes(t, c.nodes[1:]...)
+	c.requireNoInvitationAccepted()
+	require.NoError(t, c.nodes[0].Start())
+	c.requireHealthy(20)
+}
+
+func TestPausedOriginalsKeepTheirDataInASecondRecoveryOfACopy(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithRecords(t)
+	c.nodes[0].Kill()
+	copied, originals := c.recoverAtNewAddress(copyDataDirectory(t, c.nodes[0])), c.nodes[1:]
+	startReplacements(t, copied).Kill()
+	restartWithJoin(t, copied, originals...)
+	c.putRecords("b", 10)
+	for _, node := range originals {
+		require.NoError(t, node.Signal(syscall.SIGSTOP))
+	}
+	c.recoverWithout(copied, originals...)
+	for _, node := range originals {
+		require.NoError(t, node.Signal(syscall.SIGCONT))
+	}
+	c.requireNoInvitationAccepted()
+	require.Len(t, c.readVersions("b", 10), 10)
 }

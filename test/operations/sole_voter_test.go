@@ -74,12 +74,7 @@ func TestStaleSoleVoterIsSetAsideOnlyAfterItsRepair(t *testing.T) {
 			if scenario.isRepaired {
 				c.replaceDisks(lost...)
 				c.requireHealthy(10)
-				waitForState(t, lost[0], func(shard cluster.Shard) bool { return len(shard.Members) == 3 })
-				waitUntil(t, func(t *assert.CollectT) {
-					state, err := node.ReadClusterState(lost[0].DataDirectory)
-					require.NoError(t, err)
-					require.Len(t, state.Metadata.Members, 3)
-				})
+				waitForRecordedRepair(t, lost[0])
 			} else {
 				c.putRandomPayloads(1000) // They keep the replacement a learner for a minute.
 				c.replaceDisks(lost[0])
@@ -102,6 +97,69 @@ func TestStaleSoleVoterIsSetAsideOnlyAfterItsRepair(t *testing.T) {
 			c.requireHealthy(10)
 		})
 	}
+}
+
+func TestFormerSoleVoterIsSetAsideAfterItCommittedAloneOnAnOutdatedDisk(t *testing.T) {
+	t.Parallel()
+	for name, recoversTwice := range map[string]bool{"higher metadata version": false, "higher applied indexes": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startClusterWithRecords(t)
+			survivor, lost := c.nodes[0], c.nodes[1:]
+			c.Kill()
+			require.NoError(t, survivor.Start())
+			c.recoverWithout(survivor, lost...)
+			require.NoError(t, survivor.Stop(newContext(t)))
+			// Continuing on a copy makes the directory equivalent to a volume that is rolled back in place.
+			outdatedDirectory := survivor.DataDirectory
+			survivor.DataDirectory = copyDataDirectory(t, survivor)
+			if !recoversTwice {
+				c.overrideCopyCheck(survivor)
+			}
+			require.NoError(t, survivor.Start())
+			if recoversTwice {
+				c.recoverWithout(survivor, lost...)
+			}
+			// The learners on the vacant node IDs use up replica IDs, as they will on the outdated directory.
+			waitForState(t, survivor, func(shard cluster.Shard) bool { return len(shard.Learners) == 2 })
+			c.replaceDisks(lost...)
+			c.requireHealthy(10)
+			waitForRecordedRepair(t, c.nodes...)
+
+			c.Kill()
+			survivor.DataDirectory = outdatedDirectory
+			require.NoError(t, survivor.Start())
+			for i := range 40 {
+				c.putRecords(fmt.Sprint("undone", i, "-"), 10)
+			}
+			for range 15 {
+				requireSuccess(t, "index", "add", "price", "int64", "--endpoints", survivor.GRPCAddress)
+				requireSuccess(t, "index", "drop", "price", "--endpoints", survivor.GRPCAddress)
+			}
+			survivor.Kill()
+			restartNodes(t, lost...)
+			c.putRecords("b", 10)
+			require.NoError(t, survivor.Start())
+			waitForLog(t, survivor, "is set aside|has no other replica")
+			require.NotContains(t, readFile(t, survivor.LogPath), "has no other replica")
+			c.requireHealthy(20)
+		})
+	}
+}
+
+// waitForRecordedRepair waits until the stored metadata of each of processes gives every group 3 members as voters.
+func waitForRecordedRepair(t *testing.T, processes ...*localcluster.Node) {
+	waitUntil(t, func(t *assert.CollectT) {
+		for _, process := range processes {
+			state, err := node.ReadClusterState(process.DataDirectory)
+			require.NoError(t, err)
+			require.NotNil(t, state)
+			for _, group := range append(state.Shards, state.Metadata) {
+				require.Len(t, group.Members, 3, "group %d", group.ID)
+				require.False(t, slices.ContainsFunc(group.Members, state.HasDeparted), "group %d", group.ID)
+			}
+		}
+	})
 }
 
 // waitForState waits until isExpected holds for every shard in the stored metadata of process.

@@ -54,17 +54,33 @@ func (m *Manager) inspectAddressSince(ctx context.Context, address string, state
 	return result, err
 }
 
-// FetchNewestState returns the newest of stored and the states of the known peers in its incarnation.
-// It adopts none, and works after the Raft host has failed.
+// FetchNewestState returns the newest state of the known peers in the incarnation of stored, if it supersedes stored,
+// which is from an outdated disk. Otherwise it returns stored. It adopts none, and works after the Raft host has failed.
 func (m *Manager) FetchNewestState(ctx context.Context, stored *State) *State {
-	newest := stored
+	var newest *State
 	peers, _ := callInParallel(ctx, callTimeout, m.config.Transport.ListAddresses(), m.inspectAddress) // Some may be down.
 	for _, peer := range peers {
-		if peer.state != nil && peer.state.getIncarnationID() == stored.getIncarnationID() && peer.state.Version > newest.Version {
+		if peer.state != nil && peer.state.getIncarnationID() == stored.getIncarnationID() &&
+			peer.node.ID != m.config.Self.ID && (newest == nil || peer.state.Version > newest.Version) {
 			newest = peer.state.State
 		}
 	}
-	return newest
+	if newest != nil && newest.supersedes(stored) {
+		return newest
+	}
+	return stored
+}
+
+// supersedes reports whether s is newer than stored, which is from an outdated disk. A sole metadata voter can commit
+// any number of versions on it, so s also counts if it has all recoveries of stored, and an update that stored lacks.
+func (s *State) supersedes(stored *State) bool {
+	if s.Version > stored.Version {
+		return true
+	}
+	hasAllRecoveries := s.RecoveredVersion == stored.RecoveredVersion &&
+		!slices.ContainsFunc(stored.LostNodes, func(id transport.NodeID) bool { return !s.HasDeparted(id) })
+	return len(stored.Metadata.Members) == 1 && hasAllRecoveries &&
+		len(s.UpdateIDs) > 0 && !slices.Contains(stored.UpdateIDs, s.UpdateIDs[len(s.UpdateIDs)-1])
 }
 
 // checkNotDuplicated returns an error if state records another address for running, and a second process may have its ID there.

@@ -242,9 +242,12 @@ func listMetadataReplicas(responses map[transport.NodeID]*peerpb.PollResponse) (
 	return replicas
 }
 
+// sortReplicas puts the most advanced first. Within one history, NextReplicaId and AppliedIndex give the same order.
+// But a former sole voter on an outdated disk can apply any number of entries without the members that were added since.
 func sortReplicas(replicas []reportedReplica) {
 	slices.SortFunc(replicas, func(a, b reportedReplica) int {
-		return cmp.Or(cmp.Compare(b.Shard.AppliedIndex, a.Shard.AppliedIndex), cmp.Compare(a.node, b.node))
+		return cmp.Or(cmp.Compare(b.Shard.NextReplicaId, a.Shard.NextReplicaId),
+			cmp.Compare(b.Shard.AppliedIndex, a.Shard.AppliedIndex), cmp.Compare(a.node, b.node))
 	})
 }
 

@@ -56,6 +56,9 @@ func (h *Host) receiveMessages(sender transport.NodeID, stream *transport.Stream
 	inbound := h.peers.getInbound(sender)
 	if !stream.IsAnonymous() {
 		inbound.wasIdentified.Store(true)
+		if err := h.config.CheckPeer(h.ctx, sender); err != nil {
+			return err
+		}
 	}
 	generation := inbound.replaceStream(stream.Close)
 	reply := handshake{h.log.GetWitnessedStamp(uint64(sender)), h.log.GetLastEntries()}
