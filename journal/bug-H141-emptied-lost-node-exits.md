@@ -9,6 +9,6 @@
 
 **Fix.** It also resolves the names. The node then waits until the other has set its data aside.
 
-**Test.** `TestLostNodesJoinACopiedSurvivorWhoseJoinChangesToHostNames` failed once without the fix. It shows a race.
+**Test.** `TestEmptyNodeWaitsForALostNodeThatTheSurvivorSeeksByHostName` fails without the fix. `TestLostNodesJoinACopiedSurvivorWhoseJoinChangesToHostNames` showed it once, as a race.
 
-**Cost.** DNS lookups while a joining node sees two incarnations.
+**Cost.** DNS lookups while a joining node sees two incarnations. By reading, the node still exits if such a lookup fails, and loses nothing.

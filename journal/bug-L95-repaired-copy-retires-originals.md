@@ -9,6 +9,6 @@ They set their data aside, which held the only copies of an acknowledged record.
 
 **Fix.** The rule, commit fb080b87, was undone.
 
-**Test.** It has no regular test. `w45_replaced_lost_nodes_keep_serving.py` fails the test run if survivors invite replaced nodes again. The tester's reproduction passes.
+**Test.** `TestOriginalsKeepTheirDataIfTheyStartAfterTheRepairOfARecoveredCopy` failed on that commit in 3 of 3 runs. The tester's reproduction passes.
 
 **Cost.** The bugs that the rule had fixed are open again.

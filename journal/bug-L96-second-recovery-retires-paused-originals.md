@@ -9,6 +9,6 @@ The originals n1 and n2 were paused during that command, and then set their data
 
 **Fix.** The rule, commit fb080b87, was undone.
 
-**Test.** It has no regular test, and the file that caused it no longer exists. The tester's reproduction passes.
+**Test.** `TestPausedOriginalsKeepTheirDataInASecondRecoveryOfACopy` failed on that commit in 3 of 3 runs. The tester's reproduction passes.
 
 **Cost.** The bugs that the rule had fixed are open again.

@@ -35,12 +35,12 @@ func TestSurvivorBansLostNodesThatItsMetadataNeverListed(t *testing.T) {
 		require.Contains(t, readFile(t, survivor.LogPath)+readFile(t, lost[0].LogPath), "is set aside")
 	})
 	require.NotContains(t, readFile(t, survivor.LogPath), "is set aside")
-	waitForLog(t, lost[1], "is set aside")
+	for _, node := range lost {
+		waitUntil(t, func(t *assert.CollectT) { require.Len(t, listRetired(t, node, "store"), 1) })
+		node.Kill()
+	}
 	restartNodes(t, recovered.nodes[1:]...)
 	recovered.requireHealthy(20)
 	require.Len(t, recovered.readVersions("b", 10), 10)
 	require.Empty(t, listRetired(t, survivor, ""))
-	for _, node := range lost {
-		waitUntil(t, func(t *assert.CollectT) { require.Len(t, listRetired(t, node, "store"), 1) })
-	}
 }

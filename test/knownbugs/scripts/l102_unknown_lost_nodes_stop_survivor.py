@@ -1,7 +1,7 @@
-"""n0 is recovered at its own address from a copy that predates the new disks of n1 and n2, and gets replacements.
-The lost nodes return while n0 restarts. n0 sets its data aside, and they can keep serving.
+"""n0 is recovered at its own address from a copy that predates an earlier recovery, and gets replacements.
+The lost nodes return while n0 restarts. n0 sets its data aside, and they keep serving.
 
---control takes the copy after the new disks have joined."""
+--control takes the copy after the repair of the earlier recovery."""
 
 import glob
 import os
@@ -33,11 +33,13 @@ def run_scenario() -> tuple[bool, str]:
         if "--control" not in sys.argv:
             copy_first_node(cluster)
         for index in (1, 2):
-            cluster.stop_node(index)
+            cluster.stop_node(index, 9)
             shutil.rmtree(f"{cluster.directory}/n{index}")
+        recover_first_node(cluster)
+        for index in (1, 2):
             cluster.start_node(index)
-            assert cluster.wait_until_ready(), f"n{index} is not ready on its new disk"
-            time.sleep(5)
+        assert cluster.wait_until_ready(), "n1 and n2 are not ready on their new disks"
+        time.sleep(5)
         if "--control" in sys.argv:
             copy_first_node(cluster)
         write_all(cluster, [{"op": "put", "id": "later"}])
