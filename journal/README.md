@@ -227,7 +227,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L99: one slow clock bypasses the check of a new expiry field](bug-L99-one-slow-clock-bypasses-expiry-check.md)
 - [L100: creation times written during the check confirmed an expiry field](bug-L100-stale-check-time-confirms-creation-times.md)
 - [L101: one slow clock backdated a successful expiry check](bug-L101-one-slow-clock-backdates-expiry-check.md)
-- [L102: lost nodes that an older disk does not know make the survivor set its data aside](bug-L102-unknown-lost-nodes-stop-survivor.md)
+- [L102: lost nodes that an older disk does not know make the survivor set its data aside (partly open)](bug-L102-unknown-lost-nodes-stop-survivor.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
