@@ -302,6 +302,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W82: queries midway between two wide clusters have a recall of 0.89](bug-W82-query-between-wide-clusters.md)
 - [W85: an unnamed last column of a TSV file becomes part of each id](bug-W85-last-tsv-column-in-id.md)
 - [W87: lost nodes ignore a survivor that was recovered from an older disk at a new address](bug-W87-lost-nodes-ignore-older-moved-disk.md)
+- [W99: the byte order mark of an appended CSV part became part of an id](bug-W99-byte-order-mark-becomes-part-of-id.md)
+- [W101: UTF-16 rows in a UTF-8 CSV file were stored with NUL bytes](bug-W101-appended-utf16-rows-are-stored.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
 - [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)

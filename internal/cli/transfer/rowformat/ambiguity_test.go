@@ -69,6 +69,22 @@ func TestUnnamedColumnBelowASingleColumnIsNoPartOfAnID(t *testing.T) {
 	require.Len(t, records, 2)
 }
 
+func TestByteOrderMarkOfAppendedRowsIsNoPartOfACell(t *testing.T) {
+	data := "id,seller\na,s\n\uFEFFb,s\n\uFEFF\r\n" + `"'""` + "\uFEFF" + `c""",s` + "\n"
+	records, err := readRecords(CSV, data, newOptions(t, record.DefaultFieldTypes))
+	require.NoError(t, err)
+	require.Len(t, records, 3)
+	require.Equal(t, "b", records[1].Id)
+	require.Equal(t, "\uFEFFc", records[2].Id)
+}
+
+func TestAppendedUTF16RowsAreRejected(t *testing.T) {
+	data := "id,seller\na,s\nb\x00,\x00s\x00\n\x00c\x00,\x00s\x00\n\x00"
+	records, err := readRecords(CSV, data, newOptions(t, record.DefaultFieldTypes))
+	require.ErrorContains(t, err, "NUL")
+	require.Len(t, records, 1)
+}
+
 func TestRowWithMoreCellsThanTheHeaderIsRejected(t *testing.T) {
 	for _, data := range []string{
 		"id,price,category\na,900,\nb,1,250,\n", "id,price,category\nb,1,250,\na,900,\n",

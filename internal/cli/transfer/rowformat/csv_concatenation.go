@@ -150,7 +150,6 @@ func trimMark(text string) string { return strings.TrimPrefix(text, "\uFEFF") }
 // replaceHeader accepts the current columns in any order.
 func (r *csvReader) replaceHeader(cells []string) error {
 	cells = slices.Clone(cells)
-	cells[0] = trimMark(cells[0])
 	// A tab next to the only name has been trimmed as white space, but delimits an unnamed column.
 	hasOtherDelimiter := len(cells) == 1 && strings.Contains(r.lines.line, "\t")
 	if hasOtherDelimiter {

@@ -60,7 +60,7 @@ func escapeCell(text string) string {
 	hasSplitFormula := strings.Contains(text, ";") && splitFormulaPattern.MatchString(text)
 	switch {
 	case hasSplitFormula || strings.HasPrefix(text, "'") || text != strings.TrimSpace(text) || strings.ContainsFunc(text, unicode.IsControl),
-		strings.Contains(text, replacementCharacter):
+		strings.Contains(text, replacementCharacter) || text != trimMark(text):
 		return "'" + strings.ReplaceAll(string(appendQuoted(nil, text)), ";", `\u003b`)
 	case needsApostrophe(text):
 		return "'" + text

@@ -153,6 +153,7 @@ func (r *csvReader) ReadRow() (Row, error) {
 		}
 		line, _ := r.rows.FieldPos(0)
 		r.lastLine = r.headerLine + int64(line)
+		cells[0] = trimMark(cells[0]) // An appended file may start with a byte order mark.
 		switch {
 		case r.hasMergedRows(cells):
 			return Row{}, fmt.Errorf(`line %d starts a quoted cell that contains whole rows, which suggests a stray quote: `+
@@ -242,6 +243,9 @@ func (r *csvReader) decodeCells(cells []string) Row {
 		case r.columns[index].role.isText() && strings.Contains(text, replacementCharacter) && unescapeCell(text) == text:
 			builder.setError(fmt.Errorf("%s is %.64q, whose U+FFFD suggests damaged text: repair it, or write the cell as %.70s",
 				r.columns[index].name, text, escapeCell(text)))
+		case r.columns[index].role.isText() && strings.Contains(text, "\x00"):
+			builder.setError(fmt.Errorf("%s is %.64q, whose NUL bytes suggest UTF-16 in a UTF-8 file: "+
+				"convert it, or write the cell as %.70s", r.columns[index].name, text, escapeCell(text)))
 		case r.unnamed[index]:
 			builder.setError(fmt.Errorf("column %d is %.64q but has no name in the header: name it, or drop it with --ignore-columns '#%d'", index+1, text, index+1))
 		default:
