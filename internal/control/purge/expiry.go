@@ -55,7 +55,7 @@ func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster
 			return cluster.Expiry{}, err
 		}
 		if !expiry.AllowExpiredMajority {
-			check, err := m.checkNewField(ctx, current, expiry.Field, now, upperTime)
+			check, err := m.checkNewField(ctx, current, expiry.Field, upperTime)
 			if err != nil {
 				return cluster.Expiry{}, err
 			}
@@ -172,7 +172,7 @@ func isScheduleAhead(expiry *cluster.Expiry, unixSeconds int64) bool {
 func (m *Manager) rewindExpiry(ctx context.Context, expected cluster.Expiry, now time.Time) error {
 	updated := expected
 	switch {
-	case expected.CheckedAt != 0 || !isCheckRequired(&expected):
+	case !needsConfirmation(&expected):
 		updated.ScheduleAfter(now)
 	case expected.SuspensionReason != "":
 		return nil
@@ -244,7 +244,7 @@ func startExpiry(state *cluster.State, check expiryCheck, now time.Time) (err er
 		return nil
 	}
 	field, _ := state.Schema.FindField(state.Expiry.Field)
-	state.Expiry.LastPurgeID, err = addJob(state, newIntervalFilter(field, check.purgeAbove, now.Unix()))
+	state.Expiry.LastPurgeID, err = addJob(state, newIntervalFilter(field, min(check.purgeAbove, now.Unix()), now.Unix()))
 	return err
 }
 

@@ -1,7 +1,6 @@
 package purge
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -21,45 +20,44 @@ const indexBuildTimeout = 3 * time.Second
 type expiryCheck struct {
 	// refusal is why no purge may start, or empty.
 	refusal string
-	// isConfirmed means that the field has held mostly future times, now or at an earlier check.
-	isConfirmed bool
+	// confirmedAt is the cutoff if the field has held mostly future times, now or at an earlier check, and otherwise 0.
+	confirmedAt int64
 	// purgeAbove is the exclusive lower bound of the values that the purge may delete.
 	purgeAbove int64
 }
 
 func (c expiryCheck) saveResult(expiry *cluster.Expiry, now time.Time) {
 	expiry.SuspensionReason = c.refusal
-	if c.isConfirmed {
-		expiry.CheckedAt, expiry.Restored = max(expiry.CheckedAt, now.Unix()), false
+	if c.confirmedAt != 0 {
+		expiry.CheckedAt, expiry.Restored = max(expiry.CheckedAt, c.confirmedAt, now.Unix()), false
 	}
 }
 
-// checkValues refuses a field if more than half of its positive values had passed at checkedAt,
-// or have at upperTime if checkedAt is 0. Such a field is likely a price or a creation time.
-// A minority of slow clocks can lower now, which bounds the purge, but not upperTime.
-func (m *Manager) checkValues(
-	ctx context.Context, field record.Field, checkedAt int64, now, upperTime time.Time,
+// checkValues refuses a field that has more values in (0, cutoff] than above cutoff+marginSeconds.
+// Such a field is likely a price or a creation time. wasConfirmed means that it has passed a check on some value.
+func checkValues(
+	ctx context.Context, count CountFunc, field record.Field, cutoff, marginSeconds int64, wasConfirmed bool,
 ) (expiryCheck, error) {
-	// Each of the two counts may wait for the lag bound.
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout+2*m.cluster.GetState().LagBound)
-	defer cancel()
-	cutoff := cmp.Or(checkedAt, upperTime.Unix())
-	passedCount, err := m.countByFilter(ctx, newIntervalFilter(field, 0, cutoff))
+	passedCount, err := count(ctx, newIntervalFilter(field, 0, cutoff))
 	if err != nil {
 		return expiryCheck{}, err
 	}
 	var laterCount uint64
-	if passedCount > 0 || checkedAt == 0 {
-		laterCount, err = m.countByFilter(ctx, newIntervalFilter(field, cutoff, math.MaxInt64))
+	if passedCount > 0 || !wasConfirmed {
+		laterCount, err = count(ctx, newIntervalFilter(field, cutoff+marginSeconds, math.MaxInt64))
 	}
 	switch {
 	case err != nil:
 		return expiryCheck{}, err
 	case passedCount == 0:
 		// Values up to cutoff that are written during the purge wait for the next check.
-		return expiryCheck{isConfirmed: checkedAt != 0 || laterCount > 0, purgeAbove: min(cutoff, now.Unix())}, nil
+		check := expiryCheck{purgeAbove: cutoff}
+		if wasConfirmed || laterCount > 0 {
+			check.confirmedAt = cutoff
+		}
+		return check, nil
 	case passedCount <= laterCount:
-		return expiryCheck{isConfirmed: true}, nil
+		return expiryCheck{confirmedAt: cutoff}, nil
 	}
 	return expiryCheck{refusal: fmt.Sprintf(
 		"a purge would delete %d of the %d records with a positive %q, "+
@@ -69,9 +67,48 @@ func (m *Manager) checkValues(
 		passedCount, passedCount+laterCount, field.Name, cutoff)}, nil
 }
 
+// checkUnconfirmedField confirms a field only with values that are still future times after they were counted,
+// which excludes creation times written meanwhile. If the clocks have passed the lower bound
+// of that count, it repeats the check with a bound that allows for its duration.
+func (m *Manager) checkUnconfirmedField(
+	ctx context.Context, count CountFunc, field record.Field, cutoff int64,
+) (expiryCheck, error) {
+	var marginSeconds int64
+	for {
+		start := time.Now()
+		check, err := checkValues(ctx, count, field, cutoff, marginSeconds, false)
+		if err != nil || check.confirmedAt == 0 {
+			return check, err
+		}
+		_, upperTime, err := m.readMajorityTimes(ctx, m.cluster.GetState().Nodes)
+		if err != nil {
+			return expiryCheck{}, err
+		}
+		if upperTime.Unix() <= cutoff+marginSeconds {
+			return check, nil
+		}
+		cutoff, marginSeconds = upperTime.Unix(), max(marginSeconds, int64(2*time.Since(start)/time.Second))+1
+	}
+}
+
+// computeCutoff returns the time up to which values may have passed. That is upperTime, which slow clocks on a
+// minority cannot lower, unless expiry shows that the clocks have been at a later time.
+func computeCutoff(expiry *cluster.Expiry, upperTime time.Time) int64 {
+	cutoff := upperTime.Unix()
+	if cutoff < expiry.NextRunAt-expiry.IntervalSeconds {
+		cutoff = expiry.NextRunAt
+	}
+	return max(cutoff, expiry.CheckedAt)
+}
+
 // isCheckRequired reports whether the values are checked at each due time of expiry.
 func isCheckRequired(expiry *cluster.Expiry) bool {
 	return !expiry.AllowExpiredMajority && (expiry.Field != defaultExpiryField || expiry.Restored)
+}
+
+// needsConfirmation reports whether expiry awaits the first check that passes on some value.
+func needsConfirmation(expiry *cluster.Expiry) bool {
+	return expiry.CheckedAt == 0 && isCheckRequired(expiry)
 }
 
 // checkDuePurge checks the scheduled field, whose records may have been loaded after the schedule was set.
@@ -84,28 +121,47 @@ func (m *Manager) checkDuePurge(
 	}
 	field, _ := state.Schema.FindField(expiry.Field)
 	checkedAt := expiry.CheckedAt
-	if checkedAt > now.Unix() && expiry.SuspensionReason == "" {
+	if checkedAt == 0 {
+		return m.checkUnconfirmedField(ctx, m.countByFilter, field, upperTime.Unix())
+	}
+	if checkedAt > upperTime.Unix() && expiry.SuspensionReason == "" {
 		// The clocks have stepped back, so the previous due time stands for the last check.
 		checkedAt = max(expiry.NextRunAt-expiry.IntervalSeconds, 0)
 	}
-	return m.checkValues(ctx, field, checkedAt, now, upperTime)
+	check, err := checkValues(ctx, m.countByFilter, field, checkedAt, 0, true)
+	if check.refusal != "" && expiry.SuspensionReason == "" && checkedAt > now.Unix() {
+		// If checkedAt is from a fast clock, a suspension would outlast that fault.
+		return expiryCheck{}, apierror.New(apierror.Unavailable, "the clocks disagree on whether the Unix time %d "+
+			"has passed, and most values of %q are not above it", checkedAt, field.Name)
+	}
+	return check, err
 }
 
-// checkNewField returns a refusal as an error. It leaves two cases to checkDuePurge: the
-// field of a schedule that is not suspended, and any field during a restore.
+// checkNewField returns a refusal as an error. It leaves two cases to checkDuePurge: any field during a restore,
+// and the field of a schedule that is not suspended, unless the clocks stepped back before it was confirmed.
 func (m *Manager) checkNewField(
-	ctx context.Context, state *cluster.State, name string, now, upperTime time.Time,
+	ctx context.Context, state *cluster.State, name string, upperTime time.Time,
 ) (expiryCheck, error) {
 	field, err := findExpiryField(state.Schema, name)
-	isRunning := name == state.Expiry.Field && state.Expiry.SuspensionReason == ""
-	if err != nil || isRunning || state.GetRestoringBackupID() != "" {
+	if err != nil || state.GetRestoringBackupID() != "" {
 		return expiryCheck{}, err
+	}
+	cutoff := upperTime.Unix()
+	if previous := &state.Expiry; name == previous.Field {
+		cutoff = computeCutoff(previous, upperTime)
+		if previous.SuspensionReason == "" && (cutoff == upperTime.Unix() || !needsConfirmation(previous)) {
+			return expiryCheck{}, nil
+		}
 	}
 	if err := m.waitForIndex(ctx, field); err != nil {
 		return expiryCheck{}, err
 	}
-	check, err := m.checkValues(ctx, field, 0, now, upperTime)
+	check, err := m.checkUnconfirmedField(ctx, m.countByFilter, field, cutoff)
 	if check.refusal != "" {
+		if cutoff > upperTime.Unix() {
+			check.refusal += fmt.Sprintf("; the clocks have stepped back to %d: "+
+				"correct them, or clear the schedule first if they are correct", upperTime.Unix())
+		}
 		return check, apierror.New(apierror.InvalidArgument, "%s", check.refusal)
 	}
 	return check, err

@@ -1,11 +1,15 @@
 package purge
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 )
 
@@ -125,17 +129,42 @@ func TestOneSlowClockConfirmsNoField(t *testing.T) {
 
 func TestOneFastClockDoesNotSuspendAConfirmedField(t *testing.T) {
 	const start, interval = 1_800_000_000, 100
-	manager, c := newClockCluster(start, start+secondsPerDay, start)
+	manager, c := newClockCluster(start, start, start)
 	delete(c.reports, 3)
 	c.values = []int64{2 * start}
 	_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
 	require.NoError(t, err)
 	c.values = []int64{start + 50, start + 150, start + 250}
+	c.reports[2].UnixSeconds += secondsPerDay
 	for range 2 {
 		c.reports[1].UnixSeconds += interval
 		require.NoError(t, manager.startDueExpiry(t.Context()))
 		c.finishPurge(t)
 	}
+	require.Equal(t, []int64{start + 250}, c.values)
+}
+
+// Until the third node reports, these clock readings are also those of TestOneSlowClockDoesNotBackdateTheCheck.
+func TestConfirmationAtOneFastClockOnlyDelaysAPurge(t *testing.T) {
+	const start, interval = 1_800_000_000, 100
+	manager, c := newClockCluster(start, start+secondsPerDay, start)
+	delete(c.reports, 3)
+	c.values = []int64{start + 50, 2 * start}
+	_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
+	require.NoError(t, err)
+	c.reports[1].UnixSeconds += interval
+	require.NoError(t, manager.startDueExpiry(t.Context()))
+	c.finishPurge(t)
+	require.Equal(t, []int64{2 * start}, c.values)
+
+	c.values = []int64{start + 150, start + 160, start + 250}
+	c.reports[1].UnixSeconds += interval
+	require.ErrorContains(t, manager.startDueExpiry(t.Context()), "the clocks disagree")
+	require.Empty(t, c.state.Expiry.SuspensionReason)
+
+	c.reports[3] = c.reports[1]
+	require.NoError(t, manager.startDueExpiry(t.Context()))
+	c.finishPurge(t)
 	require.Equal(t, []int64{start + 250}, c.values)
 }
 
@@ -185,5 +214,77 @@ func TestScheduleWithoutACheckContinuesAfterClocksStepBack(t *testing.T) {
 		c.values = []int64{start + 50}
 		c.runExpiryAt(t, manager, start, start+interval)
 		require.Empty(t, c.values, schedule.Field)
+	}
+}
+
+func TestTimesWrittenDuringTheCheckConfirmNoField(t *testing.T) {
+	const start, interval, countSeconds = 1_800_000_000, 100, 2
+	for _, lifetime := range []int64{0, 60} {
+		synctest.Test(t, func(t *testing.T) {
+			manager, c := newClockCluster(start)
+			manager.countByFilter = func(ctx context.Context, filter record.Filter) (uint64, error) {
+				time.Sleep(countSeconds * time.Second)
+				c.reports[1].UnixSeconds += countSeconds
+				c.values = append(c.values, c.reports[1].UnixSeconds+lifetime)
+				return c.countByFilter(ctx, filter)
+			}
+			schedule := cluster.Expiry{Field: "price", IntervalSeconds: interval}
+			_, err := manager.SetExpiry(t.Context(), schedule)
+			require.Equal(t, lifetime > 0, err == nil, "lifetime %d: %v", lifetime, err)
+
+			c.state.Expiry, c.values = schedule, nil
+			require.NoError(t, manager.startDueExpiry(t.Context()))
+			require.Equal(t, lifetime > 0, c.state.Expiry.CheckedAt != 0, "lifetime %d", lifetime)
+		})
+	}
+}
+
+func TestOneSlowClockDoesNotBackdateTheCheck(t *testing.T) {
+	const start, interval = 1_800_000_000, 100
+	// After 35 due times, the slow clock has passed the loaded values.
+	for _, dueCount := range []int{0, 35, 40} {
+		manager, c := newClockCluster(start, start-3600, start)
+		delete(c.reports, 3)
+		c.values = []int64{2 * start}
+		_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
+		require.NoError(t, err)
+		c.values = append(c.values, start-600, start-600)
+		for range dueCount {
+			c.reports[1].UnixSeconds += interval
+			c.reports[2].UnixSeconds += interval
+			if err := manager.startDueExpiry(t.Context()); err != nil {
+				require.ErrorContains(t, err, "the clocks disagree")
+			}
+			c.finishPurge(t)
+		}
+		c.runExpiryAt(t, manager, c.reports[1].UnixSeconds+interval)
+		require.Len(t, c.values, 3, "%d due times", dueCount)
+		require.NotEmpty(t, c.state.Expiry.SuspensionReason)
+	}
+}
+
+func TestSettingAScheduleAgainAtASlowTimeConfirmsNoField(t *testing.T) {
+	const start, interval = 1_800_000_050, 100
+	const slowTime = start - 3600
+	for name, test := range map[string]struct{ initialValues, clockReadings []int64 }{
+		"suspended by the step":      {nil, []int64{slowTime}},
+		"suspended by a check":       {nil, []int64{start + interval, slowTime}},
+		"confirmed, then suspended":  {[]int64{2 * start}, []int64{start + interval, slowTime}},
+		"step that suspends nothing": {nil, []int64{start - interval}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			manager, c := newClockCluster(start)
+			c.values = test.initialValues
+			_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
+			require.NoError(t, err)
+			c.values = append(c.values, start-2, start-1)
+			c.runExpiryAt(t, manager, test.clockReadings...)
+			for _, newInterval := range []int64{interval, 1} {
+				_, err = manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: newInterval})
+				require.ErrorContains(t, err, "clear the schedule first")
+			}
+			c.runExpiryAt(t, manager, start+2*interval)
+			require.Len(t, c.values, len(test.initialValues)+2)
+		})
 	}
 }
