@@ -69,10 +69,22 @@ func (c *Coordinator) openSnapshot(ctx context.Context, shard *routing.Shard, fi
 
 // readSnapshotPage advances cursor past the page that it returns.
 func (c *Coordinator) readSnapshotPage(ctx context.Context, cursor *request.BackupCursor) (records []*lagboundv1.Record, isDone bool, err error) {
+	isDone, err = c.visitSnapshotPage(ctx, cursor, func(base record.Record, embedding record.Embedding) error {
+		message, err := request.NewRecordMessage(c.cluster.GetState().Schema, base, embedding)
+		records = append(records, message)
+		return err
+	})
+	return records, isDone, err
+}
+
+// visitSnapshotPage calls visit for each record of the next page, and advances cursor past it.
+func (c *Coordinator) visitSnapshotPage(
+	ctx context.Context, cursor *request.BackupCursor, visit func(record.Record, record.Embedding) error,
+) (isDone bool, err error) {
 	memory := reservation{budget: c.budget}
 	defer memory.release()
 	if err := memory.reserveHeadroom(snapshotPageMemory); err != nil {
-		return nil, false, err
+		return false, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, snapshotPageTimeout)
 	defer cancel()
@@ -84,21 +96,19 @@ func (c *Coordinator) readSnapshotPage(ctx context.Context, cursor *request.Back
 			// No other replica has this snapshot, so the caller must open another.
 			cause = apierror.New(apierror.NotFound, "the snapshot on node %s is unreadable: %s", c.router.GetTable().GetNodeName(transport.NodeID(cursor.Node)), cause.Message)
 		}
-		return nil, false, cause
+		return false, cause
 	}
-	schema := c.cluster.GetState().Schema
-	records = make([]*lagboundv1.Record, len(page.Records))
 	for i, stored := range page.Records {
 		base, err := decodeStoredRecord(stored)
 		if err != nil {
-			return nil, false, err
+			return false, err
 		}
-		if records[i], err = request.NewRecordMessage(schema, base, stored.Embedding); err != nil {
-			return nil, false, err
+		if err := visit(base, stored.Embedding); err != nil {
+			return false, err
+		}
+		if i == len(page.Records)-1 {
+			cursor.After = record.NewKey(string(base.ID))
 		}
 	}
-	if len(records) > 0 {
-		cursor.After = record.NewKey(records[len(records)-1].Id)
-	}
-	return records, page.Done, nil
+	return page.Done, nil
 }

@@ -95,7 +95,7 @@ func New(config Config) *Coordinator {
 		outages:          outageTracker{probes: concurrent.NewGroup()},
 		verifications:    newVerifyQueue(),
 	}
-	c.purges = purge.NewManager(c.reportLimiter, router, c.countByFilter, config.Logger)
+	c.purges = purge.NewManager(c.reportLimiter, router, c.countByFilter, c.countWithStoreFallback, config.Logger)
 	return c
 }
 

@@ -40,18 +40,8 @@ func (s *session) countMatches(ctx context.Context, selection *request.Selection
 	var count uint64
 	missingShards, err := s.runOnAvailableShards(ctx, selection,
 		func(ctx context.Context, assignments []routing.Assignment) error {
-			gather := routing.Gather[uint64]{
-				Router: s.router, PassesBarrier: true, CallTimeout: s.indexTimeout, RetryTimeout: s.retryTimeout,
-				NewCall: func(ranges []record.Range) routing.Call[uint64] {
-					return routing.NewCall(routing.CountMethod, &peerpb.CountRequest{Scope: newScope(selection, ranges)},
-						func(response *peerpb.CountResponse) (uint64, error) { return response.Count, nil })
-				},
-			}
-			parts, failures := gather.Run(ctx, assignments)
-			count = 0
-			for _, part := range parts {
-				count += part.Response
-			}
+			var failures []routing.Failure
+			count, failures = s.gatherCounts(ctx, selection, assignments)
 			return s.checkFailures(failures)
 		})
 	if err != nil {
@@ -60,4 +50,22 @@ func (s *session) countMatches(ctx context.Context, selection *request.Selection
 	return &lagboundv1.CountResponse{
 		Count: count, MissingShards: missingShards, MissingShardsUnconfirmed: s.missing.isUnconfirmed,
 	}, nil
+}
+
+// gatherCounts returns the number of matches outside the ranges that failed.
+func (s *session) gatherCounts(
+	ctx context.Context, selection *request.Selection, assignments []routing.Assignment,
+) (count uint64, failures []routing.Failure) {
+	gather := routing.Gather[uint64]{
+		Router: s.router, PassesBarrier: true, CallTimeout: s.indexTimeout, RetryTimeout: s.retryTimeout,
+		NewCall: func(ranges []record.Range) routing.Call[uint64] {
+			return routing.NewCall(routing.CountMethod, &peerpb.CountRequest{Scope: newScope(selection, ranges)},
+				func(response *peerpb.CountResponse) (uint64, error) { return response.Count, nil })
+		},
+	}
+	parts, failures := gather.Run(ctx, assignments)
+	for _, part := range parts {
+		count += part.Response
+	}
+	return count, failures
 }

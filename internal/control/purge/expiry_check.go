@@ -122,13 +122,13 @@ func (m *Manager) checkDuePurge(
 	field, _ := state.Schema.FindField(expiry.Field)
 	checkedAt := expiry.CheckedAt
 	if checkedAt == 0 {
-		return m.checkUnconfirmedField(ctx, m.countByFilter, field, upperTime.Unix())
+		return m.checkUnconfirmedField(ctx, m.countWithStoreFallback, field, upperTime.Unix())
 	}
 	if checkedAt > upperTime.Unix() && expiry.SuspensionReason == "" {
 		// The clocks have stepped back, so the previous due time stands for the last check.
 		checkedAt = max(expiry.NextRunAt-expiry.IntervalSeconds, 0)
 	}
-	check, err := checkValues(ctx, m.countByFilter, field, checkedAt, 0, true)
+	check, err := checkValues(ctx, m.countWithStoreFallback, field, checkedAt, 0, true)
 	if check.refusal != "" && expiry.SuspensionReason == "" && checkedAt > now.Unix() {
 		// If checkedAt is from a fast clock, a suspension would outlast that fault.
 		return expiryCheck{}, apierror.New(apierror.Unavailable, "the clocks disagree on whether the Unix time %d "+

@@ -66,7 +66,11 @@ func newClockCluster(unixTimes ...int64) (*Manager, *clockCluster) {
 			c.state.Metadata.Members = append(c.state.Metadata.Members, id)
 		}
 	}
-	return &Manager{cluster: c, countByFilter: c.countByFilter, logger: slog.New(slog.DiscardHandler)}, c
+	manager := &Manager{cluster: c, countByFilter: c.countByFilter, logger: slog.New(slog.DiscardHandler)}
+	manager.countWithStoreFallback = func(ctx context.Context, filter record.Filter) (uint64, error) {
+		return manager.countByFilter(ctx, filter) // A test may replace countByFilter.
+	}
+	return manager, c
 }
 
 func (c *clockCluster) countByFilter(_ context.Context, filter record.Filter) (count uint64, _ error) {

@@ -44,7 +44,7 @@ type Cluster interface {
 	CollectReports(context.Context) map[transport.NodeID]*peerpb.NodeReport
 }
 
-// CountFunc returns the number of records that match a filter, at strong consistency.
+// CountFunc returns the number of records that match a filter, at strong consistency. It has its own timeouts.
 type CountFunc func(context.Context, record.Filter) (uint64, error)
 
 // Manager creates, reports and cancels jobs on any node, and runs them while its
@@ -56,15 +56,19 @@ type Manager struct {
 	tasks   *concurrent.Group
 
 	countByFilter CountFunc
+	// countWithStoreFallback also counts while indexes are full, which is too slow for a client's request.
+	countWithStoreFallback CountFunc
 	// stepFilterBytes has the size maxStepFilterBytes.
 	stepFilterBytes *semaphore.Weighted
 }
 
 // NewManager returns a manager that must be closed.
-func NewManager(metadata Cluster, router *routing.Router, countByFilter CountFunc, logger *slog.Logger) *Manager {
+func NewManager(
+	metadata Cluster, router *routing.Router, countByFilter, countWithStoreFallback CountFunc, logger *slog.Logger,
+) *Manager {
 	manager := &Manager{
 		cluster: metadata, router: router, countByFilter: countByFilter, logger: logger, tasks: concurrent.NewGroup(),
-		stepFilterBytes: semaphore.NewWeighted(maxStepFilterBytes),
+		countWithStoreFallback: countWithStoreFallback, stepFilterBytes: semaphore.NewWeighted(maxStepFilterBytes),
 	}
 	manager.tasks.Start(manager.superviseJobs)
 	manager.tasks.Start(manager.superviseExpiry)
