@@ -1,6 +1,7 @@
 package index
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -79,6 +80,28 @@ func TestSearchFindsLongEmbeddings(t *testing.T) {
 	}
 }
 
+func setNorms(embeddings [][]float32, norm float64) {
+	for _, embedding := range embeddings {
+		scaleVector(embedding, norm/math.Sqrt(vector.ComputeProduct(embedding, embedding)))
+	}
+}
+
+func TestDotSearchFindsSlightlyLongerEmbeddings(t *testing.T) {
+	for norm, count := range map[float64]int{1.25: 100, 1.5: 40} {
+		t.Run(fmt.Sprint(norm), func(t *testing.T) {
+			t.Parallel()
+			const queryCount = 100
+			c := newCatalog(20_000, 64)
+			embeddings := c.generateInSubspace(c.generateAround(c.centers[:5], 0.5, 100), 0.6, c.rowCount)
+			setNorms(embeddings, 1)
+			queries, embeddings := embeddings[:queryCount], embeddings[queryCount:]
+			setNorms(embeddings[:count], norm)
+			c.Shuffle(len(embeddings), func(i, j int) { embeddings[i], embeddings[j] = embeddings[j], embeddings[i] })
+			require.GreaterOrEqual(t, measureSearchRecall(t, newRecallFixture(t, vector.Dot, embeddings).index, queries), 0.99)
+		})
+	}
+}
+
 func TestSearchKeepsRecallBetweenClusters(t *testing.T) {
 	for _, metric := range []vector.Metric{vector.L2, vector.Cosine, vector.Dot} {
 		t.Run(metric.String(), func(t *testing.T) {
@@ -86,8 +109,8 @@ func TestSearchKeepsRecallBetweenClusters(t *testing.T) {
 			const dimensions = 14
 			c, origin := newCatalog(200_000, dimensions), [][]float32{make([]float32, dimensions)}
 			embeddings := c.generateAround(c.centers, 0.4, 60_000)
-			for i := 0; metric == vector.Dot && i < len(embeddings); i++ {
-				scaleVector(embeddings[i], 100/math.Sqrt(vector.ComputeProduct(embeddings[i], embeddings[i])))
+			if metric == vector.Dot {
+				setNorms(embeddings, 100)
 			}
 			x := newRecallFixture(t, metric, embeddings).index
 			require.GreaterOrEqual(t, measureSearchRecall(t, x, c.generateAround(origin, 0.5, 300)), 0.98)

@@ -82,6 +82,16 @@ func (c *catalog) generateAround(centers [][]float32, deviation float64, count i
 	return embeddings
 }
 
+// generateInSubspace is like generateAround, but changes only the first 12 components.
+func (c *catalog) generateInSubspace(centers [][]float32, deviation float64, count int) [][]float32 {
+	const localDimensions = 12
+	embeddings := c.generateAround(centers, deviation, count)
+	for i, embedding := range embeddings {
+		copy(embedding[localDimensions:], centers[i%len(centers)][localDimensions:])
+	}
+	return embeddings
+}
+
 func TestNearAndDistantQueriesKeepRecall(t *testing.T) {
 	t.Parallel()
 	const queryCount, limitedEf = 100, 20

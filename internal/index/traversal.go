@@ -24,14 +24,14 @@ func (s *search) searchApproximately(step planner.Step) (complete bool, err erro
 	defer searcher.Release()
 	var neighbors []hnsw.Neighbor
 	for err == nil && step.Method == planner.Traverse {
-		width := step.BeamWidth
-		if results := make([]hnsw.Neighbor, 0, width); neighbors == nil {
+		width, previous := step.BeamWidth, neighbors
+		if results := make([]hnsw.Neighbor, 0, width); neighbors == nil || step.IsRestart {
 			neighbors, complete = searcher.Search(results, width, maxDeletedRegion+4*width)
 		} else {
 			neighbors, complete = searcher.Widen(results, width)
 		}
 		if complete {
-			err = s.runSlice(func() { step = s.examineBeam(searcher, neighbors, width) })
+			err = s.runSlice(func() { step = s.examineBeam(searcher, step, neighbors, previous) })
 		} else {
 			step = s.plan.PlanWithoutGraph()
 		}
@@ -67,10 +67,15 @@ func (s *search) offerCoarseRows(searcher *hnsw.Searcher) (complete bool, err er
 	return complete, err
 }
 
-// examineBeam returns the next step, and offers the results if there is none.
-func (s *search) examineBeam(searcher *hnsw.Searcher, neighbors []hnsw.Neighbor, width int) planner.Step {
+// examineBeam returns the step after traversal, and offers the results if there is none.
+// previous is the beam that preceded neighbors.
+func (s *search) examineBeam(
+	searcher *hnsw.Searcher, traversal planner.Step, neighbors, previous []hnsw.Neighbor,
+) planner.Step {
 	matches := s.listMatches(neighbors)
-	beam := planner.Beam{Width: width, Length: len(neighbors), MatchCount: len(matches)}
+	beam := planner.Beam{
+		Width: traversal.BeamWidth, IsRestart: traversal.IsRestart, Length: len(neighbors), MatchCount: len(matches),
+	}
 	if limit := s.request.Limit; len(matches) >= limit {
 		beam.ResultEnd = slices.Index(neighbors, matches[limit-1]) + 1
 	}
@@ -80,12 +85,28 @@ func (s *search) examineBeam(searcher *hnsw.Searcher, neighbors []hnsw.Neighbor,
 	if len(neighbors) > 0 {
 		s.measureBeam(&beam, searcher, neighbors)
 		beam.SingleLinkCount = searcher.CountSingleLinks(neighbors, beam.CountCheckedSlots())
+		core := neighbors[:min(len(neighbors), planner.CoreLength)]
+		beam.CoreSingleShare = float64(searcher.CountSingleLinks(core, len(core))) / float64(len(core))
+	}
+	if beam.IsRestart {
+		beam.MissedShare = computeMissedShare(neighbors[:min(beam.Length, max(beam.ResultEnd, planner.GapRank))], previous)
 	}
 	step := s.plan.PlanAfterTraversal(beam)
 	if step.Method == planner.Done && !s.offerNeighbors(matches) {
 		return s.plan.PlanWithoutGraph()
 	}
 	return step
+}
+
+// computeMissedShare returns the share of nearest that previous lacks.
+func computeMissedShare(nearest, previous []hnsw.Neighbor) float64 {
+	missedCount := 0
+	for _, neighbor := range nearest {
+		if !slices.ContainsFunc(previous, func(other hnsw.Neighbor) bool { return other.Slot == neighbor.Slot }) {
+			missedCount++
+		}
+	}
+	return float64(missedCount) / float64(max(1, len(nearest)))
 }
 
 // listMatches returns the neighbors that have a matching row. Each test misses the cache, so it omits the
@@ -121,14 +142,14 @@ func (s *search) appendMatches(matches, neighbors []hnsw.Neighbor) []hnsw.Neighb
 // distance, as for a dot product with embeddings of unequal lengths.
 func (s *search) measureBeam(beam *planner.Beam, searcher *hnsw.Searcher, neighbors []hnsw.Neighbor) {
 	metric, first, last := s.index.config.Schema.Metric, neighbors[0], neighbors[len(neighbors)-1]
-	maxProduct, farDistance := 0.0, searcher.SampleFarDistance()
+	maxProduct, eighth, farDistance := 0.0, neighbors[len(neighbors)/8], searcher.SampleFarDistance()
 	if metric == vector.Dot {
 		codes, query := s.index.graph.GetCodes(), s.request.Embedding
 		queryNorm := math.Sqrt(vector.ComputeProduct(query, query))
 		maxProduct = queryNorm * codes.ComputeSlotNorm(first.Slot)
-		// A much longer embedding may be a result although it is nowhere near the beam.
+		// An embedding whose excess length outweighs the range of the beam may be a result from outside the beam.
 		if 16*math.Abs(maxProduct-queryNorm*codes.ComputeSlotNorm(last.Slot)) > float64(last.Distance-first.Distance) ||
-			2*(queryNorm*codes.GetMaxNorm()-maxProduct) > float64(farDistance)-float64(last.Distance) {
+			queryNorm*codes.GetMaxNorm()-maxProduct > float64(last.Distance)-float64(eighth.Distance) {
 			return
 		}
 	}
@@ -138,7 +159,7 @@ func (s *search) measureBeam(beam *planner.Beam, searcher *hnsw.Searcher, neighb
 		}
 		return math.Sqrt(max(0, maxProduct+float64(distance)))
 	}
-	beam.EighthDistance, beam.LastDistance = convert(neighbors[len(neighbors)/8].Distance), convert(last.Distance)
+	beam.EighthDistance, beam.LastDistance = convert(eighth.Distance), convert(last.Distance)
 	beam.FarDistance = convert(farDistance)
 	gap := neighbors[min(len(neighbors), planner.GapRank)-1].Distance
 	if metric == vector.Dot {

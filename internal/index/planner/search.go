@@ -32,6 +32,19 @@ const GapRank = 10
 // has about gapVolumeRatio times the volume of that which defines the spacing.
 const maxGapRatio, gapVolumeRatio = 1.8, 3
 
+// CoreLength is the number of nearest slots that define Beam.CoreSingleShare.
+const CoreLength = 44
+
+// Between wide clusters, the slots are too far apart for a high GapRatio. Their edges point into their clusters
+// instead of at each other, so Beam.CoreSingleShare exceeds maxCoreSingleShare. It also does at the edge of a
+// single cluster. See journal/bug-W82-query-between-wide-clusters.md.
+const maxCoreSingleShare = 0.15
+
+// Without cells, a query that may lie in a gap gets a second traversal, whose beam is wide enough on the upper layers
+// to enter every nearby cluster. It is restartFactor times as wide as the first, and at least minRestartWidth.
+// It answers only if the first had missed at most maxMissedShare of its nearest slots.
+const restartFactor, minRestartWidth, maxMissedShare = 4, 1024, 0.1
+
 // In a query with one nonzero component in sparseDivisor or fewer, each has its own neighbors, which neither
 // the graph nor the cells keep together.
 const sparseDivisor = 16
@@ -70,6 +83,8 @@ const (
 type Step struct {
 	Method    Method
 	BeamWidth int
+	// IsRestart starts a traversal at the top layer, instead of widening the last beam.
+	IsRestart bool
 }
 
 // Search describes one search of one index.
@@ -90,11 +105,16 @@ type Search struct {
 type Beam struct {
 	// Width is the requested length. A beam is shorter only if it holds the whole graph.
 	Width, Length int
+	// IsRestart is that of the Step. If it is set, the previous beam lacked MissedShare of the nearest slots.
+	IsRestart   bool
+	MissedShare float64
 	// LastDistance and EighthDistance are the Euclidean distances of the last slot, and of that at Length/8.
 	// FarDistance is the largest in a sample of all slots.
 	LastDistance, EighthDistance, FarDistance float64
 	// GapRatio is the squared distance of the slot at GapRank, over the squared spacing of the slots.
 	GapRatio float64
+	// CoreSingleShare of the nearest CoreLength slots are the target of at most one edge from those slots.
+	CoreSingleShare float64
 	// MatchCount slots are known to match. If those are at least Limit, the nearest Limit are among the first ResultEnd slots.
 	// Of the first CountCheckedSlots, SingleLinkCount are the target of at most one edge from the beam.
 	MatchCount, ResultEnd, SingleLinkCount int
@@ -201,10 +221,27 @@ func (s *Search) PlanFirstStep() Step {
 // PlanWithoutGraph follows a traversal that failed.
 func (s *Search) PlanWithoutGraph() Step { return s.chooseStep(math.Inf(1), 0, referenceDimension) }
 
+// mayBeInGap reports whether a cluster that the traversal did not enter may hold results.
+func (s *Search) mayBeInGap(beam *Beam) bool {
+	return beam.GapRatio > maxGapRatio*math.Pow(gapVolumeRatio, 2/float64(s.Dimensions)) ||
+		min(1, s.getEffort())*beam.CoreSingleShare > maxCoreSingleShare
+}
+
 // PlanAfterTraversal accepts a beam that is as wide as the error model demands.
 func (s *Search) PlanAfterTraversal(beam Beam) Step {
 	if beam.Length < beam.Width {
 		return Step{Method: Done}
+	}
+	if beam.IsRestart {
+		// This beam may span several clusters, so its distances say nothing about the dimension.
+		if beam.MatchCount >= s.Limit && beam.MissedShare <= maxMissedShare {
+			return Step{Method: Done}
+		}
+		return s.PlanWithoutGraph()
+	}
+	mayBeInGap := s.mayBeInGap(&beam)
+	if mayBeInGap && s.HasCells {
+		return s.PlanWithoutGraph()
 	}
 	count := float64(beam.ResultEnd)
 	if beam.MatchCount < s.Limit {
@@ -215,14 +252,18 @@ func (s *Search) PlanAfterTraversal(beam Beam) Step {
 	// the data, or whose cluster the traversal missed, sees nearly equal distances, and so a high dimension.
 	// A beam that reaches most of the way to the far slots is no neighborhood, and says nothing about the dimension.
 	dimension := math.Inf(1)
-	isInGap := beam.GapRatio > maxGapRatio*math.Pow(gapVolumeRatio, 2/float64(s.Dimensions))
-	if beam.LastDistance > beam.EighthDistance && beam.LastDistance < maxLocalRatio*beam.FarDistance && !isInGap {
+	if beam.LastDistance > beam.EighthDistance && beam.LastDistance < maxLocalRatio*beam.FarDistance {
 		dimension = math.Log(float64(beam.Length)/float64(beam.Length/8+1)) / math.Log(beam.LastDistance/beam.EighthDistance)
 	}
 	width := s.computeWidth(count, dimension)
 	singleLinkShare := float64(beam.SingleLinkCount) / float64(beam.CountCheckedSlots())
 	width = max(width, float64(beam.Width)*s.getEffort()*singleLinkShare/maxSingleLinkShare)
 	if beam.MatchCount >= s.Limit && width <= float64(beam.Width) {
+		if mayBeInGap {
+			step := s.chooseStep(float64(max(restartFactor*beam.Width, minRestartWidth)), 0, dimension)
+			step.IsRestart = step.Method == Traverse
+			return step
+		}
 		return Step{Method: Done}
 	}
 	// The surplus bounds the number of steps.

@@ -50,6 +50,7 @@ func TestStepAfterTraversal(t *testing.T) {
 		"outside the data":      {func(b *Beam) { *b = newBeam(200) }, ScanCells},
 		"equal distances":       {func(b *Beam) { b.EighthDistance = 1 }, ScanCells},
 		"no neighborhood":       {func(b *Beam) { b.FarDistance = 1.2 }, ScanCells},
+		"few edges in the core": {func(b *Beam) { b.CoreSingleShare = 0.25 }, ScanCells},
 		"excluded neighborhood": {func(b *Beam) { b.MatchCount, b.ResultEnd = 0, 0 }, ScanCells},
 	} {
 		beam := newBeam(14)
@@ -66,6 +67,17 @@ func TestSearchWithoutCellsEndsInCollection(t *testing.T) {
 	step := s.PlanAfterTraversal(beam)
 	require.Equal(t, Traverse, step.Method)
 	beam.Width, beam.Length = step.BeamWidth, step.BeamWidth
+	require.Equal(t, Collect, s.PlanAfterTraversal(beam).Method)
+}
+
+func TestGapWithoutCellsRestartsTraversal(t *testing.T) {
+	s, beam := newSearch(2_000_000), newBeam(14)
+	s.HasCells, beam.GapRatio = false, 3
+	step := s.PlanAfterTraversal(beam)
+	require.Equal(t, Step{Method: Traverse, BeamWidth: minRestartWidth, IsRestart: true}, step)
+	beam.Width, beam.Length, beam.IsRestart = step.BeamWidth, step.BeamWidth, true
+	require.Equal(t, Done, s.PlanAfterTraversal(beam).Method)
+	beam.MissedShare = 0.3
 	require.Equal(t, Collect, s.PlanAfterTraversal(beam).Method)
 }
 
