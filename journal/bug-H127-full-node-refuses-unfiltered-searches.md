@@ -1,15 +1,23 @@
-# H127: a node without cells scans every record for unfiltered searches, and refuses them under load
+# H127: a node without cells scanned every record for unfiltered searches, and refused them under load
 
 **Found by** a model tester of vector search.
 
 **How it showed.** A 256 MiB node held 549,000 clustered embeddings of 64 dimensions, 97% of its capacity, and so had no cells. Queries slightly outside their cluster
 took 12 to 13 ms of CPU time each, and with 128 clients a sixth got `OVERLOADED`. Before the fix of [W53](bug-W53-query-between-clusters.md), or with cells, they took
-0.9 to 1.4 ms and none was refused. [The script](../test/knownbugs/scripts/h127_full_node_refuses_unfiltered_searches.py) shows it.
+0.9 to 1.4 ms and none was refused.
 
 At 512 MiB, with 64 clients and a writer, the node answered under a tenth as many such searches as before. It also refused 6% to 13% of the queries that were distributed
 like the records. Recall was at least 0.998 before and after that fix.
 
-**Cause.** `PlanAfterTraversal` takes a high gap ratio for an infinite dimension, which without cells leaves only measuring every match.
+**Cause.** `PlanAfterTraversal` took a high gap ratio for an infinite dimension, which without cells left only measuring every match.
 The ratio is also high for a query that is near one cluster, but outside the subspace of its records.
 
-**Why it is open.** No fix was tried. Undoing that of W53 would restore wrong answers.
+**Fix.** Without cells, a beam that is acceptable but may lie in a gap is checked by a new traversal with a beam of at least 1,024, if that costs less than measuring
+every match. That traversal answers if the first had missed at most a tenth of its results. Otherwise the query does lie between clusters, and every match is measured.
+Accepting the wide beam without that comparison lowered the recall of such queries to 0.967 among 600,000 rows.
+
+**Test.** In `TestGraphAnswersQueriesBesideOneClusterWithoutCells`, all 100 queries scan without the fix. On 4 cores, the script that showed the bug went from
+9.2 to 1.9 ms of CPU time per answer, and from 27 refusals in 2,313 searches to none in 5,158.
+
+**Cost.** A query that lies between clusters takes 1 to 3 ms more before its scan. A beam that is rejected for another reason still leads to a scan, as
+under `dot` with embeddings of unequal lengths ([W81](bug-W81-dot-search-misses-boosted-embeddings.md)).

@@ -37,12 +37,7 @@ func TestGraphAnswersQueriesBesideOneClusterWithoutCells(t *testing.T) {
 	embeddings := c.generateInSubspace(c.centers, 1, c.rowCount)
 	f, scanCount := newRecallFixture(t, vector.Cosine, embeddings[queryCount:]), 0
 	for _, query := range c.generateAround(embeddings[:queryCount], 0.4, queryCount) {
-		s := f.planSearch(query)
-		// Measuring the matches costs as much as in a large index.
-		s.plan.HasCells, s.plan.ListingNanoseconds = false, 10_000_000
-		complete, err := s.searchApproximately(s.plan.PlanFirstStep())
-		require.NoError(t, err)
-		if complete {
+		if s, complete := f.searchGraph(query); complete {
 			require.Equal(t, scanAllMatches(t, f.index, *s.request), s.results.compact())
 		} else {
 			scanCount++

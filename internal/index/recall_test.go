@@ -42,6 +42,16 @@ func (f *recallFixture) planSearch(query []float32) *search {
 	return s
 }
 
+// searchGraph plans as if the index had no cells, and were so large that measuring every match costs more than any
+// traversal. It reports whether the graph answered.
+func (f *recallFixture) searchGraph(query []float32) (s *search, complete bool) {
+	s = f.planSearch(query)
+	s.plan.HasCells, s.plan.ListingNanoseconds = false, 10_000_000
+	complete, err := s.searchApproximately(s.plan.PlanFirstStep())
+	require.NoError(f.t, err)
+	return s, complete
+}
+
 func (f *recallFixture) findCandidates(query []float32, ef int) []Candidate {
 	candidates, err := f.index.Search(f.t.Context(), SearchRequest{
 		Scope: fullScope, Embedding: query, Limit: rerankCount, Ef: ef,
@@ -109,11 +119,7 @@ func TestNearAndDistantQueriesKeepRecall(t *testing.T) {
 		}
 		scanCount := 0
 		for _, query := range near {
-			s := f.planSearch(query)
-			s.plan.HasCells = false
-			complete, err := s.searchApproximately(s.plan.PlanFirstStep())
-			require.NoError(t, err)
-			if !complete {
+			if _, complete := f.searchGraph(query); !complete {
 				scanCount++
 			}
 		}
