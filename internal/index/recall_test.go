@@ -42,6 +42,16 @@ func (f *recallFixture) planSearch(query []float32) *search {
 	return s
 }
 
+// searchGraph plans as if the index had no cells, and were so large that measuring every match costs more than any
+// traversal. It reports whether the graph answered.
+func (f *recallFixture) searchGraph(query []float32) (s *search, complete bool) {
+	s = f.planSearch(query)
+	s.plan.HasCells, s.plan.ListingNanoseconds = false, 10_000_000
+	complete, err := s.searchApproximately(s.plan.PlanFirstStep())
+	require.NoError(f.t, err)
+	return s, complete
+}
+
 func (f *recallFixture) findCandidates(query []float32, ef int) []Candidate {
 	candidates, err := f.index.Search(f.t.Context(), SearchRequest{
 		Scope: fullScope, Embedding: query, Limit: rerankCount, Ef: ef,
@@ -82,6 +92,16 @@ func (c *catalog) generateAround(centers [][]float32, deviation float64, count i
 	return embeddings
 }
 
+// generateInSubspace is like generateAround, but changes only the first 12 components.
+func (c *catalog) generateInSubspace(centers [][]float32, deviation float64, count int) [][]float32 {
+	const localDimensions = 12
+	embeddings := c.generateAround(centers, deviation, count)
+	for i, embedding := range embeddings {
+		copy(embedding[localDimensions:], centers[i%len(centers)][localDimensions:])
+	}
+	return embeddings
+}
+
 func TestNearAndDistantQueriesKeepRecall(t *testing.T) {
 	t.Parallel()
 	const queryCount, limitedEf = 100, 20
@@ -99,11 +119,7 @@ func TestNearAndDistantQueriesKeepRecall(t *testing.T) {
 		}
 		scanCount := 0
 		for _, query := range near {
-			s := f.planSearch(query)
-			s.plan.HasCells = false
-			complete, err := s.searchApproximately(s.plan.PlanFirstStep())
-			require.NoError(t, err)
-			if !complete {
+			if _, complete := f.searchGraph(query); !complete {
 				scanCount++
 			}
 		}

@@ -1,9 +1,10 @@
-"""A node in the last tenth of its capacity scans every record for unfiltered searches, and refuses them under load.
+"""Under dot, one embedding that is 1.2 times as long makes a nearly full node scan every record for each search.
 
-The queries lie slightly outside their cluster. --control fills 80% of the capacity, so the node keeps its cells."""
+--control fills 80% of the capacity, so the node keeps its cells."""
 
 import collections
 import json
+import math
 import random
 import sys
 import time
@@ -20,9 +21,15 @@ def generate_values(count: int, deviation: float) -> list[int]:
     return [round(random.gauss(0, deviation)) for _ in range(count)]
 
 
+def generate_embedding(centers: list[list[int]], length: int) -> list[int]:
+    values = generate_values(LOCAL_DIMENSIONS, 100) + random.choice(centers)
+    scale = length / math.hypot(*values)
+    return [round(scale * value) for value in values]
+
+
 def write_batch(cluster: Cluster, centers: list[list[int]], start: int) -> None:
     operations = [
-        {"op": "put", "id": f"r{i}", "embedding": generate_values(LOCAL_DIMENSIONS, 100) + random.choice(centers)}
+        {"op": "put", "id": f"r{i}", "embedding": generate_embedding(centers, 1200 if i == 0 else 1000)}
         for i in range(start, start + BATCH_SIZE)
     ]
     errors = cluster.write_operations(operations, timeout=90)
@@ -31,7 +38,7 @@ def write_batch(cluster: Cluster, centers: list[list[int]], start: int) -> None:
 
 def encode_search(centers: list[list[int]]) -> bytes:
     embedding = generate_values(LOCAL_DIMENSIONS, 100) + random.choice(centers)
-    return json.dumps({"embedding": [round(random.gauss(mean, 30)) for mean in embedding]}).encode()
+    return json.dumps({"embedding": embedding}).encode()
 
 
 def run_searches(cluster: Cluster, requests: list[bytes], deadline: float) -> list[str]:
@@ -46,7 +53,7 @@ if __name__ == "__main__":
     random.seed(1)
     centers = [generate_values(DIMENSIONS - LOCAL_DIMENSIONS, 100) for _ in range(CENTER_COUNT)]
     requests = [encode_search(centers) for _ in range(200)]
-    init_flags = ["--replicas", "1", "--metric", "cosine", "--dimensions", str(DIMENSIONS)]
+    init_flags = ["--replicas", "1", "--metric", "dot", "--dimensions", str(DIMENSIONS)]
     with Cluster(sys.argv[1], BASE_PORT, node_count=1, memory_mib=MEMORY_MIB, init_flags=init_flags) as cluster:
         capacity = cluster.get_status()["nodes"][0]["record_capacity"]
         starts = range(0, int(capacity * (0.8 if "--control" in sys.argv else 0.97)), BATCH_SIZE)
