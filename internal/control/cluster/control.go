@@ -108,6 +108,7 @@ func (s *State) hasPendingChanges() bool {
 func (m *Manager) runControlStep(observed *liveness) {
 	polled := m.GetState()
 	responses := m.pollNodes(m.lifetime, listNodeIDs(polled.Nodes), true)
+	previouslyOutdated := observed.outdatedStates
 	reports := m.extractLiveReports(observed, polled, responses)
 
 	replicasByShard := groupReplicas(extractReports(responses))
@@ -132,6 +133,8 @@ func (m *Manager) runControlStep(observed *liveness) {
 	}
 
 	m.updateInBackground("update the placement", func(state *State) error {
+		// state may be newer than the poll, which then does not show that any node can store it.
+		observed.outdatedStates.addNodesBelow(state.Version, responses, previouslyOutdated)
 		state.observeReplicas(replicasByShard)
 		state.removeDrainedNodes(reports)
 		model := newModel(state, reports, func(id transport.NodeID) time.Duration { return observed.downtimes[id] })

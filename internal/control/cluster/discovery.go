@@ -40,6 +40,8 @@ type addressBook struct {
 	learned []string
 	// member is the address of a node last seen in a cluster.
 	member string
+	// joinAttemptCounts counts this node's requests to join by address. Only runDiscoveryLoop uses it.
+	joinAttemptCounts map[string]int
 	// inviter is the address of a member that last asked this node to enter its cluster, or its incarnation.
 	inviter atomic.Pointer[string]
 	// invitingIncarnationID is the other incarnation that last invited this node, or 0.
@@ -74,6 +76,13 @@ func (b *addressBook) swapMember(address string) (previous string) {
 	defer b.mutex.Unlock()
 	previous, b.member = b.member, address
 	return previous
+}
+
+func (b *addressBook) recordJoinAttempt(address string) {
+	if b.joinAttemptCounts == nil || len(b.joinAttemptCounts) >= maxAddressCount {
+		b.joinAttemptCounts = map[string]int{}
+	}
+	b.joinAttemptCounts[address]++
 }
 
 func (m *Manager) recordLeaderContact() { m.lastLeaderContact.Store(new(time.Now())) }
@@ -328,6 +337,13 @@ func (m *Manager) selectJoinAddress(candidate string) (string, error) {
 	}
 	if seedClusterID != 0 && responses[candidate].GetClusterId() != seedClusterID {
 		candidate = seed
+	}
+	// A member that answers discovery may still be unable to admit a node.
+	for address, member := range members {
+		if counts := m.addresses.joinAttemptCounts; counts[address] < counts[candidate] &&
+			member.IncarnationId == responses[candidate].GetIncarnationId() {
+			candidate = address
+		}
 	}
 	return candidate, m.checkSeedsNotInCopy(candidate, members)
 }

@@ -66,6 +66,18 @@ type testNode struct {
 	wasMemberOf func(*State) bool
 	// beforeFileOperation, if set at start, precedes each of the Manager's file operations.
 	beforeFileOperation func()
+	// writeDelays, if set at start, precede each write to a connection that the node dials, by address.
+	writeDelays map[string]time.Duration
+}
+
+type delayedConnection struct {
+	net.Conn
+	delay time.Duration
+}
+
+func (c delayedConnection) Write(data []byte) (int, error) {
+	time.Sleep(c.delay)
+	return c.Conn.Write(data)
 }
 
 func newTestCluster(t *testing.T, nodeCount int) *testCluster {
@@ -194,7 +206,11 @@ func (n *testNode) start() *testNode {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}
-			return n.cluster.dial(ctx, address)
+			connection, err := n.cluster.dial(ctx, address)
+			if delay := n.writeDelays[address]; err == nil && delay > 0 {
+				connection = delayedConnection{connection, delay}
+			}
+			return connection, err
 		},
 	})
 	data, failures := &fakeData{fs: n.fs, shards: map[uint64]*fakeShard{}}, make(chan error, 2)

@@ -42,11 +42,23 @@ func (s outdatedStates) addPoll(
 			}
 		case wasOutdated && response.StateVersion == previous.version:
 			next[node.ID] = outdatedState{version: previous.version, duration: previous.duration + step}
-		case response.StateVersion < newestVersion:
-			next[node.ID] = outdatedState{version: response.StateVersion, hasAdvanced: wasOutdated}
 		}
 	}
+	next.addNodesBelow(newestVersion, responses, s)
 	return next
+}
+
+// addNodesBelow adds the missing entries of the nodes that have reported a state older than version.
+// previous holds the entries from before responses.
+func (s outdatedStates) addNodesBelow(
+	version uint64, responses map[transport.NodeID]*peerpb.PollResponse, previous outdatedStates,
+) {
+	for id, response := range responses {
+		if _, isOutdated := s[id]; !isOutdated && response.Report != nil && response.StateVersion < version {
+			_, wasOutdated := previous[id]
+			s[id] = outdatedState{version: response.StateVersion, hasAdvanced: wasOutdated}
+		}
+	}
 }
 
 // extractLiveReports records a poll in observed, and returns the reports of the nodes whose disk is not hung.

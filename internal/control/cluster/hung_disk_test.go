@@ -29,6 +29,17 @@ func (n *testNode) blockStateWrites() {
 	n.host.HandOverLeadership(n.cluster.newContext())
 }
 
+// delayPlanUntilNextState blocks the control loop between its poll and its plan.
+func (n *testNode) delayPlanUntilNextState() {
+	n.updateToken <- struct{}{}
+	time.Sleep(2 * n.cluster.pollInterval)
+	changed := n.localCopy.watch()
+	go func() {
+		waitForEvent(n.lifetime, changed, testTimeout)
+		<-n.updateToken
+	}()
+}
+
 func (c *testCluster) listFollowers() []*testNode {
 	leader := c.waitForLeader()
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == leader })
@@ -81,8 +92,9 @@ func TestDecommissionNamesTheHungDiskThatBlocksIt(t *testing.T) {
 
 func TestMetadataGroupDoesNotShrinkToAHungDisk(t *testing.T) {
 	t.Parallel()
-	for hungIndex := range 2 {
-		t.Run(fmt.Sprint(hungIndex), func(t *testing.T) {
+	for index := range 4 {
+		hungIndex, commitsAfterPoll := index%2, index >= 2
+		t.Run(fmt.Sprint(hungIndex, commitsAfterPoll), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := newTestCluster(t, 3).start()
 				_, err := c.nodes[0].Init(c.newContext(), &lagboundv1.InitRequest{ExpectNodes: 3, Replicas: 1})
@@ -91,6 +103,9 @@ func TestMetadataGroupDoesNotShrinkToAHungDisk(t *testing.T) {
 				leaving, followers := c.waitForLeader(), c.listFollowers()
 				hung, healthy := followers[hungIndex], followers[1-hungIndex]
 				hung.blockStateWrites()
+				if commitsAfterPoll {
+					leaving.delayPlanUntilNextState()
+				}
 				require.NoError(t, healthy.Decommission(c.newContext(), leaving.self.Name))
 				require.Equal(t, []transport.NodeID{healthy.self.ID}, healthy.GetState().Metadata.Target)
 			})

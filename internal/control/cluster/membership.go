@@ -60,6 +60,7 @@ func validateNode(node Node) error {
 
 // joinCluster asks the member at address to admit this node.
 func (m *Manager) joinCluster(address string) {
+	m.addresses.recordJoinAttempt(address)
 	ctx, cancel := context.WithTimeout(m.lifetime, joinTimeout)
 	defer cancel()
 	response, err := m.getClientByAddress(address).Join(ctx, &peerpb.JoinRequest{Node: newDescriptor(m.config.Self)})
@@ -88,6 +89,10 @@ func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*
 	defer cancel()
 	state, err := m.Refresh(ctx)
 	if err != nil {
+		// Before ctx ends, Refresh fails only if this node cannot store the leader's state. It may be the only seed.
+		if leader := transport.NodeID(m.leaderHint.Load()); ctx.Err() == nil && leader != 0 && leader != m.config.Self.ID {
+			return m.getClient(leader).Join(ctx, request)
+		}
 		return nil, err
 	}
 	var deadID transport.NodeID
