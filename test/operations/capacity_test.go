@@ -7,14 +7,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
@@ -105,8 +103,50 @@ func checkRecoveryByDeletes(t *testing.T, checkpointedCount int, usesPurge bool)
 		writeRange(lagboundv1.OperationKind_OPERATION_KIND_DELETE, keptCount, recordCount)
 	}
 	c.requireHealthy(keptCount)
-	// Status asks the nodes, but the leader takes the record limit from reports, which may be this old.
-	time.Sleep(admission.ReportLifetime)
 	_, err = c.client.Put(newContext(t), &lagboundv1.PutRequest{Id: "new", Fields: client.Fields{"field0": client.Keyword("s")}})
 	require.NoError(t, err)
+}
+
+func TestCreateSucceedsOnceStatusReportsCapacity(t *testing.T) {
+	const fieldCount, roundCount, dropsPerRound, batchSize = 60, 3, 8, 1000
+	schema := &lagboundv1.Schema{Dimensions: 256, Fields: map[string]string{}}
+	for i := range fieldCount {
+		schema.Fields[fmt.Sprint("field", i)] = "int64"
+	}
+	c := newCluster(t, localcluster.Config{NodeCount: 3, MemoryLimit: memory.MinLimit})
+	require.NoError(t, c.StartNodes())
+	_, err := c.Init(newContext(t), &lagboundv1.InitRequest{Shards: 1, Schema: schema})
+	require.NoError(t, err)
+	nextID := 0
+	createRecords := func(count int) *lagboundv1.Error {
+		request := &lagboundv1.WriteRequest{}
+		for range count {
+			nextID++
+			request.Operations = append(request.Operations,
+				&lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint(nextID)})
+		}
+		response, err := c.client.Write(newContext(t), request)
+		require.NoError(t, err)
+		return response.GetResults()[count-1].GetError()
+	}
+	for round := range roundCount {
+		var failure *lagboundv1.Error
+		for failure == nil {
+			failure = createRecords(batchSize)
+		}
+		require.Contains(t, failure.GetMessage(), "--memory-limit leaves room for")
+		for i := range dropsPerRound {
+			url := c.nodes[0].GetURL(fmt.Sprint("/v1/indexes/field", round*dropsPerRound+i))
+			status, body := c.sendRequest(http.MethodDelete, url, "", "")
+			require.Equal(t, http.StatusOK, status, body)
+		}
+		waitUntil(t, func(t *assert.CollectT) {
+			status, err := c.client.Status(c.t.Context(), &lagboundv1.StatusRequest{})
+			require.NoError(t, err)
+			for _, node := range status.GetNodes() {
+				require.Greater(t, node.GetRecordCapacity(), status.GetRecordCount()+1)
+			}
+		})
+		require.Nil(t, createRecords(1), "round %d", round)
+	}
 }

@@ -33,12 +33,16 @@ type peerReport struct {
 	isPolling, isUsed bool
 	// wasPolled is set once a poll has succeeded or failed.
 	wasPolled bool
+	// requestedAt is when the poll that gave report began. A refresh may overtake a periodic poll.
+	requestedAt time.Time
 }
 
 // reportExchange turns the reports of each shard's members into its admission policy.
 type reportExchange struct {
 	service *Service
 	polls   sync.WaitGroup
+	// A receive from refreshes starts a refresh, and yields a channel that its end closes.
+	refreshes chan chan struct{}
 	// backfillingNodes lists the responsive peers whose index lacks a ready field that this node's has.
 	backfillingNodes atomic.Pointer[[]transport.NodeID]
 	// mutex guards hasRecovered, peers and their fields.
@@ -49,7 +53,9 @@ type reportExchange struct {
 }
 
 func newReportExchange(service *Service) *reportExchange {
-	return &reportExchange{service: service, peers: map[transport.NodeID]*peerReport{}}
+	return &reportExchange{
+		service: service, refreshes: make(chan chan struct{}), peers: map[transport.NodeID]*peerReport{},
+	}
 }
 
 func (e *reportExchange) run(ctx context.Context) {
@@ -152,22 +158,30 @@ func (e *reportExchange) pollIfDue(ctx context.Context, node transport.NodeID, p
 	}
 	peer.isPolling, peer.polledAt = true, time.Now()
 	e.polls.Go(func() {
-		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-		defer cancel()
-		report, err := peerpb.NewDataClient(e.service.config.Transport.GetConnection(node)).GetReport(ctx, &peerpb.GetReportRequest{})
+		e.pollPeer(ctx, node, peer)
 		e.mutex.Lock()
-		isFirst := err == nil && peer.report.NodeReport == nil
-		// After a failure the previous report stays, and its age makes it count less.
-		peer.isPolling, peer.wasPolled = false, true
-		if err == nil {
-			peer.report, peer.receivedAt = peerpb.NewIndexedReport(report), time.Now()
-		}
-		e.mutex.Unlock()
-		if isFirst {
-			// A restarted node may lead before the next tick.
-			e.updatePolicies(skipPoll)
-		}
+		defer e.mutex.Unlock()
+		peer.isPolling = false
 	})
+}
+
+func (e *reportExchange) pollPeer(ctx context.Context, node transport.NodeID, peer *peerReport) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	client, requestedAt := peerpb.NewDataClient(e.service.config.Transport.GetConnection(node)), time.Now()
+	report, err := client.GetReport(ctx, &peerpb.GetReportRequest{})
+	e.mutex.Lock()
+	isFirst := err == nil && peer.report.NodeReport == nil
+	// After a failure the previous report stays, and its age makes it count less.
+	peer.wasPolled = true
+	if err == nil && !requestedAt.Before(peer.requestedAt) {
+		peer.report, peer.requestedAt, peer.receivedAt = peerpb.NewIndexedReport(report), requestedAt, time.Now()
+	}
+	e.mutex.Unlock()
+	if isFirst {
+		// A restarted node may lead before the next tick.
+		e.updatePolicies(skipPoll)
+	}
 }
 
 func (p *peerReport) newAdmissionReport(replica *peerpb.ReplicaReport, member membership.Member) admission.Report {

@@ -87,6 +87,7 @@ func New(config Config) *Service {
 func (s *Service) Start(data *Data) {
 	s.data.Store(data)
 	s.tasks.Start(s.exchange.run)
+	s.tasks.Start(s.exchange.runRefreshLoop)
 }
 
 // Close stops the exchange of reports.

@@ -26,6 +26,7 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 			writes[i].EnableFullResults(write.GetHasSuccessors())
 		}
 	}
+	s.refreshRecordLimits(ctx, writes)
 	response := &peerpb.WriteResponse{Results: make([]*peerpb.ShardWriteResult, len(writes))}
 	proposals := make([]*writeProposal, len(writes))
 	deadline, isExpired := request.GetDeadline().ToTime()

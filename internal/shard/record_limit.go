@@ -1,0 +1,21 @@
+package shard
+
+import (
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+)
+
+// MayExceedRecordLimit reports whether this replica leads, and its latest reports may refuse a create in write.
+// It reads stored records only near the limit.
+func (r *Replica) MayExceedRecordLimit(write *statemachine.Write) bool {
+	p := &r.proposer
+	p.mutex.Lock()
+	limit := p.controller.GetPolicy().RecordLimit
+	maxRecordCount := r.GetState().RecordCount + p.pendingWeight/admission.ComputeWeight(false, false, 0)
+	p.mutex.Unlock()
+	if maxRecordCount+uint64(statemachine.CountOperations(write)) <= limit || !r.GetRaftStatus().IsLeader {
+		return false
+	}
+	createCount, _ := write.CountCreates(r.set.config.Store) // Apply repeats a read that has failed.
+	return createCount > 0 && maxRecordCount+createCount > limit
+}
