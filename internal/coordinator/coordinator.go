@@ -78,7 +78,12 @@ type Coordinator struct {
 	// lastRouteRefresh is when GetRoutes last collected reports.
 	lastRouteRefresh atomic.Pointer[time.Time]
 	shedder          admission.Shedder
-	verifications    *verifyQueue
+	// verifyCalls merges the calls of this node's clients, and verifications those that this node runs.
+	// With one queue, two nodes that forward to each other would deadlock.
+	verifyCalls, verifications *verifyQueue
+	// peerCalls runs the forwarded verifications, which must end before router closes.
+	peerCalls *concurrent.Group
+	self      transport.NodeID
 }
 
 // New returns a coordinator, and starts running purges whenever this node leads
@@ -94,6 +99,9 @@ func New(config Config) *Coordinator {
 		changeProbeSlots: semaphore.NewWeighted(maxExtraChangeProbes),
 		outages:          outageTracker{probes: concurrent.NewGroup()},
 		verifications:    newVerifyQueue(),
+		verifyCalls:      newVerifyQueue(),
+		peerCalls:        concurrent.NewGroup(),
+		self:             config.Transport.NodeID(),
 	}
 	c.purges = purge.NewManager(c.reportLimiter, router, c.countByFilter, config.Logger)
 	return c
@@ -101,6 +109,7 @@ func New(config Config) *Coordinator {
 
 // Close stops the coordinator's background work.
 func (c *Coordinator) Close() {
+	c.peerCalls.Stop()
 	c.outages.probes.Stop()
 	c.purges.Close()
 	c.schemaChanges.Close()

@@ -94,6 +94,8 @@ type fixture struct {
 	backups    fakeBackupServer
 	changeLog  fakeChangeLog
 	transports map[transport.NodeID]*transport.Transport
+	// coordinators maps a transport.NodeID to its latest *Coordinator.
+	coordinators sync.Map
 }
 
 var processStartTime = time.Now()
@@ -137,6 +139,7 @@ func (f *fixture) startTransports(nodes []cluster.Node) {
 		listeners[address] = bufconn.Listen(64 << 10)
 		peer := transport.New(transport.Config{NodeID: node.ID, Listener: listeners[address], AdvertiseAddress: address, Dial: dial})
 		peerpb.RegisterDataServer(peer, &fakeServer{data: f.data, node: node.ID})
+		peerpb.RegisterVerificationServer(peer, &fixtureVerificationServer{fixture: f, node: node.ID})
 		peerpb.RegisterBackupServer(peer, &f.backups)
 		peerpb.RegisterChangeLogServer(peer, &f.changeLog)
 		f.transports[node.ID], addresses[node.ID] = peer, address
@@ -170,6 +173,7 @@ func (f *fixture) startCoordinatorWithBudget(node transport.NodeID, budgetBytes 
 		Cluster: fakeCluster{f.metadata, f.data, node}, Transport: connectedTransport{f.transports[node]},
 		LocalData: &fakeServer{data: f.data, node: node}, Budget: budget, Logger: slog.New(slog.DiscardHandler),
 	})
+	f.coordinators.Store(node, started)
 	f.t.Cleanup(func() {
 		started.Close()
 		waitUntilReleased(f.t, budget)

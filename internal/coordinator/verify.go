@@ -38,7 +38,7 @@ func (c *Coordinator) Verify(ctx context.Context, _ *lagboundv1.VerifyRequest) (
 	if _, err := c.getTable(); err != nil {
 		return nil, err
 	}
-	return c.verifications.waitForResult(ctx, c.verifyWithRetries)
+	return c.verifyCalls.waitForResult(ctx, c.forwardVerification)
 }
 
 func (c *Coordinator) verifyWithRetries(ctx context.Context) (*lagboundv1.VerifyResponse, error) {

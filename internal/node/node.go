@@ -23,6 +23,7 @@ import (
 	"github.com/lagbound/lagbound/internal/frontend/metrics"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/replication/host"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/shard/dataservice"
 	"github.com/lagbound/lagbound/internal/shard/hints"
@@ -137,8 +138,12 @@ func (n *node) start(ctx context.Context, sockets listeners) error {
 		return err
 	}
 	n.host.Start()
+	service := coordinator.Service{Coordinator: coordinator.New(coordinator.Config{
+		Cluster: n.cluster, Transport: n.transport, LocalData: n.service, Budget: n.requests, Logger: n.config.Logger,
+	})}
+	peerpb.RegisterVerificationServer(n.transport, coordinator.NewVerificationServer(service.Coordinator))
 	n.serve("peer", n.transport.Serve)
-	n.startAPIServers(sockets)
+	n.startAPIServers(sockets, service)
 	monitorContext, stopMonitor := context.WithCancel(context.Background())
 	n.closers = append(n.closers, stopMonitor)
 	go n.runMonitor(monitorContext)
@@ -151,10 +156,7 @@ func (n *node) start(ctx context.Context, sockets listeners) error {
 	return nil
 }
 
-func (n *node) startAPIServers(sockets listeners) {
-	service := coordinator.Service{Coordinator: coordinator.New(coordinator.Config{
-		Cluster: n.cluster, Transport: n.transport, LocalData: n.service, Budget: n.requests, Logger: n.config.Logger,
-	})}
+func (n *node) startAPIServers(sockets listeners, service coordinator.Service) {
 	service.WatchSlowNodes(n.listSlowNodes)
 	n.metrics.ObserveNode(n.getMetricsState)
 	connections := inflight.NewConnectionSet(n.plan.Connections, n.descriptors.Clients)

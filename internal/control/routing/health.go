@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -126,23 +128,46 @@ func (r *Router) WaitUntilUnresponsive(ctx context.Context, node transport.NodeI
 func (r *Router) CallWhileResponsive(
 	ctx context.Context, node transport.NodeID, maxFailures int, send func(context.Context, peerpb.DataClient) error,
 ) error {
-	client, relay := r.GetClient(node), transport.NodeID(0)
-	if node != r.self {
-		var members []transport.NodeID
-		for _, member := range r.GetTable().State.Nodes {
-			members = append(members, member.ID)
-		}
-		if relay = r.transport.FindRelay(ctx, node, members); relay != 0 {
-			client = peerpb.NewDataClient(r.transport.GetRelayedConnection(relay, node))
-		}
+	if node == r.self {
+		sendLocally := func(ctx context.Context) error { return send(ctx, r.local) }
+		return runWithProbes(ctx, maxFailures, sendLocally, func(ctx context.Context) bool { return r.fetchReport(ctx, node) })
 	}
+	sendToPeer := func(ctx context.Context, connection grpc.ClientConnInterface) error {
+		return send(ctx, peerpb.NewDataClient(connection))
+	}
+	return r.CallPeerWhileResponsive(ctx, node, maxFailures, sendToPeer)
+}
+
+// CallPeerWhileResponsive is CallWhileResponsive for any service of another node.
+func (r *Router) CallPeerWhileResponsive(
+	ctx context.Context, node transport.NodeID, maxFailures int, send func(context.Context, grpc.ClientConnInterface) error,
+) error {
+	var members []transport.NodeID
+	for _, member := range r.GetTable().State.Nodes {
+		members = append(members, member.ID)
+	}
+	relay := r.transport.FindRelay(ctx, node, members)
+	connection := r.transport.GetConnection(node)
+	if relay != 0 {
+		connection = r.transport.GetRelayedConnection(relay, node)
+	}
+	probe := func(ctx context.Context) bool {
+		return r.probeLeader(ctx, node, relay != 0, peerpb.NewDataClient(connection))
+	}
+	return runWithProbes(ctx, maxFailures, func(ctx context.Context) error { return send(ctx, connection) }, probe)
+}
+
+// runWithProbes ends the context of send once probe has failed maxFailures consecutive times.
+func runWithProbes(
+	ctx context.Context, maxFailures int, send func(context.Context) error, probe func(context.Context) bool,
+) error {
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		waitForProbeFailures(callContext, maxFailures, func() bool { return r.probeLeader(callContext, node, relay != 0, client) })
+		waitForProbeFailures(callContext, maxFailures, func() bool { return probe(callContext) })
 		cancel()
 	}()
-	err := send(callContext, client)
+	err := send(callContext)
 	if err != nil && callContext.Err() != nil && ctx.Err() == nil {
 		return apierror.New(apierror.Unavailable, "it answered none of %d probes", maxFailures)
 	}

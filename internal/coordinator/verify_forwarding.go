@@ -1,0 +1,84 @@
+package coordinator
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// forwardVerification runs a verification on the first voter of the first shard that completes the call, or else on
+// this node. All coordinators choose alike, so the cluster runs one at a time. No verification succeeds without
+// that voter, so the choice adds no dependency.
+func (c *Coordinator) forwardVerification(ctx context.Context) (*lagboundv1.VerifyResponse, error) {
+	state := c.router.GetTable().State
+	for _, node := range state.Shards[0].Members {
+		if node == c.self {
+			break
+		}
+		if state.FindNode(node) == nil {
+			continue
+		}
+		switch response, err := c.requestVerification(ctx, node); {
+		case err == nil && response.Error != nil:
+			return nil, apierror.FromProto(response.Error)
+		case err == nil:
+			return response.Result, nil
+		case ctx.Err() != nil:
+			return nil, apierror.New(apierror.Unavailable,
+				"wait for the verification on node %s: %v", state.FindNode(node).Name, ctx.Err())
+		}
+	}
+	return c.verifications.waitForResult(ctx, c.verifyWithRetries)
+}
+
+func (c *Coordinator) requestVerification(
+	ctx context.Context, node transport.NodeID,
+) (response *peerpb.VerifyClusterResponse, err error) {
+	send := func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+		response, err = peerpb.NewVerificationClient(connection).VerifyCluster(ctx, &peerpb.VerifyClusterRequest{})
+		return err
+	}
+	err = c.router.CallPeerWhileResponsive(ctx, node, maxProbeFailures, send)
+	return response, err
+}
+
+// verificationServer runs the verifications that other coordinators forward.
+type verificationServer struct {
+	peerpb.UnimplementedVerificationServer
+	coordinator *Coordinator
+}
+
+// NewVerificationServer returns the peer service of coordinator.
+func NewVerificationServer(coordinator *Coordinator) peerpb.VerificationServer {
+	return &verificationServer{coordinator: coordinator}
+}
+
+func (s *verificationServer) VerifyCluster(
+	ctx context.Context, _ *peerpb.VerifyClusterRequest,
+) (*peerpb.VerifyClusterResponse, error) {
+	c := s.coordinator
+	if _, err := c.getTable(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	response, done := &peerpb.VerifyClusterResponse{}, make(chan struct{})
+	isStarted := c.peerCalls.Start(func(lifetime context.Context) {
+		defer close(done)
+		defer context.AfterFunc(lifetime, cancel)()
+		var err error
+		if response.Result, err = c.verifications.waitForResult(ctx, c.verifyWithRetries); err != nil {
+			response.Error = apierror.From(err, apierror.Unavailable).ToProto()
+		}
+	})
+	if !isStarted {
+		return nil, apierror.New(apierror.Unavailable, "the node is stopping")
+	}
+	<-done
+	return response, ctx.Err()
+}
