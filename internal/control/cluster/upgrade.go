@@ -11,6 +11,9 @@ import (
 // safeSplitEntryVersion is the log entry version of the first release that discards no acknowledged split.
 const safeSplitEntryVersion = 3
 
+// slowLearnerEntryVersion is the log entry version of the first release that promotes a slow learner under writes.
+const slowLearnerEntryVersion = statemachine.Version4
+
 // lastReleases maps an entry version to the last release that applies no newer one.
 var lastReleases = map[uint32]string{2: "0.3.0", 3: "0.4.0"}
 
