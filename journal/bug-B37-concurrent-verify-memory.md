@@ -24,6 +24,6 @@ four backups, four exports and the first 86 transfers of a decommission took at 
 **Cost.** A call may wait for one earlier verification. An error names only the first shard of a node that fails. On three nodes with 200 shards, two clients completed
 19 calls in 8 s in two runs, against 11 and 15 before (four cores of a busy machine).
 
-**Limit.** Calls at different nodes still run concurrently. Their snapshots are bounded in number, but no budget is charged.
+**Limit.** Calls at different nodes ran concurrently until the fix of [H138](bug-H138-verify-at-many-nodes.md). No budget is charged for the snapshots.
 
 With syncs of 200 ms on three nodes with 256 shards, one call took 10.7 s instead of 2.5 s.

@@ -7,6 +7,12 @@ With this release on every node, it took 43 to 44 s under the same writes.
 
 **Cause.** Those leaders have H14: they promote only a learner that has the commit index of two heartbeats ago.
 
-**Why it is open.** No fix was built. The rule is in the released binaries, and a learner could meet it only by acknowledging entries before it has synced them.
+**Partial fix.** While a shard has a slow learner and a voter of those releases, the planner prefers an upgraded, serving voter of its target as the leader.
+With two of three voters upgraded, the decommission then took 43 s from 0.4.0 and 44 s from 0.3.0. Before, neither ended in 150 s of writes.
+It costs a transfer of the leadership for each such shard.
 
-**Test.** `h126_old_leader_never_promotes_slow_learner.py`, which is expected to fail.
+**Why the rest is open.** That needs an upgraded metadata leader, and an upgraded voter that stays and is not slow. Otherwise the released binaries choose the leader and decide the promotion.
+Their admission ignores learners, so a learner cannot pause the writes. It could meet their rule only by acknowledging entries before it has synced them,
+and would then lack acknowledged entries after a crash. That was not built.
+
+**Tests.** `TestUpgradedVoterLeadsWhileALearnerIsSlow` failed without the partial fix. `h126_old_leader_never_promotes_slow_learner.py` upgrades no voter, and is expected to fail.

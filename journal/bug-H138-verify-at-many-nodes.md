@@ -1,4 +1,4 @@
-# H138: calls of `verify` at many nodes evict each other's snapshots (open)
+# H138: calls of `verify` at many nodes evict each other's snapshots
 
 **Found by** a model tester of the fix of [B37](bug-B37-concurrent-verify-memory.md).
 
@@ -9,6 +9,12 @@ With 12 nodes and 64 shards, all calls succeeded, in about twice their earlier t
 **Cause.** Inferred from the code. A replica keeps `maxChecksumCount` (8) unclaimed snapshots. `addSnapshot` now closes the oldest at once, which only the next probe did before.
 Each coordinator also visits the shards 32 at a time, in its own random order. So nearly every attempt is the oldest on some replica, and the retries overlap again.
 
-**Test.** `h138_verify_at_many_nodes_fails.py` is expected to fail.
+**Fix.** A coordinator forwards the call to the first voter of the first shard, with the new peer call `VerifyCluster`. That node runs one verification at a time, which the waiting calls share.
+No verification succeeds without that voter anyway. If it does not answer or runs an earlier release, the coordinator tries the next voter, and finally itself.
 
-**Attempt.** With the eviction left to the next probe again, 0 and 15 of 20 calls failed in two runs, so that was undone. Undoing the fix of B37 would let `verify` end nodes again.
+**Tests.** `TestCallsOfVerifyAtManyNodesShareVerifications` failed without the fix. The other tests of `verify_forwarding_test.go` cover the fallbacks.
+In the script, 16 of 20 calls failed before the fix, and 0 of 20 in two runs after it.
+
+**Cost.** Not measured. A call may wait for three earlier verifications instead of one. If the chosen voter is paused, the error comes three probes later.
+
+**Earlier attempt.** With the eviction left to the next probe again, 0 and 15 of 20 calls failed in two runs, so that was undone.

@@ -14,9 +14,9 @@
 The API does not give a shard's range, so children's ranges come from the nodes' logs. `TestExternalCluster` has no logs, and there a listed child still excuses
 one initial shard. An unconfirmed list may lack children, which is W16.
 
-**Not restored.** The lower-memory-limit test still waits 2.5 s before its create. Without the wait, 1 of 12 runs got `CAPACITY_EXCEEDED`. In 28 further runs with retries,
+**Restored later.** The lower-memory-limit test still waited 2.5 s before its create. Without the wait, 1 of 12 runs got `CAPACITY_EXCEEDED`. In 28 further runs with retries,
 2 were refused once, and succeeded within 16 ms. `status` asks the nodes, while the leader takes its limit from polled reports. Closing that window needs a poll
-before each write to a full shard, which was not built.
+before each write to a full shard, which the fix of [T10](bug-T10-create-refused-below-capacity.md) added. The wait is gone.
 
 **Independent check,** by a model tester who did not write the change. The checker is at least as strict as before. The one case that it used to accept in its tests, an incomplete facet of two values, is now a violation.
 Its tests fail if the check of ties, of incomplete facets, of split children or of `like_id` pages is disabled. The fixture test only gains an assertion.

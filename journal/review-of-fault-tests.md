@@ -24,7 +24,7 @@ between 0eefa7a and bcdd1e17. None of those changes weakens a limit, a timing, a
 | test | with its strictness restored | outcome |
 |---|---|---|
 | Even seeds with bulk records dropped one index at a time (T4). | Seeds 2, 4 and 6 of `TestSeededFeatureSchedules` passed with `-bulk-records 100000 -recovery-timeout 3m`. Each answered 4,286 to 4,974 queries, and refused 10,759 to 12,812 for an index. 1,150,000 records were not run. | Restored. |
-| The lower-memory-limit tests wait 2.5 s (T5). | 30 of 30 cases passed, but a script shows the race that failed earlier runs. | Still weakened, by [T10](bug-T10-create-refused-below-capacity.md). |
+| The lower-memory-limit tests wait 2.5 s (T5). | 30 of 30 cases passed, but a script shows the race that failed earlier runs. | Restored, with the fix of [T10](bug-T10-create-refused-below-capacity.md). |
 | `TestShardMovesToASlowNodeDuringAnUpgrade` stops its workload (T2). | It failed twice from 0.3.0 and once from 0.4.0, in three runs. | Still weakened, by [H126](bug-H126-old-leader-never-promotes-slow-learner.md). |
 | T11: two metering tests of `internal/index` read the meters instead of `GetWorkRates`. | The limit on the graph rate required that edit. But a `GetWorkRates` that ignored the measured graph rate then passed the metering and admission tests. | `TestMeasuredGraphRateIsReportedBelowTheSampledLimit` fails with that mutation. |
 
