@@ -65,6 +65,9 @@ type Client struct {
 	config Config
 	pool   *endpointPool
 	router *router
+	// uploadSlot serializes the retries of writes that a node timed out while they arrived. Concurrent
+	// retries would share the link as before, and stay below the node's minimum rate.
+	uploadSlot chan struct{}
 
 	backupEndpoints cursorEndpoints
 }
@@ -82,7 +85,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{config: config, pool: pool}
+	client := &Client{config: config, pool: pool, uploadSlot: make(chan struct{}, 1)}
 	client.router = &router{client: client}
 	return client, nil
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 const (
@@ -138,7 +140,7 @@ func (w *writeCall) sendBatch(ctx context.Context, key string, target *endpoint,
 
 // runAttempts is sendBatch, in which each attempt takes one of slots, unless that is nil.
 func (w *writeCall) runAttempts(ctx context.Context, key string, target *endpoint, groups []*idGroup, retries retrier, slots chan struct{}) {
-	for w.attemptInSlot(ctx, key, target, groups, slots) {
+	for w.attemptInSlot(ctx, key, target, groups, slots, retries.uploadSlot) {
 		var remaining, finished []*idGroup
 		var retryAfter time.Duration
 		isOnlyOverloaded := true
@@ -147,6 +149,9 @@ func (w *writeCall) runAttempts(ctx context.Context, key string, target *endpoin
 				remaining = append(remaining, group)
 				retryAfter = max(retryAfter, failure.RetryAfter)
 				isOnlyOverloaded = isOnlyOverloaded && failure.Code == Overloaded
+				if strings.HasPrefix(failure.Message, record.TransferTimeoutMessage) {
+					retries.uploadSlot = w.client.uploadSlot
+				}
 			} else if w.onAttempt != nil {
 				finished = append(finished, group)
 			}
@@ -176,9 +181,14 @@ func (w *writeCall) runAttempts(ctx context.Context, key string, target *endpoin
 
 func (w *writeCall) isExpired() bool { return time.Since(w.startedAt) > MaxWriteTimeout }
 
-// attemptInSlot calls attemptBatch, or returns false if the call ends before one of slots is free.
-func (w *writeCall) attemptInSlot(ctx context.Context, key string, target *endpoint, groups []*idGroup, slots chan struct{}) bool {
-	if slots != nil {
+// attemptInSlot calls attemptBatch, or returns false if the call ends before it has a slot of each non-nil semaphore.
+func (w *writeCall) attemptInSlot(
+	ctx context.Context, key string, target *endpoint, groups []*idGroup, semaphores ...chan struct{},
+) bool {
+	for _, slots := range semaphores {
+		if slots == nil {
+			continue
+		}
 		select {
 		case slots <- struct{}{}:
 			defer func() { <-slots }()

@@ -23,6 +23,8 @@ type retrier struct {
 	client       *Client
 	failureCount int
 	firstFailure time.Time
+	// uploadSlot is Client.uploadSlot once an attempt of a write has arrived too slowly, and nil before.
+	uploadSlot chan struct{}
 }
 
 // waitForRetry sleeps until the next attempt is due, and reports whether to make it.

@@ -30,6 +30,9 @@ const (
 	patchOptionFlags = upsertFlag | replaceFieldsFlag
 )
 
+// TransferTimeoutMessage starts the error for a request that arrived too slowly. Both clients match it.
+const TransferTimeoutMessage = "the request timed out after"
+
 // ReusedKeyMessage starts the error for an operation that differs from the one
 // that was applied to its id under the same idempotency key.
 const ReusedKeyMessage = "the idempotency key was already used for a different operation"

@@ -77,8 +77,9 @@ func (t *Transfer) checkProgress() {
 
 // NewTimeoutError returns the error for a request that arrived too slowly.
 func (t *Transfer) NewTimeoutError() *apierror.Error {
-	return apierror.New(apierror.Unavailable, "the request timed out after %d bytes in %s; the minimum rate is %d bytes/s, or %d under load",
-		t.byteCount.Load(), time.Since(t.startedAt).Round(time.Millisecond), lenientBytesPerSecond, strictBytesPerSecond)
+	return apierror.New(apierror.Unavailable, "%s %d bytes in %s; the minimum rate is %d bytes/s, or %d under load",
+		record.TransferTimeoutMessage, t.byteCount.Load(), time.Since(t.startedAt).Round(time.Millisecond),
+		lenientBytesPerSecond, strictBytesPerSecond)
 }
 
 // CheckRequestSize returns an error if size exceeds the limit of a request.

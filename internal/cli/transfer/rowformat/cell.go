@@ -82,6 +82,23 @@ func (b *rowBuilder) setCell(destination column, value cell) {
 	}
 }
 
+// setJSON sets destination to value, which is valid JSON without outer white space.
+func (b *rowBuilder) setJSON(destination column, value string) {
+	switch {
+	case value == jsonNull && b.operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT:
+	case value == jsonNull:
+		b.clearCell(destination)
+	case destination.role == payloadRole || destination.role == payloadMemberRole:
+		b.setCell(destination, cell{text: value, isJSON: true})
+	default:
+		if decoded, err := decodeJSONCell(value); err != nil {
+			b.setError(fmt.Errorf("%s%w", destination.name, err))
+		} else {
+			b.setCell(destination, decoded)
+		}
+	}
+}
+
 // clearCell makes the patch remove the stored value of destination.
 func (b *rowBuilder) clearCell(destination column) {
 	switch destination.role {
@@ -118,6 +135,26 @@ func appendQuoted(buffer []byte, text string) []byte {
 }
 
 // The errors of the parse functions continue a sentence that starts with the column's name.
+
+// trimJSON validates text, and removes its outer white space. setCell reports invalid UTF-8.
+func trimJSON(text string) (string, error) {
+	if !jsontext.Value(text).IsValid(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)) {
+		return "", fmt.Errorf(" is %.64q, expected valid JSON in a column of the JSON type", text)
+	}
+	return strings.TrimSpace(text), nil
+}
+
+// decodeJSONCell unquotes the valid JSON in value if it is a string.
+func decodeJSONCell(value string) (cell, error) {
+	if value[0] != '"' {
+		return cell{text: value, isJSON: true}, nil
+	}
+	text, err := jsontext.AppendUnquote(nil, value)
+	if err != nil {
+		return cell{}, fmt.Errorf(" is %.64q, which is not valid UTF-8: save the file as UTF-8", value)
+	}
+	return cell{text: string(text)}, nil
+}
 
 // parseKeyword accepts a string, or an integer as its decimal text.
 func parseKeyword(value cell) (string, error) {

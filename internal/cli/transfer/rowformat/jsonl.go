@@ -219,19 +219,7 @@ func (r *jsonLinesReader) setMember(member jsonMember, builder *rowBuilder) (err
 		return fmt.Errorf("key %q repeats %s, expected it once", member.key, destination.name)
 	}
 	r.filled = append(r.filled, destination)
-	if member.value == jsonNull {
-		builder.clearCell(destination)
-		return nil
-	}
-	value := cell{text: member.value, isJSON: true}
-	if member.value[0] == '"' && destination.role != payloadRole && destination.role != payloadMemberRole {
-		text, err := jsontext.AppendUnquote(nil, member.value)
-		if err != nil {
-			return fmt.Errorf("%s is %.64q, which is not valid UTF-8: save the file as UTF-8", destination.name, member.value)
-		}
-		value = cell{text: string(text)}
-	}
-	builder.setCell(destination, value)
+	builder.setJSON(destination, member.value)
 	return nil
 }
 

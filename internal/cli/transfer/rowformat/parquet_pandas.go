@@ -21,6 +21,7 @@ const (
 	// otherNumberKind includes integers and decimals.
 	otherNumberKind
 	booleanKind
+	durationKind
 	// categoryKind has values of an unknown type.
 	categoryKind
 )
@@ -80,6 +81,8 @@ func parseDtypeKind(dtype string) dtypeKind {
 		return float64Kind
 	case "bool", "boolean":
 		return booleanKind
+	case "timedelta64", "duration":
+		return durationKind
 	}
 	if otherNumberPattern.MatchString(name) {
 		return otherNumberKind

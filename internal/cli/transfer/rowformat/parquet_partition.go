@@ -111,6 +111,8 @@ func (p partition) appendCell(cells []partitionCell, destination column, options
 		return nil, fmt.Errorf("partition %s has a slash between %.64q and %.64q, which fastparquet also writes for "+
 			"a backslash: write the files with pyarrow", p.name, p.text, p.suffix)
 	case p.kind == stringKind || findName(options.TextPartitions, p.name) >= 0:
+	case p.kind == durationKind && jsonNumberPattern.MatchString(p.text):
+		return nil, fmt.Errorf("partition %s %w", p.name, newTypeError("duration"))
 	case isPayloadMember && p.kind == otherNumberKind && jsonNumberPattern.MatchString(p.text),
 		isPayloadMember && p.kind == booleanKind && printedBooleanPattern.MatchString(p.text):
 		result.value = cell{text: strings.ToLower(p.text), isJSON: true}

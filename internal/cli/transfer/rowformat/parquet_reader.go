@@ -33,6 +33,7 @@ type parquetColumn struct {
 	// elementLevel is the lowest definition level at which a list has an element. It is 0 for no list.
 	elementLevel int
 	isInt32      bool
+	isJSON       bool
 }
 
 // ParquetReader reads a Parquet file, holding one page of each column in memory.
@@ -85,8 +86,9 @@ func NewParquetReader(
 	reader = &ParquetReader{
 		options: options, groups: groups, buffer: make([]parquet.Row, parquetReadRowCount), rowCount: file.NumRows(),
 	}
+	timeTypes := readArrowTimeTypes(file, len(leaves))
 	for index, leaf := range leaves {
-		resolved, err := newParquetColumn(columns[index], leaf)
+		resolved, err := newParquetColumn(columns[index], leaf, timeTypes[index])
 		if err != nil {
 			return nil, fmt.Errorf("column %q %w", names[index], err)
 		}
@@ -137,15 +139,25 @@ func getLeafName(leaf *parquet.Column, options ReadOptions) string {
 	return path[0]
 }
 
-func newParquetColumn(destination column, leaf *parquet.Column) (parquetColumn, error) {
+// newTypeError continues a sentence that starts with the column's name.
+func newTypeError(typeName string) error {
+	return fmt.Errorf("has type %s, expected a string, an integer or a floating-point number: "+
+		"cast it, a time to Unix seconds for example", typeName)
+}
+
+// newParquetColumn takes the element of readArrowTimeTypes for leaf as timeType.
+func newParquetColumn(destination column, leaf *parquet.Column, timeType string) (parquetColumn, error) {
 	result := parquetColumn{column: destination, isInt32: leaf.Type().Kind() == parquet.Int32}
 	if destination.role == ignoredRole {
 		return result, nil
 	}
 	result.convertValue = selectConverter(leaf.Type())
+	_, result.isJSON = getLogicalType(leaf.Type()).(*format.JsonType)
 	switch {
 	case result.convertValue == nil:
-		return result, fmt.Errorf("has type %s, expected a string, an integer or a floating-point number: cast it, a time to Unix seconds for example", leaf.Type())
+		return result, newTypeError(leaf.Type().String())
+	case timeType != "":
+		return result, newTypeError(timeType)
 	case leaf.MaxRepetitionLevel() == 0:
 	case destination.role != embeddingRole && destination.role != listRole || !isFlatList(leaf):
 		return result, errors.New("is a list, expected one value in each row, or a flat list for embedding or a keyword_list")
@@ -300,7 +312,7 @@ func (r *ParquetReader) ReadRow() (row Row, err error) {
 		case source.elementLevel > 0:
 			source.setEmbedding(&builder, values)
 		case !isMissing(values[0]):
-			builder.setCell(source.column, source.convertValue(values[0]))
+			source.setValue(&builder, values[0])
 		}
 	}
 	for _, partition := range r.partitionCells {
@@ -339,6 +351,17 @@ func (r *ParquetReader) fillPending() error {
 	return nil
 }
 
+func (c *parquetColumn) setValue(builder *rowBuilder, value parquet.Value) {
+	// A payload is JSON text in a column of any type.
+	if converted := c.convertValue(value); !c.isJSON || c.role == payloadRole {
+		builder.setCell(c.column, converted)
+	} else if text, err := trimJSON(converted.text); err != nil {
+		builder.setError(fmt.Errorf("%s%w", c.name, err))
+	} else {
+		builder.setJSON(c.column, text)
+	}
+}
+
 // setKeywordList leaves the field absent for a null, but not for an empty list.
 func (c *parquetColumn) setKeywordList(builder *rowBuilder, values []parquet.Value) {
 	switch level := values[0].DefinitionLevel(); {
@@ -363,7 +386,17 @@ func (c *parquetColumn) parseElement(value parquet.Value) (string, error) {
 	if isMissing(value) {
 		return "", errors.New(" is null, expected a keyword")
 	}
-	return parseKeyword(c.convertValue(value))
+	element := c.convertValue(value)
+	if c.isJSON {
+		text, err := trimJSON(element.text)
+		if err == nil {
+			element, err = decodeJSONCell(text)
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	return parseKeyword(element)
 }
 
 // setEmbedding leaves the embedding absent for a null or empty list.
