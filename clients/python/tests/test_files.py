@@ -50,6 +50,10 @@ def test_import_data_frame(client: Client, run_command: RunCommand, name: str) -
         ("embedding", pa.array([[None, 1.0, 1.0, 1.0]]), "embedding[0] is null"),
         ("embedding", pa.array([[1e300] * 4], pa.list_(pa.float64(), 4)), "finite float32"),
         ("seller", pa.array([["a"]]), "is a list"),
+        ("price", pa.array([1], pa.duration("ms")), "has type duration"),
+        ("expires_at", pa.array(pd.period_range("2030-01-01", periods=1)), "pandas.period"),
+        ("seller", pa.array(["s77"], pa.json_()), "expected valid JSON"),
+        ("seller", pa.array(["{}"], pa.json_()), "expected a string or an int64"),
     ],
 )
 def test_import_refuses_lossy_parquet_value(
@@ -60,6 +64,32 @@ def test_import_refuses_lossy_parquet_value(
     assert result.returncode == 1
     assert message in result.stderr
     assert client.count(consistency="strong") == 0
+
+
+def test_import_decodes_json_columns(client: Client, run_command: RunCommand) -> None:
+    client.put("a", fields={"category": "c"})
+    cells = {"id": '"a"', "seller": ' "s77"', "price": "7\n", "category": "null", "size": '{"a":1}'}
+    table = pa.table({name: pa.array([text], pa.json_()) for name, text in cells.items()})
+    pq.write_table(table, "in.parquet")
+    result = run_command("import", "in.parquet", "--payload-columns", "size")
+    assert result.returncode == 0, result.stderr
+    record = client.get("a")
+    assert (record.fields, record.payload) == ({"seller": "s77", "price": 7}, {"size": {"a": 1}})
+
+
+def test_import_accepts_duration_only_if_cast_or_ignored(
+    client: Client, run_command: RunCommand
+) -> None:
+    frame = pd.DataFrame({"x": [{"a": [1], "b": 2}], "price": pd.to_timedelta(["1s"]), "id": [7]})
+    frame.to_parquet("in.parquet")
+    frame.to_parquet("partitioned", partition_cols=["price"])
+    for path in ("in.parquet", "partitioned"):
+        assert "has type duration" in run_command("import", path, "--ignore-columns=x").stderr
+        assert run_command("import", path, "--ignore-columns=x,price").returncode == 0
+    # The table keeps pandas' metadata, which still names a duration.
+    pq.write_table(pq.read_table("in.parquet").set_column(1, "price", [[1]]), "cast.parquet")
+    assert run_command("import", "cast.parquet", "--ignore-columns=x").returncode == 0
+    assert client.get("7").fields == {"price": 1}
 
 
 def test_pyarrow_reads_export(client: Client, run_command: RunCommand) -> None:

@@ -28,6 +28,7 @@ class FaultProxy(ThreadingHTTPServer):
         self.address = f"127.0.0.1:{self.server_port}"
         self.faults = ["forward"]
         self.client_ports: list[int] = []
+        self.body_lengths: list[int] = []
         self.idempotency_keys: list[str | None] = []
         self.health_checks = threading.Semaphore(0)
         self.has_closed = threading.Event()
@@ -54,6 +55,7 @@ class FaultHandler(BaseHTTPRequestHandler):
         self.server.client_ports.append(self.client_address[1])
         self.server.idempotency_keys.append(self.headers["Idempotency-Key"])
         body = self.rfile.read(int(self.headers["Content-Length"] or 0))
+        self.server.body_lengths.append(len(body))
         if fault == "silent":
             self.connection.settimeout(30)
             self.rfile.read()
@@ -170,6 +172,12 @@ def test_write_through_a_round_robin_balancer_reads_each_clock_once(
         versions = [proxied.put("a") for _ in range(10)]
     assert client.get("a").version == versions[-1]
     assert proxy.statuses.count(428) == len(cluster.http_addresses)
+
+
+def test_first_large_write_is_uploaded_once(proxy: FaultProxy) -> None:
+    with Client(proxy.address, attempt_timeout=30) as proxied:
+        proxied.write(lagbound.Put(id, payload="x" * 50_000) for id in "ab")
+    assert sum(proxy.body_lengths) < 200_000
 
 
 def test_resends_for_new_clocks_end_at_the_timeout(

@@ -7,6 +7,7 @@ import os
 import selectors
 import socket
 import ssl
+import sys
 import threading
 import time
 from collections import deque
@@ -15,9 +16,13 @@ from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from urllib.parse import urlsplit
 
 from lagbound._binding import CLUSTER_HEADER
-from lagbound._call_start import ClockReadings
+from lagbound._call_start import CALL_START_HEADER, ClockReadings
 
 _MAX_IDLE_CONNECTIONS = 32
+# This takes 1 s at a node's minimum transfer rate.
+_CHUNK_BYTES = 64 << 10
+# Some builds of Python for Linux lack the constant.
+_TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25 if sys.platform == "linux" else None)
 # Unlike select, poll accepts any descriptor, and unlike epoll it needs no system call to set up.
 _Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
@@ -26,6 +31,14 @@ def _is_closed_by_peer(connection: HTTPConnection) -> bool:
     with _Selector() as selector:
         selector.register(connection.sock, selectors.EVENT_READ)
         return bool(selector.select(0))
+
+
+def _split_body(body: bytes, deadline: float) -> Iterator[bytes]:
+    """Yield chunks of `body`, so that a socket's timeout applies to each, until `deadline`."""
+    for offset in range(0, len(body), _CHUNK_BYTES):
+        if time.monotonic() >= deadline:
+            raise TimeoutError(f"timed out after sending {offset} of {len(body)} bytes")
+        yield body[offset : offset + _CHUNK_BYTES]
 
 
 class Endpoint:
@@ -49,6 +62,7 @@ class Endpoint:
         self._process_id = os.getpid()
         self.failed_at = -math.inf
         self.clock_readings = ClockReadings()
+        self.has_probed_clock = False
 
     def is_confidential(self) -> bool:
         """Report whether requests are encrypted or stay on this machine."""
@@ -79,6 +93,10 @@ class Endpoint:
         else:
             connection = HTTPSConnection(self._host, self._port, timeout=timeout, context=self._tls)
         connection.connect()
+        if _TCP_NOTSENT_LOWAT is not None:
+            # Otherwise the response's timeout starts while the kernel has megabytes left to send.
+            with contextlib.suppress(OSError):
+                connection.sock.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _CHUNK_BYTES)
         return connection
 
     def _is_silent(self, timeout: float) -> bool:
@@ -126,19 +144,26 @@ class Endpoint:
         timeout: float,
         *,
         monitored_timeout: float | None = None,
+        deadline: float = math.inf,
     ) -> tuple[int, bytes, str | None]:
         """Send (method, path, body, headers), and release `connection`.
 
         Return the response's status, body and cluster ID. With `monitored_timeout`, which may be
         infinite, the response may take that long, and `timeout` applies to health checks.
+        An upload that makes progress may outlast `timeout`, until `deadline`.
         """
+        method, path, body, headers = request
+        chunks = None
+        if body and len(body) > _CHUNK_BYTES:
+            chunks = _split_body(body, max(deadline, time.monotonic() + timeout))
+            headers = {**headers, "Content-Length": str(len(body))}
         is_reusable, monitor = False, None
         try:
             connection.sock.settimeout(timeout)
             is_sent = False
             # A node may refuse a request and close the connection before it has read the body.
-            with contextlib.suppress(BrokenPipeError, ConnectionResetError):
-                connection.request(*request)
+            with contextlib.suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
+                connection.request(method, path, chunks or body, headers)
                 is_sent = True
             if monitored_timeout is not None:
                 is_unlimited = math.isinf(monitored_timeout)
@@ -159,6 +184,21 @@ class Endpoint:
                 self._idle.append(connection)
             else:
                 connection.close()
+
+    def probe_clock(
+        self, request: tuple[str, str, bytes | None, Mapping[str, str]], timeout: float
+    ) -> None:
+        """Read the node's clock with an empty write, if `request` is the first large write.
+
+        Without a reading, the node would refuse `request` after its whole upload.
+        """
+        method, path, body, headers = request
+        if self.has_probed_clock or len(body or b"") <= _CHUNK_BYTES:
+            return
+        probe = (method, path, b'{"operations":[]}', {**headers, CALL_START_HEADER: "unknown"})
+        _, data, _ = self.send_request(self.acquire_connection(timeout), probe, timeout)
+        self.clock_readings.record_time(data)
+        self.has_probed_clock = True
 
     def _close_idle(self) -> None:
         with contextlib.suppress(IndexError):

@@ -150,7 +150,7 @@ class Transport:
         """Make one attempt of the call that began at `started_at`, or raise LagboundError.
 
         With `write_start`, a refusal with a new reading of a node's clock is part of the attempt,
-        which then sends the request again, until `deadline`.
+        which then sends the request again, until `deadline`. That also ends a slow upload.
         """
         endpoint = self._select_endpoint(affinity, started_at)
         if affinity:
@@ -161,6 +161,10 @@ class Transport:
         connection, readings = None, endpoint.clock_readings
         clock_ids: set[str] = set()
         try:
+            if write_start:
+                endpoint.probe_clock(request, timeout)
+            if endpoint.has_probed_clock:
+                self._has_responded = True
             while True:
                 connection = endpoint.acquire_connection(timeout)
                 if policy is Policy.AT_MOST_ONCE:
@@ -172,7 +176,11 @@ class Transport:
                 if write_start:
                     all_headers[CALL_START_HEADER] = readings.format_header(write_start)
                 status, data, cluster_id = endpoint.send_request(
-                    connection, request, timeout, monitored_timeout=monitored_timeout
+                    connection,
+                    request,
+                    timeout,
+                    monitored_timeout=monitored_timeout,
+                    deadline=deadline,
                 )
                 clock_id = readings.record_time(data) if status == 428 else None
                 remaining = deadline - time.monotonic()
@@ -242,6 +250,7 @@ class Transport:
                     affinity=affinity,
                     monitored_timeout=monitored_timeout,
                     started_at=schedule.started_at,
+                    deadline=schedule.started_at + self.timeouts.total,
                 )
             except LagboundError as error:
                 failure, schedule.retry_after = error, error.retry_after

@@ -2,9 +2,12 @@
 
 import hashlib
 import secrets
+import threading
+import time
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from itertools import chain, islice
 from typing import Any
@@ -28,6 +31,8 @@ _MAX_CONCURRENCY = 4
 # The cluster keeps an idempotency key for this long beyond the 10 minutes in which a call may be
 # repeated, so no request of a repeat outlives its key.
 _MAX_WRITE_TIMEOUT = 300.0
+# This starts the error for a request that arrived below the node's minimum transfer rate.
+_TRANSFER_TIMEOUT_MESSAGE = "the request timed out after"
 
 
 @dataclass(slots=True)
@@ -63,6 +68,8 @@ class Writer:
         self._errors_by_id: dict[str, LagboundError] = {}
         # Set once a whole request has failed, so that the rest do not each wait for the timeout.
         self._fatal_error: LagboundError | None = None
+        # Requests that arrived too slowly are retried one at a time, so each has the whole link.
+        self._upload_lock = threading.Lock()
 
     def write_operations(self, operations: Iterable[Operation]) -> list[WriteResult]:
         """Return one result for each operation, in order."""
@@ -136,7 +143,8 @@ class Writer:
             else:
                 sendable.append(entry)
         if sendable:
-            self._send_entries(key, sendable)
+            with ExitStack() as cleanup:
+                self._send_entries(key, sendable, cleanup)
         for entry in sendable:
             result = entry.result
             if result.error is not None:
@@ -144,7 +152,7 @@ class Writer:
                     result.error = mark_unknown(result.error)
                 self._errors_by_id.setdefault(result.id, result.error)
 
-    def _send_entries(self, key: str, entries: list[_Entry]) -> None:
+    def _send_entries(self, key: str, entries: list[_Entry], cleanup: ExitStack) -> None:
         """A retry resends every operation of an id, since the cluster counts their positions."""
         now = read_clocks()
         # Any call with the caller's key may be a repeat, so its requests share one limit.
@@ -160,6 +168,7 @@ class Writer:
         timeout = min(self._transport.timeouts.total, _MAX_WRITE_TIMEOUT - elapsed)
         schedule = RetrySchedule(self._transport, timeout)
         deadline = schedule.started_at + timeout
+        has_upload_lock = False
         for attempt_timeout in schedule:
             request_error = self._attempt_entries(key, entries, attempt_timeout, start, deadline)
             first_errors: dict[str, LagboundError] = {}
@@ -171,6 +180,10 @@ class Writer:
                 break
             entries = [entry for entry in entries if entry.result.id in delays]
             schedule.retry_after = max(delays.values())
+            if not has_upload_lock and _TRANSFER_TIMEOUT_MESSAGE in str(request_error):
+                remaining = max(0.0, deadline - time.monotonic())
+                if has_upload_lock := self._upload_lock.acquire(timeout=remaining):
+                    cleanup.callback(self._upload_lock.release)
         else:
             request_error = request_error or first_errors[entries[0].result.id]
         self._fatal_error = self._fatal_error or request_error

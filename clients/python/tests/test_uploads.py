@@ -1,0 +1,97 @@
+"""Large writes over a slow link, against a server that imitates one."""
+
+import json
+import socket
+import ssl
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest.mock import Mock
+
+import pytest
+
+import lagbound
+from lagbound import Client
+
+OPERATIONS = [lagbound.Put(str(index), payload="x" * 2000) for index in range(1000)]
+SUCCESS = 200, {"results": [{"version": 1, "found": False}] * len(OPERATIONS)}
+
+
+@contextmanager
+def start_server(
+    get_response: Callable[[], tuple[int, object]], read_delay: float = 0.0
+) -> Iterator[str]:
+    """Yield the address of a server that takes `read_delay` seconds for each 32 KiB of a body."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            length = remaining = int(self.headers["Content-Length"])
+            while chunk := self.rfile.read(min(remaining, 32 << 10)):
+                remaining -= len(chunk)
+                time.sleep(read_delay)
+            is_probe = length == len('{"operations":[]}')
+            status, body = (400, {}) if is_probe else get_response()
+            with suppress(ConnectionError):
+                self.send_response(status)
+                self.end_headers()
+                self.wfile.write(json.dumps(body).encode())
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            yield f"127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_upload_with_progress_outlasts_attempt_timeout() -> None:
+    get_response = Mock(return_value=SUCCESS)
+    with start_server(get_response, 0.06) as address, Client(address, attempt_timeout=2) as client:
+        client.write(OPERATIONS)
+    get_response.assert_called_once()
+
+
+def test_upload_with_progress_ends_at_timeout() -> None:
+    with (
+        start_server(lambda: SUCCESS, 0.06) as address,
+        Client(address, timeout=1) as client,
+        pytest.raises(lagbound.BatchError, match="timed out"),
+    ):
+        client.write(OPERATIONS)
+
+
+def test_requests_that_arrived_too_slowly_are_retried_one_at_a_time() -> None:
+    first_attempts, barrier, link = threading.Semaphore(4), threading.Barrier(4), threading.Lock()
+
+    def get_response() -> tuple[int, object]:
+        if first_attempts.acquire(blocking=False):
+            barrier.wait(30)
+            return 503, {"error": {"code": "UNAVAILABLE", "message": "the request timed out after"}}
+        if not link.acquire(blocking=False):
+            return 400, {"error": {"code": "INVALID_ARGUMENT", "message": "concurrent retries"}}
+        time.sleep(0.2)
+        link.release()
+        return SUCCESS
+
+    with start_server(get_response) as address, Client(address, attempt_timeout=30) as client:
+        assert len(client.write(lagbound.Put(str(index)) for index in range(4000))) == 4000
+
+
+def test_refusal_is_read_after_tls_error_in_upload(monkeypatch: pytest.MonkeyPatch) -> None:
+    send_request: Callable[..., None] = HTTPConnection.request
+
+    def send_and_raise_eof(*arguments: object) -> None:
+        send_request(*arguments)
+        raise ssl.SSLEOFError  # OpenSSL 3.0 reports a closed connection this way.
+
+    monkeypatch.setattr(HTTPConnection, "request", send_and_raise_eof)
+    with (
+        start_server(lambda: (403, {})) as address,
+        Client(address) as client,
+        pytest.raises(lagbound.PermissionDeniedError),
+    ):
+        client.put("a")
