@@ -39,6 +39,20 @@ func (c priceCluster) Read(_ context.Context, request *lagboundv1.ReadRequest) (
 	return response, nil
 }
 
+// delayedCluster delays the write that starts with id until released is closed.
+type delayedCluster struct {
+	Cluster
+	id       string
+	released chan struct{}
+}
+
+func (c delayedCluster) Write(ctx context.Context, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+	if request.Operations[0].Id == c.id {
+		<-c.released
+	}
+	return c.Cluster.Write(ctx, request)
+}
+
 // resumeFixture imports a stream that gives resumedRowCount ids one price.
 type resumeFixture struct {
 	ImportConfig
@@ -71,11 +85,17 @@ func (f *resumeFixture) runImport() (summary ImportSummary, err error) {
 // in flight, which were all applied.
 func (f *resumeFixture) crashImport() {
 	var checkpoints [][]byte
+	// Otherwise the third batch may finish while the fourth is being read.
+	delayed := delayedCluster{f.Cluster, "m2000", make(chan struct{})}
+	f.Cluster = delayed
+	defer func() { f.Cluster = delayed.Cluster }()
 	defer failpoint.SetHook(func(name string) {
 		if name == "import/before-batch" {
 			content, err := os.ReadFile(f.CheckpointPath)
 			require.NoError(f.t, err)
-			checkpoints = append(checkpoints, content)
+			if checkpoints = append(checkpoints, content); len(checkpoints) == 4 {
+				close(delayed.released)
+			}
 		}
 	})()
 	_, err := f.runImport()
