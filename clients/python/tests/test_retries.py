@@ -174,6 +174,13 @@ def test_write_through_a_round_robin_balancer_reads_each_clock_once(
     assert proxy.statuses.count(428) == len(cluster.http_addresses)
 
 
+def test_first_write_is_retried_once_a_node_has_sent_its_time(proxy: FaultProxy) -> None:
+    proxy.faults = ["forward", "drop_response", "forward"]
+    with Client(proxy.address, attempt_timeout=30, connect_timeout=1e-6) as proxied:
+        proxied.delete("absent")
+    assert proxy.statuses == [428, 200]
+
+
 def test_first_large_write_is_uploaded_once(proxy: FaultProxy) -> None:
     with Client(proxy.address, attempt_timeout=30) as proxied:
         proxied.write(lagbound.Put(id, payload="x" * 50_000) for id in "ab")

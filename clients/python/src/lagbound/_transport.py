@@ -182,6 +182,7 @@ class Transport:
                     monitored_timeout=monitored_timeout,
                     deadline=deadline,
                 )
+                self._has_responded = True
                 clock_id = readings.record_time(data) if status == 428 else None
                 remaining = deadline - time.monotonic()
                 if clock_id is None or clock_id in clock_ids or remaining <= 0:
@@ -195,7 +196,6 @@ class Transport:
             error_class = OutcomeUnknownError if is_unknown else UnavailableError
             hint = self._binding.describe_other_cluster()
             raise error_class(f"endpoint {endpoint.url}: {error}{hint}") from error
-        self._has_responded = True
         # Status 503 is the node's own refusal, which names both clusters.
         if not self._binding.accept_cluster_id(endpoint.url, cluster_id) and status != 503:
             endpoint.failed_at = time.monotonic()
