@@ -150,7 +150,7 @@ class Transport:
         """Make one attempt of the call that began at `started_at`, or raise LagboundError.
 
         With `write_start`, a refusal with a new reading of a node's clock is part of the attempt,
-        which then sends the request again, until `deadline`.
+        which then sends the request again, until `deadline`. That also ends a slow upload.
         """
         endpoint = self._select_endpoint(affinity, started_at)
         if affinity:
@@ -161,6 +161,10 @@ class Transport:
         connection, readings = None, endpoint.clock_readings
         clock_ids: set[str] = set()
         try:
+            if write_start:
+                endpoint.probe_clock(request, timeout)
+            if endpoint.has_probed_clock:
+                self._has_responded = True
             while True:
                 connection = endpoint.acquire_connection(timeout)
                 if policy is Policy.AT_MOST_ONCE:
@@ -172,8 +176,13 @@ class Transport:
                 if write_start:
                     all_headers[CALL_START_HEADER] = readings.format_header(write_start)
                 status, data, cluster_id = endpoint.send_request(
-                    connection, request, timeout, monitored_timeout=monitored_timeout
+                    connection,
+                    request,
+                    timeout,
+                    monitored_timeout=monitored_timeout,
+                    deadline=deadline,
                 )
+                self._has_responded = True
                 clock_id = readings.record_time(data) if status == 428 else None
                 remaining = deadline - time.monotonic()
                 if clock_id is None or clock_id in clock_ids or remaining <= 0:
@@ -187,7 +196,6 @@ class Transport:
             error_class = OutcomeUnknownError if is_unknown else UnavailableError
             hint = self._binding.describe_other_cluster()
             raise error_class(f"endpoint {endpoint.url}: {error}{hint}") from error
-        self._has_responded = True
         # Status 503 is the node's own refusal, which names both clusters.
         if not self._binding.accept_cluster_id(endpoint.url, cluster_id) and status != 503:
             endpoint.failed_at = time.monotonic()
@@ -242,6 +250,7 @@ class Transport:
                     affinity=affinity,
                     monitored_timeout=monitored_timeout,
                     started_at=schedule.started_at,
+                    deadline=schedule.started_at + self.timeouts.total,
                 )
             except LagboundError as error:
                 failure, schedule.retry_after = error, error.retry_after
