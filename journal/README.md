@@ -298,11 +298,13 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W73: a Hive partition stays escaped for a file of fastparquet](bug-W73-escaped-partition-stays-escaped.md)
 - [W76: an emptied original accepts the invitation of a replacement in a recovered copy](bug-W76-emptied-original-joins-replacement-in-copy.md)
 - [W77: lost nodes ignore a survivor that was recovered from an older disk and moved later](bug-W77-lost-nodes-ignore-later-move.md)
-- [W81: under `dot`, a few embeddings that are 1.25 to 1.5 times as long lower recall](bug-W81-dot-search-misses-boosted-embeddings.md)
-- [W82: queries midway between two wide clusters have a recall of 0.89](bug-W82-query-between-wide-clusters.md)
+- [W81: under `dot`, a few embeddings that are 1.25 to 1.5 times as long lowered recall](bug-W81-dot-search-misses-boosted-embeddings.md)
+- [W82: queries midway between two wide clusters had a recall of 0.89](bug-W82-query-between-wide-clusters.md)
 - [W85: an unnamed last column of a TSV file becomes part of each id](bug-W85-last-tsv-column-in-id.md)
 - [W87: lost nodes ignore a survivor that was recovered from an older disk at a new address](bug-W87-lost-nodes-ignore-older-moved-disk.md)
+- [W98: a Parquet column of the JSON type is imported with its quotes](bug-W98-parquet-json-column-keeps-quotes.md)
 - [W99: the byte order mark of an appended CSV part became part of an id](bug-W99-byte-order-mark-becomes-part-of-id.md)
+- [W100: import stores a pandas period or duration as a number without its unit](bug-W100-pandas-period-becomes-ordinal.md)
 - [W101: UTF-16 rows in a UTF-8 CSV file were stored with NUL bytes](bug-W101-appended-utf16-rows-are-stored.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
@@ -465,15 +467,18 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H124: a leader that receives slowly keeps its leadership](bug-H124-slowly-receiving-leader-stays.md)
 - [H125: a paused leader is not replaced while its socket buffers drain](bug-H125-paused-leader-counts-as-running.md)
 - [H126: a leader of an earlier release never promotes a slow learner under writes (open)](bug-H126-old-leader-never-promotes-slow-learner.md)
-- [H127: a node without cells scans every record for unfiltered searches, and refuses them under load](bug-H127-full-node-refuses-unfiltered-searches.md)
+- [H127: a node without cells scanned every record for unfiltered searches, and refused them under load](bug-H127-full-node-refuses-unfiltered-searches.md)
 - [H129: a new metadata leader moves replicas back to a hung disk](bug-H129-new-leader-balances-onto-hung-disk.md)
 - [H130: the metadata group still shrinks to a hung disk if other disks are slow](bug-H130-metadata-plan-uses-earlier-poll.md)
 - [H131: a full index stops scheduled expiry on a field other than `expires_at`](bug-H131-full-index-stops-expiry.md)
 - [H134: a slow link stops writes after another node's link has recovered](bug-H134-second-slow-link.md)
-- [H138: calls of `verify` at many nodes evict each other's snapshots (open)](bug-H138-verify-at-many-nodes.md)
+- [H138: calls of `verify` at many nodes evict each other's snapshots](bug-H138-verify-at-many-nodes.md)
 - [H140: a new node keeps asking a member with a hung disk to admit it](bug-H140-join-repeats-at-slow-member.md)
 - [H141: an emptied lost node exited while another still ran on its old data](bug-H141-emptied-lost-node-exits.md)
+- [H146: an import over a slow link stores nothing](bug-H146-import-on-slow-link-stores-nothing.md)
+- [H147: the Python client abandons an upload that is making progress](bug-H147-python-abandons-progressing-upload.md)
 - [H150: a failure of the last upgraded node stopped all writes with a key](bug-H150-stale-report-stops-keyed-writes.md)
+- [H159: under `dot`, one longer embedding makes a node without cells scan every record, and refuse searches under load](bug-H159-full-dot-node-scans-every-record.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
@@ -548,6 +553,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R83: import refuses a CSV file whose last column is aligned with tabs](bug-R83-tab-aligned-csv.md)
 - [R84: setting an unchanged schedule again confirmed its field at a slow time](bug-R84-repeated-set-confirms-field-at-slow-time.md)
 - [R85: with a short lag bound, a mostly idle node refuses a steady load](bug-R85-short-lag-bound-refuses-steady-load.md)
+- [R91: a rejected row makes import reject a valid row with the same id](bug-R91-rejected-row-displaces-valid-row.md)
+- [R92: over TLS, the Python client reports a refused write as an unknown outcome](bug-R92-python-misses-early-refusal-over-tls.md)
+- [R93: a Python client's first write fails after one slow attempt](bug-R93-python-first-write-ends-at-connect-timeout.md)
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)
@@ -589,7 +597,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [T7: the simulation's commit check skipped a leader, and failed a correct run](bug-T7-commit-check-skipped-a-leader.md)
 - [T8: three tests failed without a fault of the product](bug-T8-three-intermittent-tests.md)
 - [T9: release 0.4.0 passed the seeded test of workload changes](bug-T9-lag-test-passes-old-release.md)
-- [T10: a create is refused although `status` reports room (open)](bug-T10-create-refused-below-capacity.md)
+- [T10: a create is refused although `status` reports room](bug-T10-create-refused-below-capacity.md)
 - [T12: a test filled an index before a dropped one had freed its memory](bug-T12-test-races-with-index-drop.md)
 - [Lead: an empty or null feed cursor silently started at the present](bug-lead-empty-feed-cursor.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)
