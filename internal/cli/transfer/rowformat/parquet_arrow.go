@@ -3,21 +3,21 @@ package rowformat
 import (
 	"bytes"
 	"encoding/base64"
-	"encoding/binary"
 	"iter"
 
+	flatbuffers "github.com/google/flatbuffers/go"
 	"github.com/parquet-go/parquet-go"
 )
 
-// These are field indexes and a type code from Arrow's Message.fbs and Schema.fbs.
+// These are vtable slots and a type code from Arrow's Message.fbs and Schema.fbs.
 const (
-	messageHeaderIndex = 2
-	schemaFieldsIndex  = 1
-	fieldTypeIndex     = 2
-	fieldChildrenIndex = 5
-	fieldMetadataIndex = 6
-	metadataValueIndex = 1
-	arrowDurationType  = 18
+	messageHeaderSlot = 8
+	schemaFieldsSlot  = 6
+	fieldTypeSlot     = 8
+	fieldChildrenSlot = 14
+	fieldMetadataSlot = 16
+	metadataValueSlot = 6
+	arrowDurationType = 18
 )
 
 const (
@@ -30,6 +30,7 @@ const (
 // although it is a duration or a period, and "" for the others. It ignores an absent or invalid Arrow schema.
 func readArrowTimeTypes(file *parquet.File, leafCount int) (typeNames []string) {
 	defer func() {
+		// The methods of flatbuffers.Table panic on invalid data.
 		if recover() != nil || len(typeNames) != leafCount {
 			typeNames = make([]string, leafCount)
 		}
@@ -41,73 +42,50 @@ func readArrowTimeTypes(file *parquet.File, leafCount int) (typeNames []string) 
 	}
 	// The message follows its length.
 	data = bytes.TrimPrefix(data, []byte(arrowContinuationMarker))[4:]
-	message := flatBufferValue{data: data}.followOffset()
-	var visitFields func(parent flatBufferValue, index, depth int)
-	visitFields = func(parent flatBufferValue, index, depth int) {
-		for field := range parent.iterateTables(index) {
+	message := flatbuffers.Table{Bytes: data, Pos: flatbuffers.GetUOffsetT(data)}
+	var visitFields func(parent flatbuffers.Table, slot flatbuffers.VOffsetT, depth int)
+	visitFields = func(parent flatbuffers.Table, slot flatbuffers.VOffsetT, depth int) {
+		for field := range iterateTables(parent, slot) {
 			previousCount := len(typeNames)
 			if previousCount > leafCount || depth > maxArrowDepth {
 				return
 			}
-			if visitFields(field, fieldChildrenIndex, depth+1); len(typeNames) == previousCount {
+			if visitFields(field, fieldChildrenSlot, depth+1); len(typeNames) == previousCount {
 				typeNames = append(typeNames, getArrowTimeType(field))
 			}
 		}
 	}
-	if schema, found := message.findField(messageHeaderIndex); found {
-		visitFields(schema.followOffset(), schemaFieldsIndex, 0)
+	if offset := message.Offset(messageHeaderSlot); offset != 0 {
+		var schema flatbuffers.Table
+		message.Union(&schema, flatbuffers.UOffsetT(offset))
+		visitFields(schema, schemaFieldsSlot, 0)
 	}
 	return typeNames
 }
 
-func getArrowTimeType(field flatBufferValue) string {
-	if code, found := field.findField(fieldTypeIndex); found && code.data[code.offset] == arrowDurationType {
+func getArrowTimeType(field flatbuffers.Table) string {
+	if field.GetByteSlot(fieldTypeSlot, 0) == arrowDurationType {
 		return "duration"
 	}
-	for entry := range field.iterateTables(fieldMetadataIndex) {
-		if value, found := entry.findField(metadataValueIndex); found && value.followOffset().readString() == pandasPeriodType {
+	for entry := range iterateTables(field, fieldMetadataSlot) {
+		offset := flatbuffers.UOffsetT(entry.Offset(metadataValueSlot))
+		if offset != 0 && entry.String(entry.Pos+offset) == pandasPeriodType {
 			return pandasPeriodType
 		}
 	}
 	return ""
 }
 
-// flatBufferValue is the value at offset in the FlatBuffers message data. Its methods panic if data is invalid.
-type flatBufferValue struct {
-	data   []byte
-	offset int
-}
-
-func (v flatBufferValue) readInt32() int {
-	return int(int32(binary.LittleEndian.Uint32(v.data[v.offset:])))
-}
-
-func (v flatBufferValue) readString() string { return string(v.data[v.offset+4:][:v.readInt32()]) }
-
-func (v flatBufferValue) followOffset() flatBufferValue {
-	return flatBufferValue{v.data, v.offset + v.readInt32()}
-}
-
-// findField returns the field at index of the table v.
-func (v flatBufferValue) findField(index int) (field flatBufferValue, found bool) {
-	vtable, entryOffset := v.data[v.offset-v.readInt32():], 4+2*index
-	if entryOffset >= int(binary.LittleEndian.Uint16(vtable)) {
-		return field, false
-	}
-	fieldOffset := int(binary.LittleEndian.Uint16(vtable[entryOffset:]))
-	return flatBufferValue{v.data, v.offset + fieldOffset}, fieldOffset != 0
-}
-
-// iterateTables yields the elements of the vector in the field at index of the table v.
-func (v flatBufferValue) iterateTables(index int) iter.Seq[flatBufferValue] {
-	return func(yield func(flatBufferValue) bool) {
-		field, found := v.findField(index)
-		if !found {
+// iterateTables yields the elements of the vector in slot of parent.
+func iterateTables(parent flatbuffers.Table, slot flatbuffers.VOffsetT) iter.Seq[flatbuffers.Table] {
+	return func(yield func(flatbuffers.Table) bool) {
+		offset := flatbuffers.UOffsetT(parent.Offset(slot))
+		if offset == 0 {
 			return
 		}
-		vector := field.followOffset()
-		for elementIndex := range vector.readInt32() {
-			if !yield(flatBufferValue{v.data, vector.offset + 4 + 4*elementIndex}.followOffset()) {
+		for index := range flatbuffers.UOffsetT(parent.VectorLen(offset)) {
+			position := parent.Indirect(parent.Vector(offset) + index*flatbuffers.SizeUOffsetT)
+			if !yield(flatbuffers.Table{Bytes: parent.Bytes, Pos: position}) {
 				return
 			}
 		}
