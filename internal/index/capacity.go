@@ -28,7 +28,7 @@ type Stats struct {
 	// It is at least 1, because 0 stands for an index that is not loaded.
 	RecordCapacity int
 	TombstoneCount int
-	// SpareSlotCount is the number of graph inserts possible before a sweep must finish.
+	// SpareSlotCount is the number of graph inserts possible before a sweep must finish, or optional cells may be dropped.
 	SpareSlotCount  int
 	SweepInProgress bool
 	// LacksCells says that the cells are being filled or have no memory, so that filtered searches may scan.
@@ -64,7 +64,7 @@ func (x *Index) GetStatsLeaving(withheldBytes int64) Stats {
 		_, freeBytes := x.table.GetKeywordBytes()
 		stats.LacksCells = !x.cells.isComplete && graph.LiveCount >= minCellEmbeddings
 		stats.UsedKeywordBytes, stats.RowBytes = x.table.GetUsedKeywordBytes(), x.estimateRowBytes()
-		stats.SpareSlotCount = x.countSpareSlots(graph)
+		stats.SpareSlotCount = x.countSpareSlots(graph, x.cells.partition != nil || !x.areCellsOptional())
 		stats.KeywordBytesAvailable = freeBytes + max(0, x.computeUnassignedBytes(graph, !x.areCellsOptional())-withheldBytes)
 		if freeCount := int64(stats.RecordCapacity - stats.RowCount); freeCount > 0 {
 			// Arrays grow in steps, so the remaining rows may take much less than their mean size.
@@ -165,11 +165,11 @@ func (x *Index) computeRecordCapacity(graph hnsw.Stats, includesCells bool, rese
 	})
 }
 
-// countSpareSlots keeps the graph from growing
-// into the memory of the cells, or of rows that do not exist yet. Existing rows always get their
+// countSpareSlots keeps the graph from growing into the memory of rows that do not exist yet,
+// and with includesCells into that of the cells. Existing rows always get their
 // slots: a rebuild has more rows than recordCapacity if keywords use the reserve.
-func (x *Index) countSpareSlots(graph hnsw.Stats) int {
-	recordCapacity := x.computeRecordCapacity(graph, true, x.getKeywordReserveBytes())
+func (x *Index) countSpareSlots(graph hnsw.Stats, includesCells bool) int {
+	recordCapacity := x.computeRecordCapacity(graph, includesCells, x.getKeywordReserveBytes())
 	return graph.FreeCount + max(0, addTombstoneSlack(max(recordCapacity, x.table.GetRowCount()))-graph.SlotCount)
 }
 

@@ -14,6 +14,8 @@ const (
 	maxRetaggedRows = 4096
 	// ReleaseMemory has a lower limit, so that its time follows the bytes that it releases.
 	maxUrgentlyRetaggedRows = 4
+	// Compact leaves one spare slot for each tombstonesPerSpareSlot tombstones.
+	tombstonesPerSpareSlot = 4
 )
 
 // Compact runs one slice of a compaction if one is due, and reports whether it had work to do. A compaction moves
@@ -25,7 +27,7 @@ func (x *Index) Compact() (hasWorked bool, err error) {
 		return false, nil
 	}
 	compactKeywords := func() (bool, error) { return x.compactKeywords(failpoint.Vary(maxRetaggedRows, 1)) }
-	return x.runCompactionStep(compactKeywords, x.RefreshTags, x.compactRows, x.compactSlots)
+	return x.runCompactionStep(compactKeywords, x.RefreshTags, x.compactRows, x.compactSlotsIfSpare)
 }
 
 // ReleaseMemory is Compact for changes that wait for memory. It aborts a checkpoint in progress, and leaves
@@ -125,6 +127,14 @@ func (x *Index) renumberRow(from, to uint32) {
 		x.cells.partition.RenumberRow(from, to)
 		x.cells.nextRow = min(x.cells.nextRow, int(to))
 	}
+}
+
+// compactSlotsIfSpare leaves spare slots to inserts. Each move takes one, and only the end of a sweep returns it.
+func (x *Index) compactSlotsIfSpare() (hasWorked bool, err error) {
+	if x.getSpareSlotCount() < x.graph.GetStats().TombstoneCount/tombstonesPerSpareSlot {
+		return false, nil
+	}
+	return x.compactSlots()
 }
 
 // compactSlots leaves the graph its slots for tombstones. To a reader, a move is an edit of the embedding.

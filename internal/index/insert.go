@@ -25,8 +25,9 @@ const (
 	maxOverlappedReclaim = 50 * time.Millisecond
 )
 
+// getSpareSlotCount includes the memory of optional cells, because an insert without a slot waits for a sweep.
 func (x *Index) getSpareSlotCount() int {
-	return x.countSpareSlots(x.graph.GetStats())
+	return x.countSpareSlots(x.graph.GetStats(), !x.areCellsOptional())
 }
 
 // insertEmbeddings applies as many of changes as there are spare slots, and the
