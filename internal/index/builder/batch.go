@@ -102,9 +102,9 @@ func (b *batch) addLogged(change *store.Change, hints *hintReader) {
 	})
 }
 
-func (b *batch) countEmbeddings() (count int) {
-	for i := range b.changes {
-		if len(b.changes[i].Embedding) > 0 {
+func countEmbeddings(changes []index.Change) (count int) {
+	for i := range changes {
+		if len(changes[i].Embedding) > 0 {
 			count++
 		}
 	}

@@ -181,6 +181,7 @@ func (r *run) readSteps(target *batch, steps []replayStep, limits batchLimits) (
 // applyChanges returns memory.ErrExhausted only if live rows fill the index without their cells and pending fields.
 func (r *run) applyChanges(changes []index.Change) error {
 	r.backfill.hasUnmeasuredChanges = r.backfill.hasUnmeasuredChanges || len(changes) > 0
+	r.sweep.embeddingCount += countEmbeddings(changes)
 	err := r.runWithCellMemory(func() error { return r.reclaimAndApply(changes) })
 	if !errors.Is(err, memory.ErrExhausted) || !r.backfill.holdsMemory() {
 		return err

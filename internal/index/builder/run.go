@@ -188,6 +188,10 @@ func (r *run) advance() (hasMoreWork bool, err error) {
 	case <-r.builder.urgent:
 	default:
 	}
+	if r.catchUp.isActive {
+		// A catch-up defers sweeps, so only the embeddings of ready feeds count.
+		r.sweep.embeddingCount = 0
+	}
 	weight, isBacklogged, err := r.replayChanges(true)
 	if err != nil {
 		return false, err
@@ -195,11 +199,8 @@ func (r *run) advance() (hasMoreWork bool, err error) {
 	if err := errors.Join(r.suspendBackfillIfFull(), r.updateCatchUp(isBacklogged)); err != nil {
 		return false, err
 	}
-	embeddingCount := 0
-	if weight > 0 {
-		embeddingCount = r.batch.countEmbeddings()
-	}
-	hasSwept := r.advanceSweep(time.Since(start), embeddingCount, isBacklogged || r.catchUp.isActive)
+	hasSwept := r.advanceSweep(time.Since(start), r.sweep.embeddingCount, isBacklogged || r.catchUp.isActive)
+	r.sweep.embeddingCount = 0
 	if weight > 0 {
 		// A sweep slows intake only when changes are waiting for it.
 		busy := time.Since(start)

@@ -31,6 +31,8 @@ type sweepSchedule struct {
 	lastGrowth, lastDone time.Time
 	lastSlice            time.Duration
 	restUntil            time.Time
+	// embeddingCount embeddings, including those of recovery, were applied since the last call of advanceSweep.
+	embeddingCount int
 }
 
 func (s *sweepSchedule) isDue(now time.Time, stats index.Stats) bool {

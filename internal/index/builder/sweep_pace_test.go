@@ -34,13 +34,13 @@ func TestSweepIsNotPacedIfItIsShortOrSlotsAreSpare(t *testing.T) {
 	}
 }
 
-func TestInsertsAfterAPurgeOfAFullIndexAdvanceTheSweep(t *testing.T) {
+// newRunWithFullIndex also returns a put and a delete for each row.
+func newRunWithFullIndex(t *testing.T) (r *run, puts, deletes []index.Change) {
 	config := index.Config{Schema: &record.Schema{Dimensions: 4, Metric: vector.L2}, Budget: memory.NewBudget("index", 4<<20), Workers: 1}
 	x, err := index.New(config)
 	require.NoError(t, err)
-	defer x.Close()
+	t.Cleanup(x.Close)
 	random := rand.New(rand.NewPCG(1, 2))
-	var puts, deletes []index.Change
 	for i := range x.GetStats().RecordCapacity {
 		key, values := record.NewKey(strconv.Itoa(i)), []float32{random.Float32(), random.Float32(), random.Float32(), random.Float32()}
 		puts = append(puts, index.Change{Key: key, EmbeddingChanged: true, Embedding: record.Embedding{}.AppendValues(values)})
@@ -49,8 +49,25 @@ func TestInsertsAfterAPurgeOfAFullIndexAdvanceTheSweep(t *testing.T) {
 	require.NoError(t, x.Apply(puts))
 	// With these dimensions, the builder expects even the sweep of this small index to be long.
 	config.Schema = &record.Schema{Dimensions: 1 << 24}
-	r := &run{index: x, builder: &Builder{config: Config{Index: config}, urgent: make(chan struct{}, 1)}}
+	r = &run{ctx: t.Context(), index: x, builder: &Builder{config: Config{Index: config}, urgent: make(chan struct{}, 1)}}
 	r.builder.run.Store(r)
+	return r, puts, deletes
+}
+
+func TestInsertsOfARecoveryAdvanceTheSweep(t *testing.T) {
+	r, puts, deletes := newRunWithFullIndex(t)
+	require.NoError(t, r.index.Apply(deletes[:len(deletes)/2]))
+	// A reconciliation applies its slice in this way, at the end of a turn.
+	require.NoError(t, r.applyChanges(puts[:100]))
+	start := time.Now()
+	_, err := r.advance()
+	require.NoError(t, err)
+	require.True(t, r.index.GetStats().TombstoneCount == 0 || time.Since(start) >= maxPacedSlice)
+}
+
+func TestInsertsAfterAPurgeOfAFullIndexAdvanceTheSweep(t *testing.T) {
+	r, _, deletes := newRunWithFullIndex(t)
+	x := r.index
 	require.Equal(t, x.GetWorkRates(), r.builder.GetWorkRates())
 
 	require.NoError(t, x.Apply(deletes[:len(deletes)/2]))
