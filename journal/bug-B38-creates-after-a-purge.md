@@ -51,4 +51,4 @@ A reduced main job (100,000 records, `churn` at 3,000 changes a second, an 8% pu
 The second pair ran at a load average of about 200. Both builds refused writes in it, and the fixed one was stopped at a timeout of 70 s.
 The other runs had no refusal after loading, and a recall of at least 0.99 in each class.
 
-**Limits.** The time of a sweep is estimated from the insert rate, not measured. The inserts of a replica that is not yet serving use spare slots without advancing the sweep.
+**Limits.** The time of a sweep is estimated from the insert rate, not measured. For the inserts of a replica that is not yet serving, see [B58](bug-B58-recovery-takes-the-spare-slots.md).

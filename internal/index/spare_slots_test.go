@@ -18,10 +18,10 @@ func createListings(t *testing.T, x *Index, c *catalog, start, end int) {
 	}
 }
 
-func deleteListingRange(t *testing.T, x *Index, start, end int) {
+func deleteFirstListings(t *testing.T, x *Index, count int) {
 	t.Helper()
 	var changes []Change
-	for number := start; number < end; number++ {
+	for number := range count {
 		changes = append(changes, Change{Key: getKey(number), Deleted: true})
 	}
 	require.NoError(t, x.Apply(changes))
@@ -30,6 +30,7 @@ func deleteListingRange(t *testing.T, x *Index, start, end int) {
 func newFullIndex(t *testing.T) (*Index, *catalog) {
 	t.Helper()
 	config := newConfig(t, 8, 7<<20)
+	// The deletes of such large rows leave room for the cells without a sweep.
 	config.ReservedBytesPerRecord = 256
 	x, c := newIndex(t, config), newCatalog(1000, 8)
 	for stats := x.GetStats(); stats.RowCount < stats.RecordCapacity; stats = x.GetStats() {
@@ -52,11 +53,11 @@ func TestDeletesFromAFullIndexKeepItsSpareSlots(t *testing.T) {
 	x, c := newFullIndex(t)
 	full := x.GetStats()
 	require.True(t, full.LacksCells)
-	deleteListingRange(t, x, 0, full.RowCount/14)
+	deleteFirstListings(t, x, full.RowCount/14)
 	require.Equal(t, full.SpareSlotCount, x.GetStats().SpareSlotCount)
 
 	// The cells return before the sweep ends.
-	deleteListingRange(t, x, 0, full.RowCount-minCellEmbeddings-100)
+	deleteFirstListings(t, x, full.RowCount-minCellEmbeddings-100)
 	runUntilIdle(t, x.Compact)
 	runUntilIdle(t, x.FillCells)
 	require.NotNil(t, x.cells.partition)
@@ -70,11 +71,11 @@ func TestCompactionLeavesSpareSlotsUntilTheSweepEnds(t *testing.T) {
 	x, c := newFullIndex(t)
 	full := x.GetStats()
 	// After this churn the graph cannot grow, and its lowest slots are free.
-	deleteListingRange(t, x, 0, full.SpareSlotCount)
+	deleteFirstListings(t, x, full.SpareSlotCount)
 	createListings(t, x, c, full.RowCount, full.RowCount+full.SpareSlotCount)
 	reclaimAll(x)
 
-	deleteListingRange(t, x, 0, full.RowCount*3/4)
+	deleteFirstListings(t, x, full.RowCount*3/4)
 	runUntilIdle(t, x.Compact)
 	require.Greater(t, x.GetStats().SpareSlotCount, full.SpareSlotCount/2)
 
