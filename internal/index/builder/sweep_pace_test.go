@@ -55,6 +55,7 @@ func newRunWithFullIndex(t *testing.T) (r *run, puts, deletes []index.Change) {
 }
 
 func TestInsertsOfARecoveryAdvanceTheSweep(t *testing.T) {
+	t.Parallel()
 	r, puts, deletes := newRunWithFullIndex(t)
 	require.NoError(t, r.index.Apply(deletes[:len(deletes)/2]))
 	// A reconciliation applies its slice in this way, at the end of a turn.
@@ -66,6 +67,7 @@ func TestInsertsOfARecoveryAdvanceTheSweep(t *testing.T) {
 }
 
 func TestInsertsAfterAPurgeOfAFullIndexAdvanceTheSweep(t *testing.T) {
+	t.Parallel()
 	r, _, deletes := newRunWithFullIndex(t)
 	x := r.index
 	require.Equal(t, x.GetWorkRates(), r.builder.GetWorkRates())
