@@ -345,6 +345,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B38: creates directly after a large purge exceed the lag bound](bug-B38-creates-after-a-purge.md)
 - [B41: one batch of costly embeddings exceeds a short lag bound](bug-B41-one-batch-exceeds-short-lag-bound.md)
 - [B48: concurrent counts take a full node with many shards above its memory limit](bug-B48-counts-exceed-memory-limit.md)
+- [B49: after deletes on a full node, one create exceeds the lag bound](bug-B49-deletes-leave-no-spare-slots.md)
+- [B57: a compaction takes the last spare slots during a sweep](bug-B57-compaction-takes-the-spare-slots.md)
+- [B58: a recovering replica takes the spare slots without advancing the sweep](bug-B58-recovery-takes-the-spare-slots.md)
 - [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
 - [S2: an invalid tokens file made a revoked token valid again](bug-S2-deleted-token-valid-again.md)
 - [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)

@@ -21,6 +21,8 @@ Model testers collected these from the documents, the journal and the code of 0.
 - From reading: a member that reports a higher state version than the metadata leader makes `addPoll` count every other node as hung.
 - From reading: the metadata group loses its majority if the voter that it shrinks to fails before the last demotion.
 - From reading: administrative calls send no `Lagbound-Call-Start`, so one that a proxy holds through 256 later ones could apply again.
+- From reading: on a nearly full node, a change may wait for the rest of a sweep if keywords or a new index lower the capacity by about 7% during it,
+  if a row lacks memory that only the sweep frees, or if some replicas serve during a catch-up.
 
 ## Documents that disagree
 
