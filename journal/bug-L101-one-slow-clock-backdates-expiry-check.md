@@ -7,12 +7,11 @@ were 10 minutes before that check. They were deleted when the node returned. Wit
 
 **Cause.** The check runs at `upperTime`, but `saveResult` stores the slow time in `CheckedAt`. Every value between the two then seems to have expired since the check.
 
-**Fix.** `CheckedAt` is at least the cutoff that the check used. The previous due time replaces it only if a majority of the clocks is before it:
-with the low time there, the records were still deleted once the slow clock reached their values. While the clocks disagree on whether `CheckedAt` has passed,
-a failed check postpones the purge without a suspension, which would outlast the fault if the higher clock is the wrong one.
+**Fix.** A check confirms a field only if the two majority times differ by at most 5 s. Otherwise the purge may run, and the next due time checks the field as a new one.
+A first fix recorded the higher time instead. With one fast clock, that caused L124 and H163.
 
 **Test.** `TestOneSlowClockDoesNotBackdateTheCheck` fails without the fix. The script kept 100 of 100 records, instead of 1.
-`TestOneFastClockDoesNotSuspendAConfirmedField` required a purge on the same clock readings as this bug's. Its clock now becomes fast after the confirmation,
-and `TestConfirmationAtOneFastClockOnlyDelaysAPurge` has its former case.
+`TestOneFastClockDoesNotSuspendAConfirmedField` and `TestOneSlowClockConfirmsNoField` required a confirmation on the same clock readings as this bug's.
+Each now confirms its field while the clocks agree. `TestPurgesRunWhileClocksDisagree` covers the time before.
 
-**Cost.** If a field is confirmed while one clock is fast and another node is down, a purge of most of its values waits until either fault ends. The leader logs why, and counts again each second.
+**Cost.** If most values expire before a check with agreeing clocks, the schedule is suspended, and `status` says so.

@@ -15,12 +15,15 @@ import (
 // indexBuildTimeout lets a schedule directly follow the AddIndex call that declares its field.
 const indexBuildTimeout = 3 * time.Second
 
+// maxClockSpreadSeconds bounds the difference between the readMajorityTimes of a check that confirms a field.
+const maxClockSpreadSeconds = 5
+
 // expiryCheck is the result of checkValues. Its zero value, for a check that was
 // skipped, permits a purge of every positive value that has passed.
 type expiryCheck struct {
 	// refusal is why no purge may start, or empty.
 	refusal string
-	// confirmedAt is the cutoff if the field has held mostly future times, now or at an earlier check, and otherwise 0.
+	// confirmedAt is a Unix time at which the field held mostly future times, or 0 if none is known.
 	confirmedAt int64
 	// purgeAbove is the exclusive lower bound of the values that the purge may delete.
 	purgeAbove int64
@@ -80,11 +83,15 @@ func (m *Manager) checkUnconfirmedField(
 		if err != nil || check.confirmedAt == 0 {
 			return check, err
 		}
-		_, upperTime, err := m.readMajorityTimes(ctx, m.cluster.GetState().Nodes)
+		lowerTime, upperTime, err := m.readMajorityTimes(ctx, m.cluster.GetState().Nodes)
 		if err != nil {
 			return expiryCheck{}, err
 		}
 		if upperTime.Unix() <= cutoff+marginSeconds {
+			check.confirmedAt = min(cutoff, lowerTime.Unix())
+			if upperTime.Unix()-lowerTime.Unix() > maxClockSpreadSeconds {
+				check.confirmedAt = 0 // Either time may be wrong, and would mislead later checks.
+			}
 			return check, nil
 		}
 		cutoff, marginSeconds = upperTime.Unix(), max(marginSeconds, int64(2*time.Since(start)/time.Second))+1
@@ -128,13 +135,7 @@ func (m *Manager) checkDuePurge(
 		// The clocks have stepped back, so the previous due time stands for the last check.
 		checkedAt = max(expiry.NextRunAt-expiry.IntervalSeconds, 0)
 	}
-	check, err := checkValues(ctx, m.countWithStoreFallback, field, checkedAt, 0, true)
-	if check.refusal != "" && expiry.SuspensionReason == "" && checkedAt > now.Unix() {
-		// If checkedAt is from a fast clock, a suspension would outlast that fault.
-		return expiryCheck{}, apierror.New(apierror.Unavailable, "the clocks disagree on whether the Unix time %d "+
-			"has passed, and most values of %q are not above it", checkedAt, field.Name)
-	}
-	return check, err
+	return checkValues(ctx, m.countWithStoreFallback, field, checkedAt, 0, true)
 }
 
 // checkNewField returns a refusal as an error. It leaves two cases to checkDuePurge: any field during a restore,

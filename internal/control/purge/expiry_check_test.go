@@ -107,10 +107,12 @@ func TestOneSlowClockConfirmsNoField(t *testing.T) {
 		_, err := manager.SetExpiry(t.Context(), schedule)
 		require.ErrorContains(t, err, "would delete 1 of the 1 records")
 
+		// The first check with agreeing clocks confirms the field.
 		c.values = []int64{start + 60}
 		_, err = manager.SetExpiry(t.Context(), schedule)
 		require.NoError(t, err)
-		c.runExpiryAt(t, manager, start+interval)
+		require.Zero(t, c.state.Expiry.CheckedAt)
+		c.runExpiryAt(t, manager, start, start+interval)
 		require.Empty(t, c.values)
 	})
 	t.Run("due time", func(t *testing.T) {
@@ -145,27 +147,41 @@ func TestOneFastClockDoesNotSuspendAConfirmedField(t *testing.T) {
 }
 
 // Until the third node reports, these clock readings are also those of TestOneSlowClockDoesNotBackdateTheCheck.
-func TestConfirmationAtOneFastClockOnlyDelaysAPurge(t *testing.T) {
-	const start, interval = 1_800_000_000, 100
+func TestOneFastClockDoesNotPostdateTheCheck(t *testing.T) {
+	const start, interval = 1_800_000_050, 100
 	manager, c := newClockCluster(start, start+secondsPerDay, start)
 	delete(c.reports, 3)
-	c.values = []int64{start + 50, 2 * start}
+	c.values = []int64{2 * start}
 	_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
 	require.NoError(t, err)
-	c.reports[1].UnixSeconds += interval
-	require.NoError(t, manager.startDueExpiry(t.Context()))
-	c.finishPurge(t)
-	require.Equal(t, []int64{2 * start}, c.values)
-
-	c.values = []int64{start + 150, start + 160, start + 250}
-	c.reports[1].UnixSeconds += interval
-	require.ErrorContains(t, manager.startDueExpiry(t.Context()), "the clocks disagree")
-	require.Empty(t, c.state.Expiry.SuspensionReason)
 
 	c.reports[3] = c.reports[1]
-	require.NoError(t, manager.startDueExpiry(t.Context()))
-	c.finishPurge(t)
-	require.Equal(t, []int64{start + 250}, c.values)
+	c.values = append(c.values, start-2, start-1)
+	c.runExpiryAt(t, manager, start+interval)
+	require.Len(t, c.values, 3)
+	require.NotEmpty(t, c.state.Expiry.SuspensionReason)
+
+	c.values = append(c.values, start+3600, start+3600)
+	c.runExpiryAt(t, manager, start+2*interval)
+	require.Empty(t, c.state.Expiry.SuspensionReason)
+	require.Equal(t, []int64{2 * start, start + 3600, start + 3600}, c.values)
+}
+
+func TestPurgesRunWhileClocksDisagree(t *testing.T) {
+	const start, interval = 1_800_000_000, 100
+	for _, skew := range []int64{maxClockSpreadSeconds, secondsPerDay} {
+		manager, c := newClockCluster(start, start+skew, start)
+		delete(c.reports, 3)
+		c.values = []int64{start + 50, 2 * start}
+		_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
+		require.NoError(t, err)
+		require.Equal(t, skew == maxClockSpreadSeconds, c.state.Expiry.CheckedAt == start)
+		c.reports[1].UnixSeconds += interval
+		c.reports[2].UnixSeconds += interval
+		require.NoError(t, manager.startDueExpiry(t.Context()))
+		c.finishPurge(t)
+		require.Equal(t, []int64{2 * start}, c.values)
+	}
 }
 
 func TestClocksThatStepBackConfirmNoField(t *testing.T) {
@@ -252,9 +268,7 @@ func TestOneSlowClockDoesNotBackdateTheCheck(t *testing.T) {
 		for range dueCount {
 			c.reports[1].UnixSeconds += interval
 			c.reports[2].UnixSeconds += interval
-			if err := manager.startDueExpiry(t.Context()); err != nil {
-				require.ErrorContains(t, err, "the clocks disagree")
-			}
+			require.NoError(t, manager.startDueExpiry(t.Context()))
 			c.finishPurge(t)
 		}
 		c.runExpiryAt(t, manager, c.reports[1].UnixSeconds+interval)
