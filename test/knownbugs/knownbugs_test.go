@@ -20,9 +20,8 @@ import (
 
 const (
 	// violationExitStatus is VIOLATION_EXIT_STATUS of scripts/support.py.
-	violationExitStatus    = 3
-	scriptTimeout          = 15 * time.Minute
-	previousBinaryVariable = "LAGBOUND_PREVIOUS_BINARY"
+	violationExitStatus = 3
+	scriptTimeout       = 15 * time.Minute
 )
 
 var (
@@ -31,6 +30,7 @@ var (
 	violationLine     = regexp.MustCompile(`(?m)^BUG: .+`)
 	deterministicLine = regexp.MustCompile(`(?m)^# Deterministic\.$`)
 	requiredPathLine  = regexp.MustCompile(`(?m)^# Requires (/\S+)\.$`)
+	binaryVariable    = regexp.MustCompile(`LAGBOUND_PREVIOUS_BINARY\w*`)
 	knownIssueLink    = regexp.MustCompile(`\]\(test/knownbugs/(scripts/[^)]+)\)`)
 )
 
@@ -73,8 +73,10 @@ func TestKnownBugs(t *testing.T) {
 					t.Skipf("needs a kernel that provides %s", match[1])
 				}
 			}
-			if strings.Contains(string(source), previousBinaryVariable) && os.Getenv(previousBinaryVariable) == "" {
-				t.Skip("needs " + previousBinaryVariable)
+			for _, name := range binaryVariable.FindAllString(string(source), -1) {
+				if os.Getenv(name) == "" {
+					t.Skip("needs " + name)
+				}
 			}
 			exitStatus, output := runScript(t, path)
 			violation, err := checkOutcome(exitStatus, output, deterministicLine.Match(source))
