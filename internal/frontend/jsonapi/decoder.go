@@ -2,6 +2,7 @@ package jsonapi
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -29,7 +30,8 @@ type decoder struct {
 	// chargedBytes is the sum that chargeFunc has received.
 	chargedBytes int
 	fatalError   error
-	// skipsLongValues makes a value above maxValueBytes, or invalid UTF-8, an error after which reading can resume.
+	// skipsLongValues is set for a batch. It makes a value above maxValueBytes or maxTokenizerDepth,
+	// or invalid UTF-8, an error after which reading can resume.
 	skipsLongValues bool
 	// text and floats are scratch space.
 	text   []byte
@@ -46,9 +48,7 @@ func decode[T any](input Input, read func(*decoder, *T) error) (*T, error) {
 	defer d.release()
 	d.chargeFunc, d.chargedBytes, d.fatalError, d.skipsLongValues = input.Charge, 0, nil, false
 	d.source.reset(d, input.Reader)
-	// The tokenizer's own duplicate check would keep every key of a skipped object.
-	// Its check of UTF-8 would refuse the escape of an unpaired surrogate, which a stored payload may have.
-	d.tokens.Reset(&d.source, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	d.resetTokenizer()
 
 	result := new(T)
 	if d.tokens.PeekKind() != 0 {
@@ -68,6 +68,12 @@ func decode[T any](input Input, read func(*decoder, *T) error) (*T, error) {
 	default:
 		return nil, apierror.New(apierror.InvalidArgument, "unexpected data after the JSON value that ends at byte offset %d", end)
 	}
+}
+
+func (d *decoder) resetTokenizer() {
+	// The tokenizer's own duplicate check would keep every key of a skipped object.
+	// Its check of UTF-8 would refuse the escape of an unpaired surrogate, which a stored payload may have.
+	d.tokens.Reset(&d.source, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 }
 
 func (d *decoder) release() {
@@ -159,12 +165,17 @@ func (d *decoder) readValueBytes() ([]byte, error) {
 	d.source.isInterruptible = d.skipsLongValues
 	text, err := d.tokens.ReadValue()
 	d.source.isInterruptible = false
-	if errors.Is(err, errLongValue) {
+	switch {
+	case err == nil:
+		return text, nil
+	case errors.Is(err, errLongValue):
 		return nil, d.skipLongValue()
-	} else if err != nil {
+	case d.skipsLongValues && isDepthError(err):
+		err = d.newError(" is nested deeper than %d levels of the document", maxTokenizerDepth)
+		return nil, cmp.Or(d.skipValue(), err)
+	default:
 		return nil, d.abort(err)
 	}
-	return text, nil
 }
 
 // readValueText is readValueBytes for a value that must be UTF-8.
@@ -200,6 +211,11 @@ func (d *decoder) skipTo(depth int) error {
 	var outerStackBytes []int64
 	var previousTokenBytes int64
 	for d.fatalError == nil && d.tokens.StackDepth() > depth {
+		if d.skipsLongValues && d.tokens.StackDepth() == maxTokenizerDepth {
+			d.skipDeepMember()
+			outerStackBytes = nil
+			continue
+		}
 		startOffset, startDepth := d.tokens.InputOffset(), d.tokens.StackDepth()
 		if err := d.skipToken(); err != nil {
 			return err

@@ -3,6 +3,7 @@ package jsonapi
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -26,7 +27,8 @@ func (d *decoder) skipLongValue() error {
 	offset := d.getInputOffset()
 	switch kind := d.tokens.PeekKind(); kind {
 	case '{', '[':
-		_ = d.skipValue() // Any error is d.fatalError.
+		err := d.newLongMemberError() // skipDeepMember loses the member's name.
+		return cmp.Or(d.skipValue(), err)
 	case '"', '0':
 		if err := d.source.discardScalar(kind == '"', d.tokens.UnreadBuffer()); err != nil {
 			return d.abort(err)
@@ -42,6 +44,10 @@ func (d *decoder) skipLongValue() error {
 	if d.fatalError != nil {
 		return d.fatalError
 	}
+	return d.newLongMemberError()
+}
+
+func (d *decoder) newLongMemberError() error {
 	return apierror.NewTooLarge("%s is longer than the limit of %d bytes", formatPath(d.tokens.StackPointer()), maxValueBytes)
 }
 
@@ -68,7 +74,7 @@ func (s *source) replaceRest(delivered []byte, skip func(*bufio.Reader) (int64, 
 	reader := bufio.NewReader(io.MultiReader(bytes.NewReader(delivered), unfilteredSource{s}))
 	length, err := skip(reader)
 	if errors.Is(err, io.EOF) {
-		return errors.New("invalid JSON: the document ends inside a string or number")
+		return errors.New("invalid JSON: the document ends inside a string, number or container")
 	} else if err != nil {
 		return err
 	}
