@@ -1,8 +1,8 @@
-"""A 512 MiB node with 512 replicas reports less than the documented capacity.
+"""A 512 MiB node with 384 replicas reports less than the documented capacity.
 
 --control gives it 256 replicas."""
 
-# Deterministic.
+# The report must count every replica.
 
 import sys
 
@@ -12,7 +12,7 @@ from support import exit_with_verdict, wait_until
 DOCUMENTED_CAPACITY = 1_510_000
 
 if __name__ == "__main__":
-    init_flags = ["--replicas", "1", "--dimensions", "64", "--shards", "256" if "--control" in sys.argv else "512"]
+    init_flags = ["--replicas", "1", "--dimensions", "64", "--shards", "256" if "--control" in sys.argv else "384"]
     with Cluster(sys.argv[1], BASE_PORT, node_count=1, memory_mib=512, init_flags=init_flags) as cluster:
         capacity = wait_until(lambda: sum(n["record_capacity"] for n in cluster.get_status().get("nodes", [])), 120)
     assert capacity, "the node reports no capacity"

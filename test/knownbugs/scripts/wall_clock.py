@@ -2,8 +2,10 @@
 
 import ctypes
 import os
+import platform
 import signal
 import struct
+import sys
 from pathlib import Path
 
 PTRACE_POKETEXT, PTRACE_DETACH, PTRACE_SEIZE = 4, 17, 0x4206
@@ -31,6 +33,9 @@ def write_code(pid: int, address: int, code: bytes) -> None:
 
 def set_clock_offset(pid: int, offset_seconds: int) -> None:
     """Adds offset_seconds to CLOCK_REALTIME of the child process pid, replacing any earlier offset."""
+    if platform.machine() != "x86_64":
+        print(f"the architecture is {platform.machine()}, expected x86_64: the script ends without a violation")
+        sys.exit(0)
     own_address = ctypes.cast(ctypes.CDLL("linux-vdso.so.1")["__vdso_clock_gettime"], ctypes.c_void_p).value
     assert own_address
     start, end = find_vdso(pid)
