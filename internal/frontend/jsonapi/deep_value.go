@@ -18,7 +18,7 @@ const (
 	valueStartBytes = `[{"-0123456789tfn`
 )
 
-var literalSuffixes = map[byte]string{'t': "rue", 'f': "alse", 'n': "ull"}
+var literalsByFirstByte = map[byte]string{'t': "true", 'f': "false", 'n': "null"}
 
 // isDepthError compares the message, because the tokenizer does not export that error.
 func isDepthError(err error) bool {
@@ -106,7 +106,8 @@ func skipScalar(reader *bufio.Reader, first byte) (int64, error) {
 	if first == '"' {
 		return skipStringContent(reader)
 	}
-	if suffix, isLiteral := literalSuffixes[first]; isLiteral {
+	if literal, isLiteral := literalsByFirstByte[first]; isLiteral {
+		suffix := literal[1:]
 		if actual, err := reader.Peek(len(suffix)); err != nil {
 			return 0, err
 		} else if string(actual) != suffix {
