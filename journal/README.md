@@ -481,6 +481,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H146: an import over a slow link stores nothing](bug-H146-import-on-slow-link-stores-nothing.md)
 - [H147: the Python client abandons an upload that is making progress](bug-H147-python-abandons-progressing-upload.md)
 - [H150: a failure of the last upgraded node stopped all writes with a key](bug-H150-stale-report-stops-keyed-writes.md)
+- [H151: `chmod -R` makes a directory of 0.3.0 count as a copy (open)](bug-H151-chmod-before-upgrade.md)
 - [H159: under `dot`, one longer embedding makes a node without cells scan every record, and refuse searches under load](bug-H159-full-dot-node-scans-every-record.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
@@ -534,7 +535,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R51: without a metadata majority, `backup` took the metadata of an isolated endpoint](bug-R51-backup-takes-isolated-metadata.md)
 - [R52: `record_capacity` overstated the room of a node with many list fields](bug-R52-capacity-of-many-lists.md)
 - [R53: a flag that was false did not override the body](bug-R53-false-flag-ignored.md)
-- [R54: one long or misencoded value failed a whole batch (open in part)](bug-R54-one-value-fails-batch.md)
+- [R54: one long or misencoded value failed a whole batch](bug-R54-one-value-fails-batch.md)
 - [R55: a stopping node sent a `GOAWAY` that raised the last stream ID](bug-R55-goaway-after-final-goaway.md)
 - [R56: a join waited for a hung member that `--join` named by a host name](bug-R56-join-waits-for-a-members-host-name.md)
 - [R57: a change feed call without a cursor answered `CURSOR_EXPIRED`](bug-R57-first-cursor-expires-in-a-recovery.md)
@@ -559,6 +560,15 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R91: a rejected row makes import reject a valid row with the same id](bug-R91-rejected-row-displaces-valid-row.md)
 - [R92: over TLS, the Python client reports a refused write as an unknown outcome](bug-R92-python-misses-early-refusal-over-tls.md)
 - [R93: a Python client's first write fails after one slow attempt](bug-R93-python-first-write-ends-at-connect-timeout.md)
+- [R105: a node with a full disk deletes `retired-*` before its replicas are replaced (open)](bug-R105-retired-data-deleted-before-repair.md)
+- [R106: `restore` does not set a schedule that the metadata group did not confirm (open)](bug-R106-restore-refuses-unconfirmed-schedule.md)
+- [R107: `recover` refuses a survivor of 0.4.0 if the metadata has no majority (open)](bug-R107-recover-refuses-old-survivor.md)
+- [R108: after clocks step back, an expiry schedule stays suspended (open)](bug-R108-corrected-clocks-suspend-expiry.md)
+- [R109: one fast clock and one stopped node suspend a new schedule (open)](bug-R109-one-fast-clock-postpones-expiry.md)
+- [R110: concurrent `status` requests get `OVERLOADED` while a node is paused (open)](bug-R110-concurrent-status-is-refused.md)
+- [R111: a node with many replicas has less than the documented capacity (open)](bug-R111-many-replicas-lower-capacity.md)
+- [R112: searches that read thousands of candidates wait 3 s for memory (open)](bug-R112-tied-searches-wait-for-memory.md)
+- [R113: a repair whose destination is the last ready node starts late (open)](bug-R113-repair-waits-for-another-repair.md)
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)

@@ -23,6 +23,6 @@ if __name__ == "__main__":
         write_records(cluster, ["expired1", "expired2"], 3)
         is_deleted = wait_for_deletion(cluster, "expired1", PURGE_TIMEOUT)
         logs = "".join(path.read_text() for path in Path(cluster.directory).glob("*.log"))
-    has_bug = not is_deleted and "the clocks disagree" in logs
+    has_bug = not is_deleted and "scheduled expiry is suspended" in logs
     print(f"{'BUG' if has_bug else 'OK'}: an expired record is deleted within {PURGE_TIMEOUT} s: {is_deleted}")
     exit_with_verdict(has_bug)
