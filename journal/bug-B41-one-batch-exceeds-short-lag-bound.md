@@ -5,7 +5,15 @@
 **How it showed.** One idle node on two shared cores, with `l2`, 768 dimensions and `--lag-bound 200ms`, took one batch at a time of 300 embeddings with a common offset.
 A strong count covered a batch a median of 390 and 384 ms after its acknowledgment, and 430 and 386 ms with 1089ade7. With batches of 5, it took at most 44 ms.
 
-**Cause.** `Controller.Decide` lets a command overshoot the graph window by its whole size. A coordinator limits a command to 1 MiB, whatever the lag bound.
-So the smaller window of [B36](bug-B36-costly-embeddings-exceed-lag-bound.md) cannot hold a bound that is shorter than the inserts of one command.
+**Cause.** `Controller.Decide` lets a command overshoot the graph window by its whole size. A coordinator limited a command to 1 MiB, whatever the lag bound.
+So the smaller window of [B36](bug-B36-costly-embeddings-exceed-lag-bound.md) could not hold a bound that is shorter than the inserts of one command.
 
-**Test.** `test/knownbugs/scripts/b41_one_batch_exceeds_short_lag_bound.py`, which is expected to fail.
+**Fix.** Below a bound of 2 s, a coordinator limits the embeddings of a command in proportion to the bound: 102 KiB at 200 ms.
+The chunks keep the idempotency key and the ordinals of their request. The median lag fell from 365 to 38 ms, and the maximum from 564 to 57 ms.
+
+**Test.** `TestShortLagBoundDividesEmbeddingsAndKeepsTheirKeys`.
+
+**Cost.** In single runs on two shared cores with a bound of 200 ms, a lone batch of 300 took 0.5 to 0.9 s instead of at most 0.1 s, because its chunks wait for reports.
+With one shard, none of 2,400 puts was refused. With four shards, 111 got `OVERLOADED`.
+
+**Limits.** The commands of a restore are not divided.

@@ -21,4 +21,6 @@ The wait of [R71](bug-R71-cheap-work-is-refused.md) absorbs one more window, but
 
 **Test.** `test/knownbugs/scripts/r85_short_lag_bound_refuses_steady_load.py`, which is expected to fail.
 
-**Why it is open.** No fix was tried. Undoing that of B36 would restore a breach of the default lag bound.
+**Attempt.** Below a bound of 2 s, a node that took writes exchanged reports every twentieth of the bound instead of every 100 ms.
+In one pair of runs on a busy machine, the script had 49% of its puts refused instead of 60%, so that was undone. The report interval is thus not the whole cause.
+The pacing over `paceHorizon`, which does not follow the bound either, was not examined. Undoing the fix of B36 would restore a breach of the default lag bound.
