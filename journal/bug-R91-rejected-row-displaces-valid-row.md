@@ -14,3 +14,5 @@ Checkpoints are unchanged: they list the update's outcome as unknown.
 
 **Cost.** A copy of each row whose id repeats in its batch, not measured. If that batch was in flight at an interruption, `--resume` still lists all rows of the id as rejected, although the valid ones
 may be applied. Repeating them could undo another client's edit.
+
+**Remainder.** `r91_resume_rejects_valid_row.py` kills an import among 990 valid rows of one id. `--resume` rejects them all, and the record keeps the price of an early row.
