@@ -27,6 +27,14 @@ These were tried first:
 **Test.** `TestSearchKeepsRecallBetweenWideClusters` has 0.92 without the fix. The script that showed the bug reports 0.993. Of 142 combinations of distribution and query
 in the index, with up to 600,000 rows, 140 had at least 0.988, with and without cells. Two in which the clusters held a tenth of the rows had 0.972 and 0.975.
 
+**A model tester's verdict on the change to `TestNearAndDistantQueriesKeepRecall`.** The fix weakened that test. Its limits on recall stayed, but it had also required
+that under 10 of 100 near queries scan in an index without cells. With the fix, 18 (`cosine`) and 22 (`l2`) do. The test passed because it was changed to price a scan at
+10 ms, which gives 0 scans and does not count second traversals. The added scans are a real cost, but no fault: among 20,000 rows, a scan is estimated to cost less than
+a second traversal.
+
+The old limit cannot hold for all queries while the fix stands, because 15 and 17 of them lie at the edge of a cluster. The test now applies it, at the real price,
+to the other queries (3 and 5 scans). It also requires under 25 scans in all, and keeps the check at the raised price.
+
 **Cost.** It is high, because many ordinary queries lie at the edge of a cluster too, and more in a larger index. The table has the index's CPU ms per search in
 `BenchmarkClasses`, with clustered embeddings and `cosine`, in three alternating runs on 4 cores of a busy AMD EPYC. 20,000,000 rows were not measured.
 

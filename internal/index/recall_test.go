@@ -117,14 +117,42 @@ func TestNearAndDistantQueriesKeepRecall(t *testing.T) {
 			f.requireRecall(queries, planner.DefaultEf, 0.98)
 			f.requireRecall(queries, limitedEf, 0.95)
 		}
-		scanCount := 0
-		for _, query := range near {
-			if _, complete := f.searchGraph(query); !complete {
-				scanCount++
+		f.requireFewScans(near)
+	}
+}
+
+// isAtClusterEdge reports whether the first beam of query has so few edges that the planner must check it.
+func (f *recallFixture) isAtClusterEdge(query []float32) bool {
+	const maxSingleLinkCount = 6
+	searcher := f.index.graph.AcquireSearcher(query)
+	defer searcher.Release()
+	beam, _ := searcher.Search(nil, f.planSearch(query).plan.PlanFirstStep().BeamWidth, 0)
+	core := beam[:min(len(beam), planner.CoreLength)]
+	return searcher.CountSingleLinks(core, len(core)) > maxSingleLinkCount
+}
+
+// requireFewScans bounds the share of queries that measure every match if the index has no cells.
+func (f *recallFixture) requireFewScans(queries [][]float32) {
+	scanCount, interiorScanCount, largeIndexScanCount := 0, 0, 0
+	for _, query := range queries {
+		s := f.planSearch(query)
+		s.plan.HasCells = false
+		complete, err := s.searchApproximately(s.plan.PlanFirstStep())
+		require.NoError(f.t, err)
+		if !complete {
+			scanCount++
+			if !f.isAtClusterEdge(query) {
+				interiorScanCount++
 			}
 		}
-		require.Less(t, scanCount, queryCount/10, "near queries that the graph did not answer")
+		if _, complete := f.searchGraph(query); !complete {
+			largeIndexScanCount++
+		}
 	}
+	f.t.Logf("%d scans, %d inside a cluster, %d in a large index", scanCount, interiorScanCount, largeIndexScanCount)
+	require.Less(f.t, scanCount, len(queries)/4, "scans")
+	require.Less(f.t, interiorScanCount, len(queries)/10, "scans for queries inside a cluster")
+	require.Less(f.t, largeIndexScanCount, len(queries)/10, "scans at the costs of a large index")
 }
 
 func TestHighIntrinsicDimensionKeepsRecall(t *testing.T) {
