@@ -4,7 +4,8 @@
 
 **How it showed.** A 256 MiB node held 541,000 embeddings of 64 dimensions, 97% of its capacity, and so had no cells. One was 1.2 times as long as the others.
 On 4 cores with 128 clients, an answer took 21 ms of CPU time, and 30% of the searches got `OVERLOADED`. Before that fix, it took 4 ms, and under 1% did.
-[The script](../test/knownbugs/scripts/h159_full_dot_node_scans_every_record.py) shows it.
+[The script](../test/knownbugs/scripts/h159_full_dot_node_scans_every_record.py) shows it on a 192 MiB node, where that one write multiplies the CPU time per
+answer by 18 to 25. It does not judge by the share of refusals, which was only 6% in one run.
 
 **Cause.** The index knows the length of its longest embedding, but not where the long ones are. So it rejects the beam, and without cells only a scan remains.
 [W51](bug-W51-dot-search-misses-long-embeddings.md) had that cost from about 1.6 times the length.
