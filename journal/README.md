@@ -228,6 +228,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L100: creation times written during the check confirmed an expiry field](bug-L100-stale-check-time-confirms-creation-times.md)
 - [L101: one slow clock backdated a successful expiry check](bug-L101-one-slow-clock-backdates-expiry-check.md)
 - [L102: lost nodes that an older disk does not know make the survivor set its data aside (partly open)](bug-L102-unknown-lost-nodes-stop-survivor.md)
+- [L133: one slow clock backdates the checks of a confirmed expiry field (open)](bug-L133-slow-clock-backdates-later-checks.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
@@ -348,6 +349,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B49: after deletes on a full node, one create exceeds the lag bound](bug-B49-deletes-leave-no-spare-slots.md)
 - [B57: a compaction takes the last spare slots during a sweep](bug-B57-compaction-takes-the-spare-slots.md)
 - [B58: a recovering replica takes the spare slots without advancing the sweep](bug-B58-recovery-takes-the-spare-slots.md)
+- [B65: concurrent deeply nested payloads exceed the memory limit (open)](bug-B65-nested-payloads-exceed-memory-limit.md)
 - [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
 - [S2: an invalid tokens file made a revoked token valid again](bug-S2-deleted-token-valid-again.md)
 - [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)
@@ -569,6 +571,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R111: a node with many replicas has less than the documented capacity (open)](bug-R111-many-replicas-lower-capacity.md)
 - [R112: searches that read thousands of candidates wait 3 s for memory (open)](bug-R112-tied-searches-wait-for-memory.md)
 - [R113: a repair whose destination is the last ready node starts late (open)](bug-R113-repair-waits-for-another-repair.md)
+- [R126: setting a schedule again does not confirm its field (open)](bug-R126-repeated-set-confirms-no-field.md)
+- [R127: two nodes whose clocks differ by over 5 s confirm no expiry field (open)](bug-R127-two-nodes-with-skew-confirm-no-field.md)
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)

@@ -15,3 +15,14 @@ A first fix recorded the higher time instead. With one fast clock, that caused L
 Each now confirms its field while the clocks agree. `TestPurgesRunWhileClocksDisagree` covers the time before.
 
 **Cost.** If most values expire before a check with agreeing clocks, the schedule is suspended, and `status` says so.
+
+**Review of the changed tests.** A model tester who did not write the fix found both changes right, and the tests less strict in two places.
+Only those two tests fail on the fix, and both required a confirmation at the fast clock's time, which is the cause of L124 and H163. Four of the present tests fail without the fix.
+
+- `TestOneSlowClockConfirmsNoField` keeps its refusal, and now requires that `CheckedAt` is 0. Its added due time hides a suspension, which is [R109](bug-R109-one-fast-clock-postpones-expiry.md).
+  R109's script also holds what `TestConfirmationAtOneFastClockOnlyDelaysAPurge` required.
+- Two mutations failed the earlier tests, and now pass the package's tests. One compares `checkedAt` with `now` instead of `upperTime` in `checkDuePurge`, so that
+  one slow clock would backdate a confirmed field. Real nodes kept 100 of 100 records in that case. The other omits `confirmedAt` from the maximum in `saveResult`.
+- Two mutations of the fix pass too: a `maxClockSpreadSeconds` of 3,000, and a `purgeAbove` of 0 while the clocks disagree.
+
+The fix leaves [L133](bug-L133-slow-clock-backdates-later-checks.md).

@@ -1,0 +1,11 @@
+# L133: one slow clock backdates the checks of a confirmed expiry field (open)
+
+**Found by** a model tester of the fix of L101. It predates that fix.
+
+**How it showed.** A field was confirmed with correct clocks. One clock then fell 15 s behind, another node stopped, and a check passed. Then 99 records were loaded,
+whose values were 8 s before that check. They were deleted. With correct clocks, they are kept and suspend the schedule (PURGE-13). All of them had expired.
+
+**Cause.** `saveResult` stores the lower majority time for every check after the first, however much the clocks disagree. Only values after the last check with correct clocks are affected.
+A first check does the same within `maxClockSpreadSeconds`: with a clock 4 s behind, values from 1 s before it were deleted.
+
+**Test.** `l133_slow_clock_backdates_later_checks.py`, which is expected to fail.
