@@ -32,3 +32,12 @@ between 0eefa7a and bcdd1e17. None of those changes weakens a limit, a timing, a
 
 1089ade7 replaced a wrong test with one as strict. 2,400,000 keys fit in a build without cgo, so the script lacked its trigger. The limit and the verdict are unchanged,
 and the 600,000 further records replace as many overwrites. On that build, the script showed R44 and its control passed, in one run each.
+
+## TestOneFastClockDoesNotSuspendAConfirmedField
+
+A model tester who did not write e4682636 read its change to this test. Some change was necessary: the former case required a purge on readings that a slow clock gives too, where it loses data.
+But the tests are less strict for a confirmation at a fast clock. The edited test no longer has one, and `TestConfirmationAtOneFastClockOnlyDelaysAPurge` accepts a delay, which is a documented cost.
+It keeps the assertions of no suspension and of the final values, once the third node reports.
+
+Its name claims too much. It never loads values from before the confirmation, and with those, real nodes show
+[L124](bug-L124-one-fast-clock-backdates-expiry-check.md) and [H163](bug-H163-fast-check-time-prolongs-suspension.md). The former test did not load them either.
