@@ -228,6 +228,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [L100: creation times written during the check confirmed an expiry field](bug-L100-stale-check-time-confirms-creation-times.md)
 - [L101: one slow clock backdated a successful expiry check](bug-L101-one-slow-clock-backdates-expiry-check.md)
 - [L102: lost nodes that an older disk does not know make the survivor set its data aside (partly open)](bug-L102-unknown-lost-nodes-stop-survivor.md)
+- [L124: one fast clock backdated a successful expiry check](bug-L124-one-fast-clock-backdates-expiry-check.md)
+- [L130: `import --resume` repeats a row that was written separately, and undoes an edit](bug-L130-resume-repeats-split-row.md)
 - [L133: one slow clock backdates the checks of a confirmed expiry field (open)](bug-L133-slow-clock-backdates-later-checks.md)
 - [W1: a count included an id twice](bug-W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
@@ -307,6 +309,10 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [W99: the byte order mark of an appended CSV part became part of an id](bug-W99-byte-order-mark-becomes-part-of-id.md)
 - [W100: import stores a pandas period or duration as a number without its unit](bug-W100-pandas-period-becomes-ordinal.md)
 - [W101: UTF-16 rows in a UTF-8 CSV file were stored with NUL bytes](bug-W101-appended-utf16-rows-are-stored.md)
+- [W117: a node without cells misses small clusters that were written before a large one](bug-W117-full-node-misses-early-small-clusters.md)
+- [W118: a node with cells misses small clusters that were written before a large one](bug-W118-cells-miss-early-small-clusters.md)
+- [W121: a partition of `timedelta` objects is stored without its unit](bug-W121-duration-partition-loses-unit.md)
+- [W122: the second of two byte order marks becomes part of an id](bug-W122-second-byte-order-mark-stays-in-id.md)
 - [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
 - [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
 - [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)
@@ -485,6 +491,10 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H150: a failure of the last upgraded node stopped all writes with a key](bug-H150-stale-report-stops-keyed-writes.md)
 - [H151: `chmod -R` makes a directory of 0.3.0 count as a copy (open)](bug-H151-chmod-before-upgrade.md)
 - [H159: under `dot`, one longer embedding makes a node without cells scan every record, and refuse searches under load](bug-H159-full-dot-node-scans-every-record.md)
+- [H163: a check at one fast clock prolonged a later suspension](bug-H163-fast-check-time-prolongs-suspension.md)
+- [H164: a disk that was repaired twice separately fences the healthy majority (open)](bug-H164-repaired-fork-fences-majority.md)
+- [H167: `verify` fails at a healthy node if the first voter has broken links (open)](bug-H167-verify-depends-on-first-voter-links.md)
+- [H175: a slow link to one endpoint fails a write of the Python client](bug-H175-python-stays-on-slow-endpoint.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
@@ -571,7 +581,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R111: a node with many replicas has less than the documented capacity (open)](bug-R111-many-replicas-lower-capacity.md)
 - [R112: searches that read thousands of candidates wait 3 s for memory (open)](bug-R112-tied-searches-wait-for-memory.md)
 - [R113: a repair whose destination is the last ready node starts late (open)](bug-R113-repair-waits-for-another-repair.md)
-- [R126: setting a schedule again does not confirm its field (open)](bug-R126-repeated-set-confirms-no-field.md)
+- [R116: a batch that frees its own room waits for new reports (open)](bug-R116-replacements-wait-for-reports.md)
+- [R126: setting a schedule again did not confirm its field](bug-R126-repeated-set-confirms-no-field.md)
 - [R127: two nodes whose clocks differ by over 5 s confirm no expiry field (open)](bug-R127-two-nodes-with-skew-confirm-no-field.md)
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
@@ -616,6 +627,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [T9: release 0.4.0 passed the seeded test of workload changes](bug-T9-lag-test-passes-old-release.md)
 - [T10: a create is refused although `status` reports room](bug-T10-create-refused-below-capacity.md)
 - [T12: a test filled an index before a dropped one had freed its memory](bug-T12-test-races-with-index-drop.md)
+- [T13: the import crash fixture raced with its third batch](bug-T13-crash-fixture-races-with-third-batch.md)
 - [Lead: an empty or null feed cursor silently started at the present](bug-lead-empty-feed-cursor.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](bug-lead-slow-commit.md)

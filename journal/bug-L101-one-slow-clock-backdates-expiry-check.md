@@ -25,4 +25,6 @@ Only those two tests fail on the fix, and both required a confirmation at the fa
   one slow clock would backdate a confirmed field. Real nodes kept 100 of 100 records in that case. The other omits `confirmedAt` from the maximum in `saveResult`.
 - Two mutations of the fix pass too: a `maxClockSpreadSeconds` of 3,000, and a `purgeAbove` of 0 while the clocks disagree.
 
+`TestOneSlowClockDoesNotBackdateAConfirmedField` was added afterward, and fails on the first mutation.
+
 The fix leaves [L133](bug-L133-slow-clock-backdates-later-checks.md).

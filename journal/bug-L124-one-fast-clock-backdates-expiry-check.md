@@ -1,4 +1,4 @@
-# L124: one fast clock backdates a successful expiry check
+# L124: one fast clock backdated a successful expiry check
 
 **Found by** a model tester of the fix of [L101](bug-L101-one-slow-clock-backdates-expiry-check.md), which introduced it.
 
@@ -6,3 +6,7 @@
 Then 99 records were loaded, whose values were 12 hours before that check. The next purge deleted them. With correct clocks, or on commit a4f33246, they are kept.
 
 **Cause.** `CheckedAt` records the fast time. `checkDuePurge` takes that for a backward step of the clocks, and uses the previous due time instead, which is up to one interval before the check.
+
+**Fix.** No field is confirmed while the clocks disagree. [L101](bug-L101-one-slow-clock-backdates-expiry-check.md) has the cost.
+
+**Test.** `TestOneFastClockDoesNotPostdateTheCheck`.

@@ -8,4 +8,7 @@ whose values were 8 s before that check. They were deleted. With correct clocks,
 **Cause.** `saveResult` stores the lower majority time for every check after the first, however much the clocks disagree. Only values after the last check with correct clocks are affected.
 A first check does the same within `maxClockSpreadSeconds`: with a clock 4 s behind, values from 1 s before it were deleted.
 
+**Why it is open.** An attempt stored the higher time. The script then kept all records, but one fast clock suspended a confirmed schedule, against PURGE-14:
+`TestOneFastClockDoesNotSuspendAConfirmedField` failed. Both faults give the same two readings.
+
 **Test.** `l133_slow_clock_backdates_later_checks.py`, which is expected to fail.

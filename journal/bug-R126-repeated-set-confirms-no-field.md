@@ -1,4 +1,4 @@
-# R126: setting a schedule again does not confirm its field (open)
+# R126: setting a schedule again did not confirm its field
 
 **Found by** a model tester of the fix of L101, which introduced it.
 
@@ -7,4 +7,8 @@ The call succeeded. Two of three records then expired, and the first due time su
 
 **Cause.** `checkNewField` skips the check for the field of a schedule that is not suspended, even if `CheckedAt` is 0. No response shows that a field is unconfirmed.
 
-**Test.** `r126_repeated_set_confirms_no_field.py`, which is expected to fail.
+**Fix.** Such a call checks an unconfirmed field. It keeps a confirmation, and leaves a refusal to the next due time, as before.
+
+**Test.** `TestSettingAScheduleAgainConfirmsItsField`.
+
+**Cost.** That call takes two counts, which were not timed.

@@ -7,4 +7,6 @@ and the schedule was suspended (PURGE-14). The warning advises another field, an
 
 **Cause.** With two nodes, the two majority times are the two clocks, so every check exceeds `maxClockSpreadSeconds`.
 
+**Why it is open.** Two clocks cannot show which is wrong. Recording the lower time was L101, and recording the higher one L124, both of which delete records.
+
 **Test.** `r127_two_nodes_with_skew_confirm_no_field.py`, which is expected to fail.

@@ -60,6 +60,24 @@ The same commands, after the fixes of B36, B38 and W50, and before those of W51 
 
 With the purge and the kill of the next section, all six runs counted, without a violation or a refusal. The highest RSS was 370 and 373 MiB, and the highest lag 40 and 54 ms.
 
+## Throughput and faults, at 4a91fa3d
+
+The same commands, after the fixes of W81 and W82. The host withheld 45, 14 and 42 CPU seconds from the runs of 0.4.0, and 4, 4 and 24 from the others. No run had a violation.
+
+| load | 0.4.0 | 4a91fa3d |
+|---|---|---|
+| Loading 500,000 records of 64 dimensions | 56, 71, 69 | 54, 56, 50 |
+| Then `churn` | 99, 118, 124 | 108, 114, 101 |
+| Loading 100,000 records of 768 dimensions | 29, 30, 31 | 16, 17, 16 |
+| Then `churn` | 53, 59, 59 | 48, 45, 43 |
+| CPU µs per search of the mix, 1,000,000 x 64 | 779, 704, 937 | 1,168, 1,070, 1,253 |
+| The same, unfiltered | 626, 594, 770 | 1,074, 1,010, 1,112 |
+| CPU µs per search of the mix, 200,000 x 768 | 1,027, 974, 1,142 | 1,208, 1,183, 1,353 |
+| Lowest recall of a class, 1,000,000 x 64 | 0.984, 0.989, 0.988 | 0.9965, 0.9975, 0.9975 |
+
+With the purge and the kill of the next section, all six runs of 1,000,000 x 64 counted, without a refusal. The highest RSS was 371 and 373 MiB, and the highest lag 72 and 70 ms.
+With 200,000 x 768, one run of 0.4.0 refused 0.255% of its writes, and did not count. One of 4a91fa3d refused 0.038%, and all three counted. The highest lag was 404 and 470 ms.
+
 ## Faults, at ba69494e
 
 `lagbound bench --nodes 3 --mix churn --duration 30s --purge-fraction 0.08 --purge-start 5s --kill n2@15s`, with 1,000,000 records.

@@ -150,8 +150,13 @@ func (m *Manager) checkNewField(
 	cutoff := upperTime.Unix()
 	if previous := &state.Expiry; name == previous.Field {
 		cutoff = computeCutoff(previous, upperTime)
-		if previous.SuspensionReason == "" && (cutoff == upperTime.Unix() || !needsConfirmation(previous)) {
+		if previous.SuspensionReason == "" && !needsConfirmation(previous) {
 			return expiryCheck{}, nil
+		}
+		if previous.SuspensionReason == "" && cutoff == upperTime.Unix() {
+			// This may confirm the field. After a refusal or an error, the next due time repeats it.
+			check, _ := m.checkUnconfirmedField(ctx, m.countByFilter, field, cutoff)
+			return expiryCheck{confirmedAt: check.confirmedAt}, nil
 		}
 	}
 	if err := m.waitForIndex(ctx, field); err != nil {

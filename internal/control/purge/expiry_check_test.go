@@ -167,6 +167,42 @@ func TestOneFastClockDoesNotPostdateTheCheck(t *testing.T) {
 	require.Equal(t, []int64{2 * start, start + 3600, start + 3600}, c.values)
 }
 
+func TestSettingAScheduleAgainConfirmsItsField(t *testing.T) {
+	const start, interval = 1_800_000_000, 100
+	schedule := cluster.Expiry{Field: "price", IntervalSeconds: interval}
+	manager, c := newClockCluster(start, start+6, start)
+	delete(c.reports, 3)
+	c.values = []int64{start + 60}
+	stored, err := manager.SetExpiry(t.Context(), schedule)
+	require.NoError(t, err)
+	require.Zero(t, stored.CheckedAt)
+
+	c.reports[3] = c.reports[1]
+	_, err = manager.SetExpiry(t.Context(), schedule)
+	require.NoError(t, err)
+	c.runExpiryAt(t, manager, start+interval)
+	require.Empty(t, c.values)
+}
+
+func TestOneSlowClockDoesNotBackdateAConfirmedField(t *testing.T) {
+	const start = 1_800_000_000
+	manager, c := newClockCluster(start, start, start)
+	c.values = []int64{2 * start}
+	_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: 200})
+	require.NoError(t, err)
+	delete(c.reports, 3)
+	c.reports[2].UnixSeconds -= 1000
+	_, err = manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: 100})
+	require.NoError(t, err)
+
+	c.values = append(c.values, start-950, start-950)
+	c.reports[2].UnixSeconds += 100
+	require.NoError(t, manager.startDueExpiry(t.Context()))
+	c.finishPurge(t)
+	require.Len(t, c.values, 3)
+	require.NotEmpty(t, c.state.Expiry.SuspensionReason)
+}
+
 func TestPurgesRunWhileClocksDisagree(t *testing.T) {
 	const start, interval = 1_800_000_000, 100
 	for _, skew := range []int64{maxClockSpreadSeconds, secondsPerDay} {
