@@ -14,6 +14,6 @@ The chunks keep the idempotency key and the ordinals of their request. The media
 **Test.** `TestShortLagBoundDividesEmbeddingsAndKeepsTheirKeys`.
 
 **Cost.** In single runs on two shared cores with a bound of 200 ms, a lone batch of 300 took 0.5 to 0.9 s instead of at most 0.1 s, because its chunks wait for reports.
-With one shard, none of 2,400 puts was refused. With four shards, 111 got `OVERLOADED`.
+With one shard, none of 2,400 puts was refused. With four shards, 111 got `OVERLOADED`, against 81 before.
 
 **Limits.** The commands of a restore are not divided.
