@@ -47,7 +47,8 @@ type Config struct {
 	// this client. 0 applies no separate limit.
 	ConnectTimeout time.Duration
 	// DisableRetries sends each request once, without retries or hedging. Load
-	// generators and history checkers use it to observe every failure.
+	// generators and history checkers use it to observe every failure. A write that a
+	// node refuses only to report its clock has no effect, and is still sent again.
 	DisableRetries bool
 	// HedgeReads keeps the hedging of reads on despite DisableRetries.
 	HedgeReads bool

@@ -1,6 +1,6 @@
 # B57: a compaction takes the last spare slots during a sweep
 
-**Found by** the fixer of [B49](bug-B49-deletes-leave-no-spare-slots.md), by reading the code.
+**Found by** the model fixer of [B49](bug-B49-deletes-leave-no-spare-slots.md), by reading the code.
 
 **How it showed.** In a unit test, churn grew a full index's graph to its limit, and three quarters of the rows were deleted. `Compact` then left no spare slot,
 so the next insert would wait for the sweep. Three runs on a real node, which deleted 50% or 80% of 1,500,000 records after churn, did not show it: creates lagged by at most 0.34 s.

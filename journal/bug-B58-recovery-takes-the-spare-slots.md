@@ -1,6 +1,6 @@
 # B58: a recovering replica takes the spare slots without advancing the sweep
 
-**Found by** the fixer of [B38](bug-B38-creates-after-a-purge.md), who recorded it as a limit of that fix.
+**Found by** the model fixer of [B38](bug-B38-creates-after-a-purge.md), who recorded it as a limit of that fix.
 
 **How it showed.** In a unit test, the inserts of a reconciliation after a purge did not lengthen the sweep's next slice. Once they have used the spare slots,
 the node's serving replicas would wait for the rest of the sweep. It was not tried on a real cluster.

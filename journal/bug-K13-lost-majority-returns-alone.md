@@ -8,7 +8,7 @@ When n0 returns, they set their data aside, and the record is absent. It remains
 **Cause.** `recover` runs without the lost nodes, so nothing on their disks records it.
 
 **No fix is possible.** n1 and n2 have the same disks, and receive the same messages, as in a run in which all three nodes stopped, nobody ran
-`recover`, and n0 stays down. The brief requires them to accept writes in that run. Keeping their history at n0's return would discard the writes that n0 has acknowledged instead.
+`recover`, and n0 stays down. The fault model requires them to accept writes in that run. Keeping their history at n0's return would discard the writes that n0 has acknowledged instead.
 
 **Test.** `test/knownbugs/scripts/k13_lost_majority_returns_alone.py`, as an expected failure. It showed the loss in three of three runs, and its control in none of two.
 

@@ -7,7 +7,7 @@
 
 **Cause.** Admission ignores a slow machine outside the fastest majority.
 
-**Why both promises cannot hold.** The brief asks for every change in all of a shard's indexes within 5 s while a majority is healthy, and "without slowing writes".
+**Why both promises cannot hold.** The design goal is to have every change in all of a shard's indexes within 5 s while a majority is healthy, and "without slowing writes".
 If writes arrive at rate `w` and a replica receives at `c < w`, a write at time `t` reaches it `t(w/c - 1)` later. The bound therefore requires refusing the share `1 - c/w`.
 As `c` approaches 0, as it does for a paused node, a minority would block writes, which the design forbids.
 

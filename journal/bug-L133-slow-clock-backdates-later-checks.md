@@ -3,12 +3,12 @@
 **Found by** a model tester of the fix of L101. It predates that fix.
 
 **How it showed.** A field was confirmed with correct clocks. One clock then fell 15 s behind, another node stopped, and a check passed. Then 99 records were loaded,
-whose values were 8 s before that check. They were deleted. With correct clocks, they are kept and suspend the schedule (PURGE-13). All of them had expired.
+whose values were 8 s before that check. They were deleted. With correct clocks, they are kept and suspend the schedule. All of them had expired.
 
 **Cause.** `saveResult` stores the lower majority time for every check after the first, however much the clocks disagree. Only values after the last check with correct clocks are affected.
 A first check does the same within `maxClockSpreadSeconds`: with a clock 4 s behind, values from 1 s before it were deleted.
 
-**Why it is open.** An attempt stored the higher time. The script then kept all records, but one fast clock suspended a confirmed schedule, against PURGE-14:
+**Why it is open.** An attempt stored the higher time. The script then kept all records, but one fast clock suspended a confirmed schedule:
 `TestOneFastClockDoesNotSuspendAConfirmedField` failed. Both faults give the same two readings.
 
 **Test.** `l133_slow_clock_backdates_later_checks.py`, which is expected to fail.

@@ -2,7 +2,7 @@
 
 **Found by** a model reviewer of the documents.
 
-**What it narrows.** FAULT-10: retired data is deleted only after its replicas are replaced. A node with 1 MiB free had deleted its retired store while it had 0 of 200 records.
+**What it narrows.** Retired data is deleted only after its replicas are replaced. A node with 1 MiB free had deleted its retired store while it had 0 of 200 records.
 
 **What it prevents.** [H9](bug-H9-retired-data-blocks-repair.md): such a node was never repaired.
 

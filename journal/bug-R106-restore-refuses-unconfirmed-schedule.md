@@ -2,7 +2,7 @@
 
 **Found by** a model reviewer of the documents.
 
-**What it narrows.** BACKUP-11: the backup's schedule is set. After a backup with three of five nodes down, `restore` refused, and asked for `--no-expiry`.
+**What it narrows.** The backup's schedule is set. After a backup with three of five nodes down, `restore` refused, and asked for `--no-expiry`.
 
 **What it prevents.** [H39](bug-H39-backup-needs-metadata-majority.md), in which no backup was possible then, and the deletion of records by a schedule that had been cleared.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model reviewer of the documents.
 
-**What it narrows.** OPS-12 and OPS-15, which list only 0.3.0 as a reason to refuse. With three of five nodes lost, `recover` asked for the upgrade of a survivor.
+**What it narrows.** The manual of 0.4.0 listed only 0.3.0 as a reason to refuse. With three of five nodes lost, `recover` asked for the upgrade of a survivor.
 
 **What it prevents.** [W5](bug-W5-recover-reuses-field-id.md): the values of a lost field appeared in the next new field.
 

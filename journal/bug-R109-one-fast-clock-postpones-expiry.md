@@ -2,7 +2,7 @@
 
 **Found by** a model fixer, as the cost of a fix.
 
-**What it narrows.** PURGE-14: after a successful check, records that expire suspend nothing. A field passed its first check under both faults. Two of three records then expired, and the schedule was suspended.
+**What it narrows.** After a successful check, records that expire suspend nothing. A field passed its first check under both faults. Two of three records then expired, and the schedule was suspended.
 
 **What it prevents.** [L101](bug-L101-one-slow-clock-backdates-expiry-check.md): values from before the check seemed to have expired after it, and their records were deleted.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model fixer, as the cost of a fix.
 
-**What it narrows.** OPS-17 and MEM-11: `status` works in an incident, and a request waits up to 200 ms for memory. With 128 shards on 128 MiB nodes, 22 of 150 requests were refused after their wait of 2 s.
+**What it narrows.** `status` works in an incident, and a request waits up to 200 ms for memory. With 128 shards on 128 MiB nodes, 22 of 150 requests were refused after their wait of 2 s.
 
 **What it prevents.** [R62](bug-R62-concurrent-status-memory.md): such requests took a node above its memory limit.
 

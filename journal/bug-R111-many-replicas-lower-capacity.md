@@ -2,7 +2,7 @@
 
 **Found by** a model reviewer of the documents.
 
-**What it narrows.** MEM-5: 1,510,000 records at 512 MiB and 64 dimensions. A node reported 1,492,934 with 512 replicas, and 1,515,902 with 256.
+**What it narrows.** A node holds 1,510,000 records at 512 MiB and 64 dimensions. A node reported 1,492,934 with 512 replicas, and 1,515,902 with 256.
 
 **What it prevents.** [B33](bug-B33-many-replicas-on-a-full-node.md): a full node exceeded its memory limit.
 

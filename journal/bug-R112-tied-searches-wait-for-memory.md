@@ -2,7 +2,7 @@
 
 **Found by** a model reviewer of the documents.
 
-**What it narrows.** MEM-11 and MEM-12: a request waits up to 200 ms, and a scan up to 500 ms. Among 64,000 copies of one embedding, 26 of 48 searches got `OVERLOADED` after more than 2.5 s.
+**What it narrows.** A request waits up to 200 ms, and a scan up to 500 ms. Among 64,000 copies of one embedding, 26 of 48 searches got `OVERLOADED` after more than 2.5 s.
 
 **What it prevents.** [H64](bug-H64-tied-searches-refuse-each-other.md) and [H76](bug-H76-retried-searches-never-queue.md): such searches refused each other until their timeouts.
 

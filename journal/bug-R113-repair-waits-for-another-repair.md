@@ -2,7 +2,7 @@
 
 **Found by** a model reviewer of the documents.
 
-**What it narrows.** OPS-5: replicas are re-created after `--replace-after`. With one of four nodes lost and slow links, one of three repairs had not started 10 s after the first.
+**What it narrows.** Replicas are re-created after `--replace-after`. With one of four nodes lost and slow links, one of three repairs had not started 10 s after the first.
 It waits for up to 15 minutes, the limit from the fix of [H105](bug-H105-repair-waits-for-full-disk.md).
 
 **What it prevents.** [H88](bug-H88-repair-makes-every-node-unready.md): no node was ready, so a load balancer had no target.

@@ -3,7 +3,7 @@
 **Found by** a model tester of the fix of L101, which introduced it.
 
 **How it showed.** A schedule was set under the faults of [R109](bug-R109-one-fast-clock-postpones-expiry.md). Both ended, and it was set again while all nodes ran and all values were future times.
-The call succeeded. Two of three records then expired, and the first due time suspended the schedule (PURGE-14). Clearing the schedule before the second call avoids it.
+The call succeeded. Two of three records then expired, and the first due time suspended the schedule. Clearing the schedule before the second call avoids it.
 
 **Cause.** `checkNewField` skips the check for the field of a schedule that is not suspended, even if `CheckedAt` is 0. No response shows that a field is unconfirmed.
 

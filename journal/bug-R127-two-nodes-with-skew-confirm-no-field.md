@@ -3,7 +3,7 @@
 **Found by** a model tester of the fix of L101, which introduced it.
 
 **How it showed.** Both nodes of a cluster ran, and one clock was 7 s fast. A field passed its checks for 3 s, and `status` had no warning. Two of three records then expired,
-and the schedule was suspended (PURGE-14). The warning advises another field, and does not name the clocks. Unlike in [R109](bug-R109-one-fast-clock-postpones-expiry.md), no node was down.
+and the schedule was suspended. The warning advises another field, and does not name the clocks. Unlike in [R109](bug-R109-one-fast-clock-postpones-expiry.md), no node was down.
 
 **Cause.** With two nodes, the two majority times are the two clocks, so every check exceeds `maxClockSpreadSeconds`.
 

@@ -1,6 +1,6 @@
 # R52: `record_capacity` overstated the room of a node with many list fields
 
-**Found by** a developer, from a lead of a model tester of the core.
+**Found by** a model developer, from a lead of a model tester of the core.
 
 **How it showed.** A 128 MiB node with 60 list fields reported room for 2,604 records when it held 400, and for 1,633 at 800. It refused creates at 1,013.
 

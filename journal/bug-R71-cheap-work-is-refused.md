@@ -4,7 +4,7 @@
 
 **How it showed.** After 500 records with new keywords, four closed-loop clients put batches of 30 records with the same 64 keywords of 250 bytes.
 47% and 51% of the operations got `OVERLOADED`. A lone batch of 990 embeddings of 4,096 dimensions on a new cluster had 864 refused.
-An open-loop load at about the closed-loop rate had at most 1% refused, so the lead overstated the loss of capacity.
+An open-loop load at about the closed-loop rate had at most 1% refused, so the first report overstated the loss of capacity.
 
 **Cause.** A work window is sized for the costliest work of its kind, and is released only by a report. Cheaper work filled it between two reports,
 and the leader refused the next command at once, and with it the rest of its request.

@@ -41,3 +41,4 @@ It keeps the assertions of no suspension and of the final values, once the third
 
 Its name claims too much. It never loads values from before the confirmation, and with those, real nodes show
 [L124](bug-L124-one-fast-clock-backdates-expiry-check.md) and [H163](bug-H163-fast-check-time-prolongs-suspension.md). The former test did not load them either.
+ad7022fd fixed both bugs and removed that test. [L101](bug-L101-one-slow-clock-backdates-expiry-check.md) reviews that change.
