@@ -8,3 +8,9 @@ R91's fix introduced this: commit a4f33246 applies neither row in the first run.
 
 **Cause.** `writeBatch` writes the rows under keys of their own, but the checkpoint lists only the combined update, as unknown. The fix assumes that a resumed run rejects that update again.
 If the edit has made it valid, it is sent under the batch's key, which has no saved result for that id.
+
+**Fix.** R91's fix is undone, because a lost edit is worse than a reported rejection. The rows of one id in a batch are again applied or rejected together.
+
+**Test.** `TestResumeRepeatsNoRowOfRejectedUpdate`, which fails with R91's fix.
+
+**Cost.** R91 is open again.

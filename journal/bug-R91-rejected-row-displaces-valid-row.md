@@ -7,12 +7,8 @@ With 1,000 rows between them, it imported the first.
 
 **Cause.** `readBatch` combines the rows of one id before the stored record is known, and `collectRejections` gives the one outcome to all of them.
 
-**Fix.** If a combined update is rejected and certainly not applied, its rows are written one after another, under keys of their own. That also covers a merged payload above the size limit.
-Checkpoints are unchanged: they list the update's outcome as unknown.
+**Attempt, undone.** Commit 5790d3e2 wrote the rows of a rejected update one after another, under keys of their own. That fixed an uninterrupted import, but the checkpoint still had one outcome
+for all rows. After an interruption, `--resume` rejected 990 valid rows of which some were applied. It also repeated a row over another client's edit, in 3 of 3 runs (L130), which is worse than this bug.
+A fix needs a checkpoint format with an outcome for each row.
 
-**Test.** `TestImportAppliesValidRowsBesideRejectedRowWithSameID`, which fails without the fix, and `TestUpdateWithUnknownOutcomeIsNotSplit`.
-
-**Cost.** A copy of each row whose id repeats in its batch, not measured. If that batch was in flight at an interruption, `--resume` still lists all rows of the id as rejected, although the valid ones
-may be applied. Repeating them could undo another client's edit.
-
-**Remainder.** `r91_resume_rejects_valid_row.py` kills an import among 990 valid rows of one id. `--resume` rejects them all, and the record keeps the price of an early row.
+**Test.** The bug is open, and `r91_rejected_row_displaces_valid_row.py` shows it. Import lists each row that it rejects, and exits with 1.

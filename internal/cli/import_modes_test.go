@@ -91,19 +91,6 @@ func TestImportModes(t *testing.T) {
 	}
 }
 
-func TestImportAppliesValidRowsBesideRejectedRowWithSameID(t *testing.T) {
-	startDev(t, "--nodes", "1", "--dimensions", "2")
-	text := strings.Repeat("x", 40<<10)
-	for _, payload := range []string{`"text"`, `{"body":"` + text + `"}`} {
-		requireSuccess(t, `put a {"payload":`+payload+"}")
-		input := "id,price,seller,title\na,5,s,\na,6,t," + text + "\na,7,,\n"
-		result := runCommand(input, "import", "-", "--format", "csv", "--payload-columns", "title")
-		require.Contains(t, result.stdout, "Imported rows: 2. Rejected rows: 1.")
-		require.Contains(t, result.stderr, "line 3: ")
-		requireExport(t, `"fields":{"price":7,"seller":"s"},"payload":`+payload)
-	}
-}
-
 func TestUpsertAndUpdateKeepOtherParts(t *testing.T) {
 	startDev(t, "--nodes", "1", "--dimensions", "2")
 	resetRecords(t)

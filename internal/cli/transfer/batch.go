@@ -128,10 +128,16 @@ func (r *batchReader) readBatch() *batch {
 		if row.Err != nil {
 			result.rejections = append(result.rejections, Rejection{row.Position, apierror.From(row.Err, apierror.InvalidArgument).Message})
 		} else if earlier := updatesByID[row.Operation.Id]; earlier != nil {
-			earlier.addRow(row.Operation, row.Position, r.input.mergesPayload)
+			earlier.operation = combineOperations(earlier.operation, row.Operation, r.input.mergesPayload)
+			earlier.positions = append(earlier.positions, row.Position)
 		} else {
-			added := newUpdate(row.Operation, row.Position, r.input.mergesPayload)
+			added := &update{operation: row.Operation, positions: []int64{row.Position}, outcome: outcomeNotApplied}
 			updatesByID[row.Operation.Id], result.updates = added, append(result.updates, added)
+		}
+	}
+	if r.input.mergesPayload {
+		for _, combined := range result.updates {
+			combined.payloadMembers = combined.operation.Payload
 		}
 	}
 	r.rowCount += result.rowCount

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -47,30 +45,6 @@ type update struct {
 	// isKeyIndexUnknown says that an earlier run may have applied a merge under a later key. A repeat of a failed
 	// merge would apply it again, so the update has a new, impossible if_version until it reaches an unused key.
 	isKeyIndexUnknown bool
-	// rows has an update for each row, if there are several whose outcomes could differ.
-	rows []*update
-	// isSplit says that rows were written instead, because this update was rejected.
-	isSplit bool
-}
-
-func newUpdate(operation *lagboundv1.Operation, position int64, mergesPayload bool) *update {
-	result := &update{operation: operation, positions: []int64{position}, outcome: outcomeNotApplied}
-	if mergesPayload {
-		result.payloadMembers = operation.Payload
-	}
-	return result
-}
-
-// addRow combines u with a later row.
-func (u *update) addRow(operation *lagboundv1.Operation, position int64, mergesPayload bool) {
-	if u.rows == nil {
-		u.rows = []*update{newUpdate(proto.CloneOf(u.operation), u.positions[0], mergesPayload)}
-	}
-	u.rows = append(u.rows, newUpdate(proto.CloneOf(operation), position, mergesPayload))
-	u.operation, u.positions = combineOperations(u.operation, operation, mergesPayload), append(u.positions, position)
-	if mergesPayload {
-		u.payloadMembers = u.operation.Payload
-	}
 }
 
 func (u *update) isRejected() bool { return u.rejectionCause != "" }
@@ -98,29 +72,10 @@ type batchWriter struct {
 	isStopping atomic.Bool
 }
 
-// writeBatch writes the updates of b, and then the rows of each rejected one in order, because some may be valid.
+// writeBatch repeats the write while the cluster makes progress or is merely overloaded, and for w.timeout after that.
+// Each call to Write already backs off as the cluster requests.
 func (w *batchWriter) writeBatch(ctx context.Context, b *batch, idempotencyKey string) error {
-	err := w.writeUpdates(ctx, slices.Clone(b.updates), idempotencyKey, b.sentAt)
-	for rowIndex := 0; err == nil; rowIndex++ {
-		var rows []*update
-		for _, combined := range b.updates {
-			// An update that may be applied is not split, so a resumed run repeats none of its rows.
-			if rowIndex < len(combined.rows) && (combined.isSplit || combined.outcome == outcomeNotApplied) {
-				combined.isSplit, combined.outcome = true, outcomeUnknown
-				rows = append(rows, combined.rows[rowIndex])
-			}
-		}
-		if len(rows) == 0 {
-			break
-		}
-		err = w.writeUpdates(ctx, rows, fmt.Sprint(idempotencyKey, "/row", rowIndex), readWallClock())
-	}
-	return err
-}
-
-// writeUpdates repeats the write while the cluster makes progress or is merely overloaded, and for w.timeout after that.
-// Each call to Write already backs off as the cluster requests. It modifies the slice pending.
-func (w *batchWriter) writeUpdates(ctx context.Context, pending []*update, idempotencyKey string, sentAt time.Time) error {
+	pending, sentAt := slices.Clone(b.updates), b.sentAt
 	for progressTime := time.Now(); ; {
 		if pending = slices.DeleteFunc(pending, (*update).isFinished); len(pending) == 0 {
 			return nil
@@ -207,9 +162,7 @@ func (u *update) recordResult(result *lagboundv1.OperationResult) error {
 	case strings.HasPrefix(message, record.UpgradeRequiredMessage):
 		return fmt.Errorf("%w; finish the upgrade, or use --mode replace if the rows are whole records",
 			client.GetResultError(result))
-	case code == client.NotFound:
-		u.rejectionCause, u.rows = message, nil
-	case code == client.InvalidArgument:
+	case code == client.InvalidArgument || code == client.NotFound:
 		u.rejectionCause = message
 	case code == client.OutcomeUnknown:
 		u.outcome = outcomeUnknown
@@ -223,11 +176,6 @@ func (u *update) recordResult(result *lagboundv1.OperationResult) error {
 // collectRejections moves the updates that were not applied from b.updates to b.rejections,
 // which it sorts. It returns how many of their rows were abandoned.
 func (b *batch) collectRejections() (abandonedCount int64) {
-	for index, combined := range slices.Backward(b.updates) {
-		if combined.isSplit {
-			b.updates = slices.Replace(b.updates, index, index+1, combined.rows...)
-		}
-	}
 	for _, finished := range b.updates {
 		if finished.outcome == outcomeAbandoned {
 			finished.rejectionCause = abandonedCause

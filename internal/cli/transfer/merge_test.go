@@ -81,17 +81,3 @@ func TestImportKeepsPayloadThatIsNoObject(t *testing.T) {
 	require.Equal(t, []Rejection{{2, errNotObject.Error()}}, importTitle(t, cluster))
 	require.Empty(t, cluster.sentPayloads)
 }
-
-func TestUpdateWithUnknownOutcomeIsNotSplit(t *testing.T) {
-	combined := newUpdate(&lagboundv1.Operation{Id: "a", Fields: client.Fields{"price": client.Int64(5)}}, 2, true)
-	combined.addRow(&lagboundv1.Operation{Id: "a", Payload: `{"title":"x"}`}, 3, true)
-	resumed := *combined
-	cluster := &scriptedCluster{payloads: []string{"1", "1"}, failures: []*lagboundv1.Error{nil}}
-	writer := batchWriter{cluster: cluster}
-	require.NoError(t, writer.writeBatch(t.Context(), &batch{updates: []*update{combined}}, "key"))
-	require.Len(t, cluster.sentPayloads, 1)
-
-	resumed.outcome, resumed.rows[0].outcome = combined.outcome, outcomeNotApplied
-	require.NoError(t, writer.writeBatch(t.Context(), &batch{updates: []*update{&resumed}, sentAt: readWallClock()}, "key"))
-	require.Len(t, cluster.sentPayloads, 1)
-}
