@@ -78,6 +78,20 @@ func TestByteOrderMarkOfAppendedRowsIsNoPartOfACell(t *testing.T) {
 	require.Equal(t, "\uFEFFc", records[2].Id)
 }
 
+func TestByteOrderMarksOfEmptyPartsAreIgnored(t *testing.T) {
+	const marks = "\uFEFF\uFEFF\uFEFF"
+	for format, parts := range map[Format][]string{
+		CSV:       {"id,seller\n", "a,s\n", "sep=,\n", "seller,id\n", `"s",b` + "\n"},
+		JSONLines: {`{"id":"a"}` + "\n", `{"id":"b"}` + "\n"},
+	} {
+		data := marks + strings.Join(parts, marks) + marks
+		records, err := readRecords(format, data, newOptions(t, record.DefaultFieldTypes))
+		require.NoError(t, err)
+		require.Len(t, records, 2)
+		require.Equal(t, []string{"a", "b"}, []string{records[0].Id, records[1].Id})
+	}
+}
+
 func TestAppendedUTF16RowsAreRejected(t *testing.T) {
 	data := "id,seller\na,s\nb\x00,\x00s\x00\n\x00c\x00,\x00s\x00\n\x00"
 	records, err := readRecords(CSV, data, newOptions(t, record.DefaultFieldTypes))

@@ -8,7 +8,7 @@ import (
 )
 
 // separatorLinePattern matches the line that precedes the header in a file for Excel.
-var separatorLinePattern = regexp.MustCompile(`^\x{FEFF}?sep=[,;\t|]\r?\n$`)
+var separatorLinePattern = regexp.MustCompile(`^\x{FEFF}*sep=[,;\t|]\r?\n$`)
 
 // isHeader reports whether cells may be the header of a file that was appended to the first. Any text can name
 // a column, so a line with the cell id is a row only if there is evidence for that.
@@ -145,7 +145,7 @@ func (r *csvReader) endsWithSeparatorLine() bool {
 
 func endsWithIDName(text string) bool { return strings.HasSuffix(normalizeName(text), "id") }
 
-func trimMark(text string) string { return strings.TrimPrefix(text, "\uFEFF") }
+func trimMark(text string) string { return strings.TrimLeft(text, "\uFEFF") }
 
 // replaceHeader accepts the current columns in any order.
 func (r *csvReader) replaceHeader(cells []string) error {

@@ -76,7 +76,7 @@ func (r *csvReader) readHeaderLine(input *bufio.Reader) (string, error) {
 			return "", err
 		}
 		r.headerLine++
-		line = strings.TrimRight(line, "\r\n")
+		line = strings.TrimRight(trimMark(line), "\r\n")
 		content := strings.Trim(line, csvDelimiters+`" `)
 		switch {
 		case strings.Contains(line, "\x00"):

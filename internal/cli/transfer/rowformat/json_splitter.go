@@ -54,7 +54,7 @@ func (s *jsonSplitter) readLine() (line []byte, err error) {
 	}
 	s.lineNumber++
 	// Concatenated files have a byte order mark at the start of a later line.
-	return bytes.TrimPrefix(line, []byte("\uFEFF")), nil
+	return bytes.TrimLeft(line, "\uFEFF"), nil
 }
 
 // joinLines returns the lines of the value that starts in firstLine, which readLine has just returned.
