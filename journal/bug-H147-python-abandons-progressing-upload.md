@@ -16,4 +16,5 @@ With only that, a new client still failed, because a node refuses its first writ
 **Cost.** One more request for each endpoint. On loopback, with 4 shared cores, a write of 80 MB took a median of 2.2 s (1.5 to 2.4) instead of 1.9 s (1.6 to 2.4), in 9 runs each.
 Progress behind a proxy that buffers the whole request stays invisible to the client.
 
-**Remainder.** `h147_python_uploads_twice_after_restart.py`: `has_probed_clock` stays set when a node restarts with a new clock. The next requests are refused after their upload, and 8 MB at 4 Mbit/s fails again.
+**After a restart.** `has_probed_clock` stayed set when a node restarted with a new clock, so 8 MB at 4 Mbit/s failed again. Each new connection now clears it, which costs one empty write
+before the next large one. `test_large_write_is_uploaded_once_after_restart` fails without that. Behind a proxy that keeps its connections open, a new clock still costs a second upload.

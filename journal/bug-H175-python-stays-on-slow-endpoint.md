@@ -7,3 +7,9 @@ At 560 to 900 kbit/s the call took 31 to 19 s, and at 400 kbit/s it failed over.
 
 **Cause.** An upload continues until the call's `timeout` while each chunk of 64 KiB is accepted within `attempt_timeout`. It does so even if other endpoints are untried,
 and its rate is too low to finish in time.
+
+**Fix.** If another endpoint is healthy, an upload outlasts `attempt_timeout` only while its average rate suffices to finish before the call's `timeout`. The last healthy endpoint gets all the remaining time.
+
+**Test.** `test_upload_that_would_miss_timeout_fails_over`, which fails without the fix. At 520 kbit/s, all 3,000 puts succeeded in 6 s.
+
+**Cost.** Not measured. A slow upload that can finish in time stays on its endpoint, although another may be faster.

@@ -187,6 +187,18 @@ def test_first_large_write_is_uploaded_once(proxy: FaultProxy) -> None:
     assert sum(proxy.body_lengths) < 200_000
 
 
+def test_large_write_is_uploaded_once_after_restart(cluster: Cluster, proxy: FaultProxy) -> None:
+    operations = [lagbound.Put(id, payload="x" * 50_000) for id in "ab"]
+    proxy.faults = ["forward", "close_when_idle", "forward"]
+    with Client(proxy.address, attempt_timeout=30) as proxied:
+        proxied.write(operations)
+        assert proxy.has_closed.wait(30)
+        proxy.targets = itertools.cycle([cluster.http_addresses[1]])
+        proxy.body_lengths.clear()
+        proxied.write(operations)
+    assert sum(proxy.body_lengths) < 200_000
+
+
 def test_resends_for_new_clocks_end_at_the_timeout(
     cluster: Cluster, proxy: FaultProxy, monkeypatch: pytest.MonkeyPatch
 ) -> None:

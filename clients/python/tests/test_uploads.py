@@ -64,6 +64,18 @@ def test_upload_with_progress_ends_at_timeout() -> None:
         client.write(OPERATIONS)
 
 
+def test_upload_that_would_miss_timeout_fails_over(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("random.randrange", lambda _: 0)  # Selects the first endpoint.
+    get_response = Mock(return_value=SUCCESS)
+    with (
+        start_server(lambda: SUCCESS, 0.25) as slow_address,
+        start_server(get_response) as fast_address,
+        Client([slow_address, fast_address], timeout=10, attempt_timeout=2) as client,
+    ):
+        client.write(OPERATIONS)
+    get_response.assert_called_once()
+
+
 def test_requests_that_arrived_too_slowly_are_retried_one_at_a_time() -> None:
     first_attempts, barrier, link = threading.Semaphore(4), threading.Barrier(4), threading.Lock()
 

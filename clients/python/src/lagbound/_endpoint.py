@@ -33,10 +33,17 @@ def _is_closed_by_peer(connection: HTTPConnection) -> bool:
         return bool(selector.select(0))
 
 
-def _split_body(body: bytes, deadline: float) -> Iterator[bytes]:
-    """Yield chunks of `body`, so that a socket's timeout applies to each, until `deadline`."""
+def _split_body(body: bytes, deadline: float, failover_timeout: float) -> Iterator[bytes]:
+    """Yield chunks of `body`, so that a socket's timeout applies to each, until `deadline`.
+
+    After `failover_timeout` seconds, also time out if the average rate would miss `deadline`.
+    """
+    started_at = time.monotonic()
     for offset in range(0, len(body), _CHUNK_BYTES):
-        if time.monotonic() >= deadline:
+        duration = time.monotonic() - started_at
+        if offset and duration >= failover_timeout:
+            duration *= len(body) / offset
+        if started_at + duration >= deadline:
             raise TimeoutError(f"timed out after sending {offset} of {len(body)} bytes")
         yield body[offset : offset + _CHUNK_BYTES]
 
@@ -85,6 +92,8 @@ class Endpoint:
             while _is_closed_by_peer(connection := self._idle.pop()):
                 connection.close()
             return connection
+        # The node may have restarted with a new clock.
+        self.has_probed_clock = False
         return self._open_connection(timeout)
 
     def _open_connection(self, timeout: float) -> HTTPConnection:
@@ -145,17 +154,20 @@ class Endpoint:
         *,
         monitored_timeout: float | None = None,
         deadline: float = math.inf,
+        can_fail_over: bool = False,
     ) -> tuple[int, bytes, str | None]:
         """Send (method, path, body, headers), and release `connection`.
 
         Return the response's status, body and cluster ID. With `monitored_timeout`, which may be
         infinite, the response may take that long, and `timeout` applies to health checks.
-        An upload that makes progress may outlast `timeout`, until `deadline`.
+        An upload that makes progress may outlast `timeout`, until `deadline`. With
+        `can_fail_over`, it does so only while its rate suffices to finish by then.
         """
         method, path, body, headers = request
         chunks = None
         if body and len(body) > _CHUNK_BYTES:
-            chunks = _split_body(body, max(deadline, time.monotonic() + timeout))
+            failover_timeout = timeout if can_fail_over else math.inf
+            chunks = _split_body(body, max(deadline, time.monotonic() + timeout), failover_timeout)
             headers = {**headers, "Content-Length": str(len(body))}
         is_reusable, monitor = False, None
         try:
@@ -180,23 +192,30 @@ class Endpoint:
             self._close_idle()
             raise
         finally:
-            if is_reusable and not self._is_closed and len(self._idle) < _MAX_IDLE_CONNECTIONS:
-                self._idle.append(connection)
-            else:
-                connection.close()
+            self._release_connection(connection, is_reusable)
+
+    def _release_connection(self, connection: HTTPConnection, is_reusable: bool = True) -> None:
+        if is_reusable and not self._is_closed and len(self._idle) < _MAX_IDLE_CONNECTIONS:
+            self._idle.append(connection)
+        else:
+            connection.close()
 
     def probe_clock(
         self, request: tuple[str, str, bytes | None, Mapping[str, str]], timeout: float
     ) -> None:
-        """Read the node's clock with an empty write, if `request` is the first large write.
+        """Read the node's clock with an empty write, if it may be new and `request` is large.
 
         Without a reading, the node would refuse `request` after its whole upload.
         """
         method, path, body, headers = request
-        if self.has_probed_clock or len(body or b"") <= _CHUNK_BYTES:
+        if len(body or b"") <= _CHUNK_BYTES:
+            return
+        connection = self.acquire_connection(timeout)
+        if self.has_probed_clock:
+            self._release_connection(connection)
             return
         probe = (method, path, b'{"operations":[]}', {**headers, CALL_START_HEADER: "unknown"})
-        _, data, _ = self.send_request(self.acquire_connection(timeout), probe, timeout)
+        _, data, _ = self.send_request(connection, probe, timeout)
         self.clock_readings.record_time(data)
         self.has_probed_clock = True
 

@@ -120,10 +120,13 @@ class Transport:
         for endpoint in self._endpoints:
             endpoint.close()
 
-    def _select_endpoint(self, affinity: Affinity | None, started_at: float) -> Endpoint:
+    def _list_healthy_endpoints(self, started_at: float) -> list[Endpoint]:
         # An attempt may outlast _DOWN_INTERVAL, so a failure also counts for the rest of the call.
         threshold = min(time.monotonic() - _DOWN_INTERVAL, started_at)
-        healthy = [endpoint for endpoint in self._endpoints if endpoint.failed_at < threshold]
+        return [endpoint for endpoint in self._endpoints if endpoint.failed_at < threshold]
+
+    def _select_endpoint(self, affinity: Affinity | None, started_at: float) -> Endpoint:
+        healthy = self._list_healthy_endpoints(started_at)
         if not healthy:
             return min(self._endpoints, key=lambda endpoint: endpoint.failed_at)
         if affinity and affinity.endpoint in healthy:
@@ -181,6 +184,7 @@ class Transport:
                     timeout,
                     monitored_timeout=monitored_timeout,
                     deadline=deadline,
+                    can_fail_over=bool(set(self._list_healthy_endpoints(started_at)) - {endpoint}),
                 )
                 self._has_responded = True
                 clock_id = readings.record_time(data) if status == 428 else None
