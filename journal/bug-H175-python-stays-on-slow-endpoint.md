@@ -10,6 +10,6 @@ and its rate is too low to finish in time.
 
 **Fix.** If another endpoint is healthy, an upload outlasts `attempt_timeout` only while its average rate suffices to finish before the call's `timeout`. The last healthy endpoint gets all the remaining time.
 
-**Test.** `test_upload_that_would_miss_timeout_fails_over`, which fails without the fix. At 520 kbit/s, all 3,000 puts succeeded in 6 s.
+**Test.** `test_upload_that_would_miss_timeout_fails_over`, which fails without the fix. In 12 runs at 480 to 580 kbit/s, all 3,000 puts succeeded, in 6 to 31 s.
 
-**Cost.** Not measured. A slow upload that can finish in time stays on its endpoint, although another may be faster.
+**Cost.** Not measured. A slow upload that can finish in time stays on its endpoint, although another may be faster. Near that rate, the failover comes late.
