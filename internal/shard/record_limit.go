@@ -16,6 +16,7 @@ func (r *Replica) MayExceedRecordLimit(write *statemachine.Write) bool {
 	if maxRecordCount+uint64(statemachine.CountOperations(write)) <= limit || !r.GetRaftStatus().IsLeader {
 		return false
 	}
-	createCount, _ := write.CountCreates(r.set.config.Store) // Apply repeats a read that has failed.
-	return createCount > 0 && maxRecordCount+createCount > limit
+	// Apply repeats a read that has failed.
+	exceedsLimit, _ := write.HasCreateBeyondLimit(r.set.config.Store, maxRecordCount, limit)
+	return exceedsLimit
 }

@@ -1,30 +1,72 @@
 package statemachine
 
 import (
+	"slices"
+
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
-// CountCreates counts the puts and upserts whose record source does not hold now.
-func (w *Write) CountCreates(source *store.Store) (createCount uint64, err error) {
-	var keys []record.Key
+// HasCreateBeyondLimit reports whether a create in w would raise recordCount above limit, given the records that source
+// holds now and the earlier operations of w.
+func (w *Write) HasCreateBeyondLimit(source *store.Store, recordCount, limit uint64) (bool, error) {
+	if !slices.ContainsFunc(w.operations, canCreateRecord) {
+		return false, nil
+	}
+	versions, err := w.readVersions(source)
+	if err != nil {
+		return false, err
+	}
+	const unknownVersion = 0
 	for i := range w.operations {
-		if operation := &w.operations[i]; operation.Kind == record.Put || operation.Upsert {
-			keys = append(keys, operation.Key)
+		operation := &w.operations[i]
+		switch version, exists := versions[operation.Key]; {
+		case operation.Kind == record.Delete:
+			if exists && (!operation.HasIfVersion || version != unknownVersion && version == operation.IfVersion) {
+				delete(versions, operation.Key)
+				recordCount = max(recordCount, 1) - 1
+			}
+		case exists:
+			versions[operation.Key] = unknownVersion
+		case canCreateRecord(*operation):
+			if recordCount >= limit {
+				return true, nil
+			}
+			versions[operation.Key] = unknownVersion
+			recordCount++
 		}
 	}
-	err = source.WithView(func(view *store.View) error {
+	return false, nil
+}
+
+func canCreateRecord(operation record.Operation) bool {
+	return operation.Kind == record.Put || operation.Upsert
+}
+
+// readVersions returns the version of each record that w names and source holds.
+func (w *Write) readVersions(source *store.Store) (map[record.Key]uint64, error) {
+	keys := make([]record.Key, len(w.operations))
+	for i := range w.operations {
+		keys[i] = w.operations[i].Key
+	}
+	versions := map[record.Key]uint64{}
+	err := source.WithView(func(view *store.View) error {
 		view.Prefetch(keys, store.Parts{})
 		for _, key := range keys {
-			stored, err := view.GetRecord(key)
+			encoded, err := view.GetRecord(key)
 			if err != nil {
 				return err
 			}
-			if stored == nil {
-				createCount++
+			if encoded == nil {
+				continue
 			}
+			stored, err := record.DecodeRecord(encoded)
+			if err != nil {
+				return err
+			}
+			versions[key] = stored.Version
 		}
 		return nil
 	})
-	return createCount, err
+	return versions, err
 }
