@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"strings"
 
 	"google.golang.org/grpc"
 
@@ -12,8 +13,7 @@ import (
 )
 
 // forwardVerification runs a verification on the first voter of the first shard that completes the call, or else on
-// this node. All coordinators choose alike, so the cluster runs one at a time. No verification succeeds without
-// that voter, so the choice adds no dependency.
+// this node. All coordinators choose alike, so the cluster runs one at a time.
 func (c *Coordinator) forwardVerification(ctx context.Context) (*lagboundv1.VerifyResponse, error) {
 	state := c.router.GetTable().State
 	for _, node := range state.Shards[0].Members {
@@ -25,7 +25,7 @@ func (c *Coordinator) forwardVerification(ctx context.Context) (*lagboundv1.Veri
 		}
 		switch response, err := c.requestVerification(ctx, node); {
 		case err == nil && response.Error != nil:
-			return nil, apierror.FromProto(response.Error)
+			return c.retryVerificationLocally(ctx, apierror.FromProto(response.Error))
 		case err == nil:
 			return response.Result, nil
 		case ctx.Err() != nil:
@@ -34,6 +34,30 @@ func (c *Coordinator) forwardVerification(ctx context.Context) (*lagboundv1.Veri
 		}
 	}
 	return c.verifications.waitForResult(ctx, c.verifyWithRetries)
+}
+
+// retryVerificationLocally follows a voter's failure, whose cause may be that voter's links. It makes one attempt,
+// because the voter has used the time for retries. Either error may name the faulty node, so it reports both.
+func (c *Coordinator) retryVerificationLocally(
+	ctx context.Context, voterError *apierror.Error,
+) (*lagboundv1.VerifyResponse, error) {
+	verify := func(ctx context.Context) (*lagboundv1.VerifyResponse, error) {
+		response, err := c.verifyOnce(ctx)
+		if err != nil {
+			// Other calls in the queue may share this error, and expect Unavailable.
+			return nil, apierror.New(apierror.Unavailable, "%s", apierror.From(err, apierror.Unavailable).Message)
+		}
+		return response, nil
+	}
+	response, err := c.verifications.waitForResult(ctx, verify)
+	if err == nil {
+		return response, nil
+	}
+	cause := apierror.From(err, apierror.Unavailable).Message
+	if strings.HasSuffix(voterError.Message, cause) {
+		return nil, voterError
+	}
+	return nil, apierror.New(voterError.Code, "%s; a further attempt on this node failed: %s", voterError.Message, cause)
 }
 
 func (c *Coordinator) requestVerification(

@@ -96,3 +96,18 @@ func TestVerifyContinuesIfTheChosenCoordinatorCloses(t *testing.T) {
 		call.Wait()
 	})
 }
+
+func TestVerifySucceedsIfOnlyTheFirstVoterCannotReachAShard(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 6)
+		for node := transport.NodeID(4); node <= 6; node++ {
+			f.transports[1].SetAddress(node, "unreachable:1")
+		}
+		_, err := f.Verify(t.Context(), &lagboundv1.VerifyRequest{})
+		requireCode(t, apierror.Unavailable, err)
+		response, err := f.startCoordinator(2).Verify(t.Context(), &lagboundv1.VerifyRequest{})
+		require.NoError(t, err)
+		require.True(t, response.Consistent)
+	})
+}
