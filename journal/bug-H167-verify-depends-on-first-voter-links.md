@@ -13,7 +13,7 @@ It does not repeat the voter's 15 s of retries, which would double the time unti
 
 **Test.** `TestVerifySucceedsIfOnlyTheFirstVoterCannotReachAShard` failed without the fix. The script passes.
 
-**Cost.** A failing call makes one more attempt. With each of three nodes killed or paused in turn, `verify` named it after 15.5 to 20.1 s.
+**Cost.** A failing call makes one more attempt. With each of three nodes killed or paused in turn, `verify` named it after 15.5 to 21.9 s (nine runs).
 
 **Limit.** While those links are broken, the result comes only after the voter's 15 s. The callers' own attempts are not coordinated,
 so calls at more than eight nodes may then evict each other's snapshots, as in H138 (inferred, not run).
