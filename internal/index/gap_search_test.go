@@ -30,18 +30,53 @@ func TestSearchKeepsRecallBetweenWideClusters(t *testing.T) {
 	require.GreaterOrEqual(t, measureSearchRecall(t, x, queries), 0.98)
 }
 
-func TestGraphAnswersQueriesBesideOneClusterWithoutCells(t *testing.T) {
+func TestGraphAnswersQueriesAtClusterEdgeWithoutCells(t *testing.T) {
 	t.Parallel()
-	const queryCount = 100
+	const queryCount = 1000
 	c := newCatalog(20_000, 64)
 	embeddings := c.generateInSubspace(c.centers, 1, c.rowCount)
 	f, scanCount := newRecallFixture(t, vector.Cosine, embeddings[queryCount:]), 0
-	for _, query := range c.generateAround(embeddings[:queryCount], 0.4, queryCount) {
+	queries := slices.DeleteFunc(embeddings[:queryCount], func(query []float32) bool { return !f.isAtClusterEdge(query) })
+	for _, query := range queries {
 		if s, complete := f.searchGraph(query); complete {
 			require.Equal(t, scanAllMatches(t, f.index, *s.request), s.results.compact())
 		} else {
 			scanCount++
 		}
 	}
-	require.Less(t, scanCount, queryCount/10)
+	// Without the second traversal, all of them scan. Those with a high gap ratio scan in any case.
+	require.Less(t, scanCount, len(queries)/2)
+}
+
+// generateEarlySmallClusters returns 300 clusters of 10 embeddings, followed by a large cluster in a subspace.
+// Each query lies between the subspace and one small cluster, which holds its nearest embeddings.
+func generateEarlySmallClusters(rowCount int) (embeddings, queries [][]float32) {
+	const dimensions, localDimensions, clusterDistance, queryDistance = 32, 8, 2.5, 1.4
+	c := newCatalog(rowCount, dimensions)
+	for _, center := range c.generateAround([][]float32{make([]float32, dimensions)}, 0.6, 300) {
+		offset := [][]float32{center[localDimensions:]}
+		setNorms(offset, clusterDistance)
+		embeddings = append(embeddings, c.generateAround([][]float32{center}, 0.03, 10)...)
+		setNorms(offset, queryDistance)
+		queries = append(queries, center)
+	}
+	for _, embedding := range c.generateAround([][]float32{make([]float32, dimensions)}, 0.6, rowCount-len(embeddings)) {
+		clear(embedding[localDimensions:])
+		embeddings = append(embeddings, embedding)
+	}
+	return embeddings, queries[:100]
+}
+
+func TestSearchWithoutCellsFindsEarlySmallClusters(t *testing.T) {
+	t.Parallel()
+	embeddings, queries := generateEarlySmallClusters(10_000)
+	f, missedCount := newRecallFixture(t, vector.L2, embeddings), 0
+	for _, query := range queries {
+		// A search that the graph does not answer measures every match.
+		s, complete := f.searchGraph(query)
+		if complete && s.results.compact()[0] != scanAllMatches(t, f.index, *s.request)[0] {
+			missedCount++
+		}
+	}
+	require.LessOrEqual(t, missedCount, len(queries)/100)
 }

@@ -40,7 +40,7 @@ const CoreLength = 44
 // single cluster. See journal/bug-W82-query-between-wide-clusters.md.
 const maxCoreSingleShare = 0.15
 
-// Without cells, a query that may lie in a gap gets a second traversal, whose beam is wide enough on the upper layers
+// Without cells, a high Beam.CoreSingleShare causes a second traversal, whose beam is wide enough on the upper layers
 // to enter every nearby cluster. It is restartFactor times as wide as the first, and at least minRestartWidth.
 // It answers only if the first had missed at most maxMissedShare of its nearest slots.
 const restartFactor, minRestartWidth, maxMissedShare = 4, 1024, 0.1
@@ -221,12 +221,6 @@ func (s *Search) PlanFirstStep() Step {
 // PlanWithoutGraph follows a traversal that failed.
 func (s *Search) PlanWithoutGraph() Step { return s.chooseStep(math.Inf(1), 0, referenceDimension) }
 
-// mayBeInGap reports whether a cluster that the traversal did not enter may hold results.
-func (s *Search) mayBeInGap(beam *Beam) bool {
-	return beam.GapRatio > maxGapRatio*math.Pow(gapVolumeRatio, 2/float64(s.Dimensions)) ||
-		min(1, s.getEffort())*beam.CoreSingleShare > maxCoreSingleShare
-}
-
 // PlanAfterTraversal accepts a beam that is as wide as the error model demands.
 func (s *Search) PlanAfterTraversal(beam Beam) Step {
 	if beam.Length < beam.Width {
@@ -239,8 +233,10 @@ func (s *Search) PlanAfterTraversal(beam Beam) Step {
 		}
 		return s.PlanWithoutGraph()
 	}
-	mayBeInGap := s.mayBeInGap(&beam)
-	if mayBeInGap && s.HasCells {
+	// In a gap, the results may be in a cluster without incoming edges, which a second traversal would miss too.
+	isInGap := beam.GapRatio > maxGapRatio*math.Pow(gapVolumeRatio, 2/float64(s.Dimensions))
+	mayBeInGap := min(1, s.getEffort())*beam.CoreSingleShare > maxCoreSingleShare
+	if isInGap || mayBeInGap && s.HasCells {
 		return s.PlanWithoutGraph()
 	}
 	count := float64(beam.ResultEnd)

@@ -70,9 +70,17 @@ func TestSearchWithoutCellsEndsInCollection(t *testing.T) {
 	require.Equal(t, Collect, s.PlanAfterTraversal(beam).Method)
 }
 
-func TestGapWithoutCellsRestartsTraversal(t *testing.T) {
+func TestHighGapRatioWithoutCellsMeasuresEveryMatch(t *testing.T) {
+	for _, coreSingleShare := range []float64{0, 0.25} {
+		s, beam := newSearch(2_000_000), newBeam(14)
+		s.HasCells, beam.GapRatio, beam.CoreSingleShare = false, 3, coreSingleShare
+		require.Equal(t, Step{Method: Collect}, s.PlanAfterTraversal(beam))
+	}
+}
+
+func TestHighCoreSingleShareWithoutCellsRestartsTraversal(t *testing.T) {
 	s, beam := newSearch(2_000_000), newBeam(14)
-	s.HasCells, beam.GapRatio = false, 3
+	s.HasCells, beam.CoreSingleShare = false, 0.25
 	step := s.PlanAfterTraversal(beam)
 	require.Equal(t, Step{Method: Traverse, BeamWidth: minRestartWidth, IsRestart: true}, step)
 	beam.Width, beam.Length, beam.IsRestart = step.BeamWidth, step.BeamWidth, true
