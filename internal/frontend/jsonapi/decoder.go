@@ -162,16 +162,14 @@ func (d *decoder) newSyntaxError(length int, err error) error {
 
 // readValueBytes returns the next value, which is valid until the next read.
 func (d *decoder) readValueBytes() ([]byte, error) {
-	d.source.isInterruptible = d.skipsLongValues
-	text, err := d.tokens.ReadValue()
-	d.source.isInterruptible = false
+	text, err := d.readShallowValue()
 	switch {
 	case err == nil:
 		return text, nil
 	case errors.Is(err, errLongValue):
 		return nil, d.skipLongValue()
-	case d.skipsLongValues && isDepthError(err):
-		err = d.newError(" is nested deeper than %d levels of the document", maxTokenizerDepth)
+	case errors.Is(err, errDeepValue):
+		err = d.newError(" has nesting depth %d or more, above the limit of %d", record.MaxJSONDepth+1, record.MaxJSONDepth)
 		return nil, cmp.Or(d.skipValue(), err)
 	default:
 		return nil, d.abort(err)

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/go-json-experiment/json/jsontext"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 const (
@@ -20,10 +20,24 @@ const (
 
 var literalsByFirstByte = map[byte]string{'t': "true", 'f': "false", 'n': "null"}
 
-// isDepthError compares the message, because the tokenizer does not export that error.
-func isDepthError(err error) bool {
-	syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err)
-	return ok && fmt.Sprint(syntaxError.Err) == "exceeded max depth"
+// errDeepValue interrupts the tokenizer, which is then still before the value.
+var errDeepValue = errors.New("the value exceeds record.MaxJSONDepth")
+
+// readShallowValue is the tokenizer's ReadValue, which recurses for each level. No budget covers the
+// goroutine's stack, so the depth is checked first: here for buffered text, and in source.Read for the rest.
+func (d *decoder) readShallowValue() ([]byte, error) {
+	s, kind := &d.source, d.tokens.PeekKind()
+	isContainer := kind == '[' || kind == '{'
+	if isContainer {
+		s.depthScanner = record.JSONDepthScanner{}
+		if s.depthScanner.ScanChunk(d.tokens.UnreadBuffer()) > record.MaxJSONDepth {
+			return nil, errDeepValue
+		}
+	}
+	s.isInterruptible, s.limitsDepth = d.skipsLongValues, isContainer
+	text, err := d.tokens.ReadValue()
+	s.isInterruptible, s.limitsDepth = false, false
+	return text, err
 }
 
 // skipDeepMember discards the rest of an operation's member, in which a container at maxTokenizerDepth has just opened.

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 )
@@ -69,6 +70,9 @@ type source struct {
 	discardedBytes int64
 	// isInterruptible allows errLongValue, and isTerminating lets a terminator exceed maxValueBytes.
 	isInterruptible, isTerminating bool
+	// limitsDepth is set while the tokenizer reads a whole container, whose text depthScanner measures.
+	limitsDepth  bool
+	depthScanner record.JSONDepthScanner
 }
 
 // whitespaceRun describes the latest consecutive reads that had only whitespace.
@@ -110,6 +114,10 @@ func (s *source) Read(buffer []byte) (int, error) {
 		default:
 			count = 0
 		}
+	}
+	if s.limitsDepth && s.depthScanner.ScanChunk(buffer[:count]) > record.MaxJSONDepth {
+		s.prefix = slices.Concat(buffer[:count], s.prefix)
+		return 0, errDeepValue
 	}
 	s.deliveredBytes += int64(count)
 	if count > 0 {

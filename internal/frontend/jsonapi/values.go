@@ -214,8 +214,5 @@ func (d *decoder) readPayload() (string, error) {
 	if len(text) > record.MaxPayloadBytes {
 		return "", apierror.NewTooLarge("%s is %d bytes, above the limit of %d", formatPath(d.tokens.StackPointer()), len(text), record.MaxPayloadBytes)
 	}
-	if depth := record.MeasureJSONDepth(text); depth > record.MaxJSONDepth {
-		return "", d.newError(" has nesting depth %d, above the limit of %d", depth, record.MaxJSONDepth)
-	}
 	return string(text), d.charge(len(text))
 }
