@@ -355,7 +355,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B49: after deletes on a full node, one create exceeds the lag bound](bug-B49-deletes-leave-no-spare-slots.md)
 - [B57: a compaction takes the last spare slots during a sweep](bug-B57-compaction-takes-the-spare-slots.md)
 - [B58: a recovering replica takes the spare slots without advancing the sweep](bug-B58-recovery-takes-the-spare-slots.md)
-- [B65: concurrent deeply nested payloads exceed the memory limit (open)](bug-B65-nested-payloads-exceed-memory-limit.md)
+- [B65: concurrent deeply nested payloads exceed the memory limit](bug-B65-nested-payloads-exceed-memory-limit.md)
 - [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
 - [S2: an invalid tokens file made a revoked token valid again](bug-S2-deleted-token-valid-again.md)
 - [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)
@@ -493,7 +493,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H159: under `dot`, one longer embedding makes a node without cells scan every record, and refuse searches under load](bug-H159-full-dot-node-scans-every-record.md)
 - [H163: a check at one fast clock prolonged a later suspension](bug-H163-fast-check-time-prolongs-suspension.md)
 - [H164: a disk that was repaired twice separately fences the healthy majority (open)](bug-H164-repaired-fork-fences-majority.md)
-- [H167: `verify` fails at a healthy node if the first voter has broken links (open)](bug-H167-verify-depends-on-first-voter-links.md)
+- [H167: `verify` fails at a healthy node if the first voter has broken links](bug-H167-verify-depends-on-first-voter-links.md)
 - [H175: a slow link to one endpoint fails a write of the Python client](bug-H175-python-stays-on-slow-endpoint.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
@@ -581,7 +581,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R111: a node with many replicas has less than the documented capacity (open)](bug-R111-many-replicas-lower-capacity.md)
 - [R112: searches that read thousands of candidates wait 3 s for memory (open)](bug-R112-tied-searches-wait-for-memory.md)
 - [R113: a repair whose destination is the last ready node starts late (open)](bug-R113-repair-waits-for-another-repair.md)
-- [R116: a batch that frees its own room waits for new reports (open)](bug-R116-replacements-wait-for-reports.md)
+- [R116: a batch that frees its own room waits for new reports](bug-R116-replacements-wait-for-reports.md)
 - [R126: setting a schedule again did not confirm its field](bug-R126-repeated-set-confirms-no-field.md)
 - [R127: two nodes whose clocks differ by over 5 s confirm no expiry field (open)](bug-R127-two-nodes-with-skew-confirm-no-field.md)
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
