@@ -97,7 +97,7 @@ func (c *cellSearch) advance() {
 	c.sortedCount = len(c.findings)
 	if !c.isRestricted && c.results.getLast() != nil && !progress.IsUnresolved &&
 		c.plan.IsCellWorkSufficient(work, c.findings) {
-		c.cursor.RestrictToOutliers(c.getMaxDistance())
+		c.cursor.RestrictToOutliers(c.getMaxDistance(), c.isInGap)
 		c.isRestricted = true
 	}
 }

@@ -64,7 +64,7 @@ func generateEarlySmallClusters(rowCount int) (embeddings, queries [][]float32) 
 		clear(embedding[localDimensions:])
 		embeddings = append(embeddings, embedding)
 	}
-	return embeddings, queries[:100]
+	return embeddings, queries
 }
 
 func TestSearchWithoutCellsFindsEarlySmallClusters(t *testing.T) {
@@ -75,6 +75,20 @@ func TestSearchWithoutCellsFindsEarlySmallClusters(t *testing.T) {
 		// A search that the graph does not answer measures every match.
 		s, complete := f.searchGraph(query)
 		if complete && s.results.compact()[0] != scanAllMatches(t, f.index, *s.request)[0] {
+			missedCount++
+		}
+	}
+	require.LessOrEqual(t, missedCount, len(queries)/100)
+}
+
+func TestSearchWithCellsFindsEarlySmallClusters(t *testing.T) {
+	t.Parallel()
+	// At the default ef, the minimum work of a scan would cover most cells of so small an index.
+	const ef = 8
+	embeddings, queries := generateEarlySmallClusters(10_000)
+	f, missedCount := newRecallFixture(t, vector.L2, embeddings), 0
+	for _, query := range queries {
+		if f.findCandidates(query, ef)[0] != scanAllMatches(t, f.index, *f.planSearch(query).request)[0] {
 			missedCount++
 		}
 	}

@@ -76,6 +76,8 @@ type search struct {
 	slots      []uint32
 	distances  []float32
 	sharedRows [sharedRowsPerBatch]uint32
+	// isInGap says that the last beam had a high gap ratio.
+	isInGap bool
 }
 
 // Search returns candidates in order of distance, then key. It returns fewer

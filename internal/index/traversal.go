@@ -91,6 +91,7 @@ func (s *search) examineBeam(
 	if beam.IsRestart {
 		beam.MissedShare = computeMissedShare(neighbors[:min(beam.Length, max(beam.ResultEnd, planner.GapRank))], previous)
 	}
+	s.isInGap = s.plan.IsInGap(&beam)
 	step := s.plan.PlanAfterTraversal(beam)
 	if step.Method == planner.Done && !s.offerNeighbors(matches) {
 		return s.plan.PlanWithoutGraph()

@@ -41,6 +41,8 @@ type Cursor struct {
 	visited     []uint64
 	progress    Progress
 	lowestScore float32
+	// scannedScales has the bitSum of the progress.RowCount scanned rows.
+	scannedScales scaleSummary
 
 	step                     []entry
 	blocks, masks, positions []uint32
@@ -72,6 +74,7 @@ func (p *Partition) NewCursor(query []float32, conditions []Condition) *Cursor {
 	c := cursors.Get().(*Cursor)
 	c.partition, c.conditions, c.progress, c.lowestScore = p, conditions, Progress{}, math.MaxFloat32
 	c.preferred, c.candidates, c.visited = c.preferred[:0], c.candidates[:0], c.visited[:0]
+	c.scannedScales = scaleSummary{}
 	c.setQuery(query)
 	if c.errorCount = candidateErrors; c.ranking.productWeight > 0 {
 		c.errorCount = sharedErrors
@@ -192,6 +195,7 @@ func (c *Cursor) selectStep() {
 		blockCount += len(selected.blocks)
 		c.progress.CellCount++
 		c.progress.RowCount += int(selected.rowCount)
+		c.scannedScales.bitSum += selected.scales.bitSum
 	}
 	for _, scored := range c.step {
 		selected := &c.partition.cells[scored.getNumber()]

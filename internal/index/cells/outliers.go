@@ -12,18 +12,25 @@ const (
 )
 
 // RestrictToOutliers replaces the unvisited cells by those that may have an outlier within maxDistance.
-func (c *Cursor) RestrictToOutliers(maxDistance float32) {
+// If isInGap is set, the query may point at a row of a wide cell, whose scales exceed those of the scanned rows by
+// minOutlierRatio. Only the triangle inequality then excludes such a cell.
+func (c *Cursor) RestrictToOutliers(maxDistance float32, isInGap bool) {
+	maxScale := minOutlierRatio * c.scannedScales.estimateGeometricMean(int32(c.progress.RowCount))
+	isWide := func(other *cell) bool {
+		return isInGap && other.scales.estimateGeometricMean(other.rowCount) > maxScale
+	}
 	p, r := c.partition, &c.ranking
 	r.measuring = r.measuring[:0]
 	for _, id := range r.ids {
-		if p.cells[id].hasOutlier() {
+		if p.cells[id].hasOutlier() || isWide(&p.cells[id]) {
 			r.measuring = append(r.measuring, id)
 		}
 	}
 	c.preferred, r.measured, r.cutoff = c.preferred[:0], r.measured[:0], float32(math.Inf(1))
 	maxScore := c.computeMaxScore(maxDistance)
 	r.measureCells(p, r.measuring, func(scored entry) {
-		if !(c.boundOutlierScore(&p.cells[scored.getNumber()], scored.getScore()) > maxScore) {
+		selected := &p.cells[scored.getNumber()]
+		if !(c.boundOutlierScore(selected, scored.getScore(), isWide(selected)) > maxScore) {
 			c.preferred.Push(scored)
 		}
 	})
@@ -34,9 +41,12 @@ func (c *cell) hasOutlier() bool {
 }
 
 // boundOutlierScore returns the lowest plausible score of a row of selected, given the score by which that is ranked.
-func (c *Cursor) boundOutlierScore(selected *cell, rankedScore float32) float32 {
+func (c *Cursor) boundOutlierScore(selected *cell, rankedScore float32, isWide bool) float32 {
 	rootLength := computeRoot(float32(len(c.query.values)))
 	cosine := min(1, max(minOutlierCosine, outlierDeviations/rootLength))
+	if isWide {
+		cosine = 1
+	}
 	radius, score := lengthPerScale*selected.scales.maximum*rootLength, c.examineScore(selected, rankedScore)
 	if c.ranking.isProduct {
 		return score - cosine*radius

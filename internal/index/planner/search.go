@@ -221,6 +221,11 @@ func (s *Search) PlanFirstStep() Step {
 // PlanWithoutGraph follows a traversal that failed.
 func (s *Search) PlanWithoutGraph() Step { return s.chooseStep(math.Inf(1), 0, referenceDimension) }
 
+// IsInGap reports whether the query is far from the slots of beam, relative to their spacing.
+func (s *Search) IsInGap(beam *Beam) bool {
+	return beam.GapRatio > maxGapRatio*math.Pow(gapVolumeRatio, 2/float64(s.Dimensions))
+}
+
 // PlanAfterTraversal accepts a beam that is as wide as the error model demands.
 func (s *Search) PlanAfterTraversal(beam Beam) Step {
 	if beam.Length < beam.Width {
@@ -233,10 +238,9 @@ func (s *Search) PlanAfterTraversal(beam Beam) Step {
 		}
 		return s.PlanWithoutGraph()
 	}
-	// In a gap, the results may be in a cluster without incoming edges, which a second traversal would miss too.
-	isInGap := beam.GapRatio > maxGapRatio*math.Pow(gapVolumeRatio, 2/float64(s.Dimensions))
 	mayBeInGap := min(1, s.getEffort())*beam.CoreSingleShare > maxCoreSingleShare
-	if isInGap || mayBeInGap && s.HasCells {
+	// In a gap, the results may be in a cluster without incoming edges, which a second traversal would miss too.
+	if s.IsInGap(&beam) || mayBeInGap && s.HasCells {
 		return s.PlanWithoutGraph()
 	}
 	count := float64(beam.ResultEnd)
