@@ -24,7 +24,8 @@ under `dot` with embeddings of unequal lengths ([W81](bug-W81-dot-search-misses-
 
 **Why it is open again.** That fix caused [W117](bug-W117-full-node-misses-early-small-clusters.md): both traversals can miss the same cluster, and recall@10 fell to 0.23.
 A wrong answer is worse than a visible refusal, so a high gap ratio leads to a scan again.
-[The script](../test/knownbugs/scripts/h127_full_node_refuses_unfiltered_searches.py) shows it. Its share of refusals depends on the machine, so it is not marked as deterministic.
+[The script](../test/knownbugs/scripts/h127_full_node_refuses_unfiltered_searches.py) shows it: on 8 busy cores, 596 of 1,370 searches were refused, and an answer took
+10.8 ms of CPU time. Its share of refusals depends on the machine, so it is not marked as deterministic.
 
 The second traversal remains for a high `CoreSingleShare` ([W82](bug-W82-query-between-wide-clusters.md)).
 In `TestGraphAnswersQueriesAtClusterEdgeWithoutCells`, 18 of 52 queries scan with it, and all 52 without it.
