@@ -145,7 +145,7 @@ func (m *Manager) startDueExpiry(ctx context.Context) error {
 	if err != nil || !isExpiryDue(checked, now) {
 		return err
 	}
-	check, err := m.checkDuePurge(ctx, checked, now, upperTime)
+	check, err := m.checkDuePurge(ctx, checked, upperTime)
 	if err != nil {
 		return err
 	}

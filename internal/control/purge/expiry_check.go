@@ -120,7 +120,7 @@ func needsConfirmation(expiry *cluster.Expiry) bool {
 
 // checkDuePurge checks the scheduled field, whose records may have been loaded after the schedule was set.
 func (m *Manager) checkDuePurge(
-	ctx context.Context, state *cluster.State, now, upperTime time.Time,
+	ctx context.Context, state *cluster.State, upperTime time.Time,
 ) (expiryCheck, error) {
 	expiry := state.Expiry
 	if !isCheckRequired(&expiry) {
