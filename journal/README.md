@@ -495,6 +495,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H164: a disk that was repaired twice separately fences the healthy majority (open)](bug-H164-repaired-fork-fences-majority.md)
 - [H167: `verify` fails at a healthy node if the first voter has broken links (open)](bug-H167-verify-depends-on-first-voter-links.md)
 - [H175: a slow link to one endpoint fails a write of the Python client](bug-H175-python-stays-on-slow-endpoint.md)
+- [H185: the Python client restarts an upload on a link that all endpoints share](bug-H185-python-restarts-upload-on-shared-link.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
 - [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
