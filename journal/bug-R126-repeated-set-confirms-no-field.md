@@ -11,4 +11,4 @@ The call succeeded. Two of three records then expired, and the first due time su
 
 **Test.** `TestSettingAScheduleAgainConfirmsItsField`.
 
-**Cost.** That call takes two counts, which were not timed.
+**Cost.** That call takes two counts. With two of a shard's three nodes down, it took 3.6 to 7.7 s instead of 0.4 to 1.5 s on a busy machine.
