@@ -350,12 +350,13 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [B36: embeddings with an offset exceed the lag bound after cheap embeddings](bug-B36-costly-embeddings-exceed-lag-bound.md)
 - [B37: concurrent calls of `verify` exceeded the memory limit](bug-B37-concurrent-verify-memory.md)
 - [B38: creates directly after a large purge exceed the lag bound](bug-B38-creates-after-a-purge.md)
-- [B41: one batch of costly embeddings exceeds a short lag bound](bug-B41-one-batch-exceeds-short-lag-bound.md)
+- [B41: one batch of costly embeddings exceeds a short lag bound (open)](bug-B41-one-batch-exceeds-short-lag-bound.md)
 - [B48: concurrent counts take a full node with many shards above its memory limit](bug-B48-counts-exceed-memory-limit.md)
 - [B49: after deletes on a full node, one create exceeds the lag bound](bug-B49-deletes-leave-no-spare-slots.md)
 - [B57: a compaction takes the last spare slots during a sweep](bug-B57-compaction-takes-the-spare-slots.md)
 - [B58: a recovering replica takes the spare slots without advancing the sweep](bug-B58-recovery-takes-the-spare-slots.md)
 - [B65: concurrent deeply nested payloads exceed the memory limit](bug-B65-nested-payloads-exceed-memory-limit.md)
+- [B66: one batch of short embeddings exceeds a short lag bound (open)](bug-B66-undivided-batch-exceeds-short-lag-bound.md)
 - [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
 - [S2: an invalid tokens file made a revoked token valid again](bug-S2-deleted-token-valid-again.md)
 - [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)
@@ -495,6 +496,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [H164: a disk that was repaired twice separately fences the healthy majority (open)](bug-H164-repaired-fork-fences-majority.md)
 - [H167: `verify` fails at a healthy node if the first voter has broken links](bug-H167-verify-depends-on-first-voter-links.md)
 - [H175: a slow link to one endpoint fails a write of the Python client](bug-H175-python-stays-on-slow-endpoint.md)
+- [H184: with a short lag bound, a repeated batch never completes (partly open)](bug-H184-repeated-batch-never-completes.md)
 - [H185: the Python client restarts an upload on a link that all endpoints share](bug-H185-python-restarts-upload-on-shared-link.md)
 - [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
@@ -585,6 +587,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [R116: a batch that frees its own room waits for new reports](bug-R116-replacements-wait-for-reports.md)
 - [R126: setting a schedule again did not confirm its field](bug-R126-repeated-set-confirms-no-field.md)
 - [R127: two nodes whose clocks differ by over 5 s confirm no expiry field (open)](bug-R127-two-nodes-with-skew-confirm-no-field.md)
+- [R129: saved results exhausted a low limit on open files](bug-R129-saved-results-exhaust-descriptors.md)
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)

@@ -9,4 +9,4 @@ The machine was busy, but the node itself used about 190 ms of CPU time in that 
 **Cause.** The fix of [B41](bug-B41-one-batch-exceeds-short-lag-bound.md) limits the bytes of a command's embeddings.
 An insert has a minimum cost at any dimension, as `ComputeGraphWork` reflects, but 1,000 short embeddings stay in one command.
 
-**Test.** `test/knownbugs/scripts/b66_undivided_batch_exceeds_short_lag_bound.py`, which is expected to fail.
+**Outcome.** That fix was undone, so this is a case of B41, and has its script.

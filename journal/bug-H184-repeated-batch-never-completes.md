@@ -1,4 +1,4 @@
-# H184: with a short lag bound, a repeated batch never completes (open)
+# H184: with a short lag bound, a repeated batch never completes (partly open)
 
 **Found by** a model tester of finished fixes. The fix of [B41](bug-B41-one-batch-exceeds-short-lag-bound.md) caused it.
 
@@ -11,4 +11,7 @@ The Python client fails after its 30 s with an elastic batch that repeats ids, b
 So each repeat spends the window on the applied chunks, and is refused at about the same one. Before the fix of B41, this batch had one chunk per shard.
 An elastic batch with over 1 MiB for one shard already stalled like this at 200 ms. [H65](bug-H65-last-part-always-refused.md) was similar.
 
-**Tests.** `h184_repeated_batch_never_completes.py` and `h184_client_fails_with_repeated_ids.py` in `test/knownbugs/scripts`, which are expected to fail.
+**Fix.** B41's fix was undone, after which both cases above complete. They have no regular test.
+
+**Open.** An elastic batch of over 1 MiB for one shard still stalls at 200 ms, as it does with 0.4.0. No fix was tried: admission would have to read the saved results.
+`h184_repeated_batch_never_completes.py` shows that, and is expected to fail.

@@ -17,11 +17,11 @@ The figures are for the lookups of one write, from single runs on four cores of 
 | Before | 6, 673, 1,778 us | 2,276 KB | 0.9, 2.0 ms | 38 | |
 | No filters in the last level | 19, 62, 187 us | 48 KB | 2.0, 3.3 ms | 38 | Undone: it needs all tables in the page cache, not only their filters. |
 | No filters | 23, 62, 202 us | 39 KB | not measured | 38 | Undone for the same reason. |
-| Tables of 2 MiB | 21, 207, 502 us (cold) | 418 KB | 0.5, 0.6 ms | 157 | Kept. |
+| Tables of 2 MiB | 21, 207, 502 us (cold) | 418 KB | 0.5, 0.6 ms | 157 | Undone: it caused R129. |
 | Tables of 1 MiB | 13, 135, 382 us | 251 KB | 0.6, 0.6 ms | 296 | Undone: twice the files for a small gain. |
 | Tables of 256 KiB | 13, 103, 489 us | 95 KB | not measured | 1,204 | Undone: more than Pebble keeps open, and 2 MiB more heap. |
 
-**Fix, in part.** Tables have a target size of 2 MiB in every level. The format and the lookup are unchanged, and larger tables stay until a compaction.
+**The nearest attempt.** In 40e196c7, tables had a target size of 2 MiB in every level. The format and the lookup are unchanged, and larger tables stay until a compaction.
 The script, at 128 MiB for 160 s, in the order of the runs:
 
 | Tables | writes | CPU per write, first and last 20 s | writes/s | verdict |
@@ -37,8 +37,4 @@ The machine's other load varied widely. In the second run, `readFilterBlock` too
 8,000 writes a second keep over 10 MB of filters, and a 512 MiB node has 2.2 MiB of cache. A full fix needs memory that records have now,
 or a new format whose filters are read by page. The loss of speed has not been shown to break the lag bound or a catch-up.
 
-**Test.** `TestLookupOfAnAbsentKeyReadsBoundedBytesWhenFiltersExceedTheCache` counts 95,417 bytes per lookup, and fails with 189,278 without the fix.
-`test/knownbugs/scripts/r16_saved_results_slow_single_writes.py` shows the remainder, and is expected to fail.
-
-**Cost.** At 8 million keys, about 120 more open files, and 0.2 to 0.6 MiB more heap, which counts toward the runtime's limit but has no budget of its own.
-Flushes and compactions wrote 257 bytes per result, against 255 and 285 before.
+**Test.** `test/knownbugs/scripts/r16_saved_results_slow_single_writes.py`, which is expected to fail.

@@ -20,8 +20,8 @@ Model testers collected these from the documents, the journal and the code of 0.
 - Import stores fastparquet's partition value `a/` as `a`, a decimal partition as a keyword such as `0E-8`, and DuckDB's one-element list `[10  1]` as two keywords.
 - From reading: a member that reports a higher state version than the metadata leader makes `addPoll` count every other node as hung.
 - From reading: the metadata group loses its majority if the voter that it shrinks to fails before the last demotion.
-- From reading: a restore's commands are not divided for a [short lag bound](bug-B41-one-batch-exceeds-short-lag-bound.md), so they may exceed it.
 - From reading: administrative calls send no `Lagbound-Call-Start`, so one that a proxy holds through 256 later ones could apply again.
+- From reading: tables of saved results can exhaust a limit on open files as low as 128 (R129).
 - From reading: on a nearly full node, a change may wait for the rest of a sweep if keywords or a new index lower the capacity by about 7% during it,
   if a row lacks memory that only the sweep frees, or if some replicas serve during a catch-up.
 

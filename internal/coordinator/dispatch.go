@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/control/routing"
@@ -90,12 +89,10 @@ func groupByShard(table *routing.Table, operations []*operation) []shardBatch {
 }
 
 // encodeChunk sets chunkSize, and returns that chunk as a message.
-func (b *shardBatch) encodeChunk(idempotencyKey []byte, operationLimit, maxEmbeddingBytes int) *peerpb.ShardWrite {
-	size, embeddingBytes, hasOrdinals := 0, 0, false
+func (b *shardBatch) encodeChunk(idempotencyKey []byte, operationLimit int) *peerpb.ShardWrite {
+	size, hasOrdinals := 0, false
 	for _, pending := range b.operations {
-		embeddingBytes += pending.embeddingBytes
-		isTooLarge := size+len(pending.encoded) > peerpb.MaxShardWriteBytes || embeddingBytes > maxEmbeddingBytes
-		if b.chunkSize == operationLimit || b.chunkSize > 0 && isTooLarge {
+		if b.chunkSize == operationLimit || b.chunkSize > 0 && size+len(pending.encoded) > peerpb.MaxShardWriteBytes {
 			break
 		}
 		b.chunkSize++
@@ -168,11 +165,9 @@ func (d *dispatcher) callLeader(ctx context.Context, batches []shardBatch) (*pee
 	// A leader of release 0.3.0 does not divide a write itself.
 	state := d.router.GetTable().State
 	operationLimit := statemachine.ComputeOperationLimit(state.GetEntryVersionLimit(), state.Schema)
-	// A command may overshoot the graph window by its whole size, so its inserts must fit the rest of the lag bound.
-	maxEmbeddingBytes := admission.ScaleToLagBound(peerpb.MaxShardWriteBytes, state.LagBound)
 	for i := range batches {
-		message.Writes[i] = batches[i].encodeChunk(d.idempotencyKey, operationLimit, maxEmbeddingBytes)
-		message.Writes[i].Elastic, call.Shards[i] = d.isElastic, batches[i].shard
+		message.Writes[i], call.Shards[i] = batches[i].encodeChunk(d.idempotencyKey, operationLimit), batches[i].shard
+		message.Writes[i].Elastic = d.isElastic
 	}
 	leader := batches[0].shard.Leader
 	if d.idempotencyKey != nil {

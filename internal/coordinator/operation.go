@@ -9,15 +9,11 @@ import (
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 )
 
-const float32Bytes = 4
-
 // operation is one write on its way to a shard leader. Operations on one id are
 // in one shard, so one goroutine handles them, in order.
 type operation struct {
 	hash    uint64
 	encoded []byte
-	// embeddingBytes is the size of the embedding that the operation sets.
-	embeddingBytes int
 	// previous is the request's preceding operation on the same id, and ordinal is
 	// the number of those.
 	previous     *operation
@@ -66,7 +62,7 @@ func encodeOperations(schema *record.Schema, messages []*lagboundv1.Operation, s
 	buffer := make([]byte, 0, size)
 	for i, message := range messages {
 		current, key := &operations[i], record.NewKey(message.GetId())
-		current.hash, current.embeddingBytes = key.Hash(), float32Bytes*len(message.GetEmbedding())
+		current.hash = key.Hash()
 		if current.previous = latest[key]; current.previous != nil {
 			current.ordinal, current.previous.hasSuccessor = current.previous.ordinal+1, true
 		}

@@ -31,10 +31,6 @@ const (
 	// compactions do not rewrite them.
 	separatedValueBytes = 256
 
-	// targetTableBytes applies to every level, whereas Pebble's default doubles with each.
-	// A cache miss reads a table's whole Bloom filter, which is up to 5% of the table.
-	targetTableBytes = 2 << 20
-
 	// Pebble stops writes at stopSublevelCount. Admission slows from
 	// slowSublevelCount, so that committed entries never wait for a compaction.
 	slowSublevelCount = 12
@@ -139,9 +135,6 @@ func Open(config Config) (*Store, error) {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	for level := range options.TargetFileSizes {
-		options.TargetFileSizes[level] = targetTableBytes
-	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	scheduler := newDeferredScheduler()
 	options.Experimental.CompactionScheduler = scheduler

@@ -2,6 +2,8 @@
 
 --control raises the rate to 10 Mbit/s."""
 
+# Requires /sys/module/sch_htb.
+
 import json
 import subprocess
 import sys

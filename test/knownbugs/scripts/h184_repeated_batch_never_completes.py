@@ -1,4 +1,5 @@
-"""With a short lag bound, a batch that is repeated with its idempotency key never completes on an idle node.
+"""With a short lag bound, an elastic batch of over 1 MiB for one shard that is repeated with its key
+never completes on an idle node.
 
 Admission charges the applied chunks again in each repeat, and then refuses the others.
 --control repeats only the refused operations."""
@@ -14,7 +15,7 @@ import time
 from cluster import BASE_PORT, Cluster
 from support import exit_with_verdict
 
-DIMENSIONS, BATCH_SIZE, BATCH_COUNT, TIMEOUT_SECONDS = 768, 1000, 4, 40
+DIMENSIONS, BATCH_SIZE, BATCH_COUNT, TIMEOUT_SECONDS = 768, 1000, 1, 20
 
 
 def write_batch(cluster: Cluster, key: str) -> bool:
@@ -25,7 +26,7 @@ def write_batch(cluster: Cluster, key: str) -> bool:
     ]
     start, refusal_counts = time.monotonic(), []
     while time.monotonic() - start < TIMEOUT_SECONDS:
-        body = json.dumps({"operations": puts}, separators=(",", ":")).encode()
+        body = json.dumps({"operations": puts, "elastic": True}, separators=(",", ":")).encode()
         status, response = cluster.send_request("POST", "/v1/write", body, headers={"Idempotency-Key": key})
         assert status == 200, f"the write failed: {response}"
         errors = {i: result["error"] for i, result in enumerate(response["results"]) if "error" in result}
@@ -44,7 +45,7 @@ def write_batch(cluster: Cluster, key: str) -> bool:
 
 if __name__ == "__main__":
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])  # More cores have a larger graph window.
-    init_flags = ["--replicas", "1", "--shards", "4", "--metric", "l2", "--dimensions", str(DIMENSIONS)]
+    init_flags = ["--replicas", "1", "--shards", "1", "--metric", "l2", "--dimensions", str(DIMENSIONS)]
     init_flags += ["--lag-bound", "200ms"]
     with Cluster(sys.argv[1], BASE_PORT, node_count=1, memory_mib=512, init_flags=init_flags) as cluster:
         has_bug = not all(write_batch(cluster, f"batch{i}") for i in range(BATCH_COUNT))

@@ -3,6 +3,8 @@ and its write fails, although one upload would have finished within the timeout.
 
 --control gives the client one endpoint, so it does not fail over."""
 
+# Requires /sys/module/sch_htb.
+
 import subprocess
 import sys
 import threading
