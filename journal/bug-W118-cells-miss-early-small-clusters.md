@@ -23,7 +23,8 @@ none lies in the direction of the query from the centroid, as these do.
 **Test.** `TestSearchWithCellsFindsEarlySmallClusters` fails without the fix. The script that showed the bug reported 1.000 in three runs.
 
 **Cost.** A query in a gap may scan every wide cell. Other queries scan the same cells as before. The table has the index's CPU ms per search in `BenchmarkClasses`,
-in three runs of both builds at once on 8 cores of a busy machine. Larger indexes, and data whose clusters differ much in width, were not measured.
+in three runs of both builds at once on 8 cores of a busy machine.
+Among 900,000 x 48 with clusters of very different widths, a model tester measured 2.1 to 3.6 times the CPU time for queries in a gap, in two runs. Larger indexes were not measured.
 
 | data | queries | unfiltered, before | after | the mix, before | after |
 |---|---|---|---|---|---|
