@@ -632,6 +632,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [T10: a create is refused although `status` reports room](bug-T10-create-refused-below-capacity.md)
 - [T12: a test filled an index before a dropped one had freed its memory](bug-T12-test-races-with-index-drop.md)
 - [T13: the import crash fixture raced with its third batch](bug-T13-crash-fixture-races-with-third-batch.md)
+- [T14: a test read the key directory while the cleaner changed it](bug-T14-test-races-with-cleaner.md)
 - [Lead: an empty or null feed cursor silently started at the present](bug-lead-empty-feed-cursor.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](bug-lead-slow-commit.md)

@@ -100,6 +100,7 @@ func TestRestartsDoNotAccumulateSegments(t *testing.T) {
 		for start := range 60 {
 			opened, err := Open(config)
 			require.NoError(t, err)
+			synctest.Wait() // The cleaner changes the directory that GetCount reads without a lock.
 			require.Equal(t, 10*start, opened.directory.GetCount())
 			batch := opened.NewBatch()
 			for i := range 10 {
