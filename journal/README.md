@@ -135,505 +135,4 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 
 ## Bugs
 
-- [L1: full disks made a shard destroy two of its three replicas](bug-L1-full-disks-destroy-replicas.md)
-- [L2: a node that resumed after 14 minutes applied completed writes again](bug-L2-late-writes.md)
-- [L3: a retried `expiry set` applied again after `expiry clear`](bug-L3-repeated-admin-requests.md)
-- [L4: a client acknowledged writes that it had sent to another cluster](bug-L4-client-writes-to-another-cluster.md)
-- [L5: `recover` on a copy of one node destroyed the original cluster](bug-L5-recover-on-a-copy.md)
-- [L6: a new node that joined a copy deleted records in the original cluster](bug-L6-new-node-in-a-copy.md)
-- [L7: a restore repeated after `recover` reported success with 6% of the records](bug-L7-restore-after-recover.md)
-- [L8: a create that raced with a restore replaced the backup's record](bug-L8-restore-raced-create.md)
-- [L9: commands acted on a partitioned node's metadata](bug-L9-stale-metadata.md)
-- [L10: `--ignore-columns` did not apply to a JSON Lines export](bug-L10-ignored-column-is-imported.md)
-- [L11: in Python, a retry of only the failed operations applied them twice](bug-L11-python-partial-retry.md)
-- [L12: the command line altered its arguments](bug-L12-invalid-utf8-arguments.md)
-- [L13: a write-back erased the parts that were not read](bug-L13-unread-parts.md)
-- [L14: a node of 0.3.0 dropped parts of gRPC requests during an upgrade](bug-L14-dropped-grpc-fields.md)
-- [L15: a line of a payload was imported as a row](bug-L15-payload-line-imported-as-row.md)
-- [L16: import swapped columns and merged rows](bug-L16-import-misreads-csv.md)
-- [L17: `import --resume` after more than 10 minutes overwrote other clients' edits](bug-L17-late-import-resume.md)
-- [L18: `import --resume` after a failure at the end applied every row again](bug-L18-import-checkpoint-removed.md)
-- [L19: a flipped bit in the last synced Raft frame dropped acknowledged writes](bug-L19-damaged-last-frame.md)
-- [L20: a copy from just after `recover` confirmed itself](bug-L20-single-voter-copy.md)
-- [L21: a copy voted unconfirmed in a shard that it had gained later](bug-L21-copy-without-replica.md)
-- [L22: the metadata had fewer voters than `--replicas`](bug-L22-metadata-voter-count.md)
-- [L23: a backup of lists by the 0.3.0 command verified, but could not be restored](bug-L23-old-backup-of-lists.md)
-- [L24: the only replica with lost writes was erased if it returned late](bug-L24-late-witness-is-erased.md)
-- [L25: a node on a volume snapshot voted while its witness was down](bug-L25-volume-snapshot-votes.md)
-- [L26: after an interrupted `recover`, returning nodes deleted the last copies of lost writes](bug-L26-interrupted-recover.md)
-- [L27: a null `if_version` made a write unconditional](bug-L27-null-if-version.md)
-- [L28: importing a part of a table brought back deleted rows](bug-L28-table-import-restores-deleted-rows.md)
-- [L29: `changes --cursor-file` skipped changes after a power loss](bug-L29-changes-output-not-synced.md)
-- [L30: an export replaced a file that was created while it ran](bug-L30-export-replaces-new-file.md)
-- [L31: after `recover`, nodes that the survivor did not know kept serving](bug-L31-recover-unknown-members.md)
-- [L32: after the producer of a piped import failed, `--resume` applied every row again](bug-L32-failed-producer.md)
-- [L33: an import of a slow stream did not save its progress](bug-L33-slow-stream-progress.md)
-- [L34: after `recover`, a revived expiry schedule could not be cleared in time](bug-L34-expiry-clear-after-recover.md)
-- [L35: `restore --no-expiry` kept the schedule that an interrupted restore had set](bug-L35-restore-no-expiry.md)
-- [L36: a client switched to a copy that never held all its endpoints](bug-L36-client-switches-to-a-copy.md)
-- [L37: writes that waited for a hung tokens file were applied again](bug-L37-hung-tokens-file.md)
-- [L38: `recover` destroyed a last replica whose removal was pending](bug-L38-pending-removal-after-recover.md)
-- [L39: a node of 0.4.0 stored the feed's payload mark](bug-L39-old-node-stores-feed-mark.md)
-- [L40: a value was taken for the mark of an unread part](bug-L40-value-taken-for-mark.md)
-- [L41: a conditional put with an unread payload erased the embedding](bug-L41-converted-put-erases-embedding.md)
-- [L42: a line of a malformed object was imported as a row](bug-L42-malformed-row-payload-line.md)
-- [L43: a divided batch applied an operation after a failure on its id](bug-L43-divided-batch-failure.md)
-- [L44: an abandoned purge request started after its repeat was done](bug-L44-abandoned-purge.md)
-- [L45: a producer's error message discarded the checkpoint of a piped import](bug-L45-producer-error-message.md)
-- [L46: during an upgrade, the repair after `recover` destroyed the recovered replica](bug-L46-recovered-replica-during-upgrade.md)
-- [L47: a null in an ignored column erased the field of that name](bug-L47-null-column-erases-field.md)
-- [L48: a payload line was imported as a row after two objects on one line](bug-L48-joined-objects-payload-line.md)
-- [L49: purges evicted the keys of administrative requests](bug-L49-purges-evict-request-keys.md)
-- [L50: a truncated first row discarded the checkpoint of a piped import](bug-L50-truncated-first-row.md)
-- [L51: during an upgrade, a restart in the middle of `recover` destroyed the recovered replica](bug-L51-restart-destroys-recovered-replica.md)
-- [L52: a piped CSV stream that ended inside an id overwrote another record](bug-L52-truncated-id.md)
-- [L53: import discarded a payload if a later row of the batch had the unread mark](bug-L53-unread-mark-in-import.md)
-- [L54: import missed the header of an appended CSV file, and swapped columns](bug-L54-later-header-missed.md)
-- [L55: after a full disk, `changes` appended a change to a partial line](bug-L55-partial-feed-line.md)
-- [L56: `recover` from a copied directory repeated itself, until no backup could be restored](bug-L56-recover-repeats-on-a-copy.md)
-- [L57: after a return to copies of all directories, a later feed cursor skipped changes](bug-L57-cursor-after-rollback.md)
-- [L58: a resumed `--payload-columns` import restored a deleted record](bug-L58-resumed-merge-applies-twice.md)
-- [L59: after `recover`, lost nodes kept serving if they or the survivor had moved](bug-L59-lost-nodes-serve-after-move.md)
-- [L60: a repeated call retried past the retention of its key](bug-L60-repeat-outlives-key.md)
-- [L61: a restore in place by restic was taken for a `chown`](bug-L61-restore-taken-for-chown.md)
-- [L62: without the metadata group, import missed a concatenated header](bug-L62-header-missed-without-metadata.md)
-- [L63: `import --resume` with another `--mode` started a pipe over, and undid edits](bug-L63-other-flags-restart-a-pipe.md)
-- [L64: a retry that was cut inside the last row left the truncated value](bug-L64-shorter-retry-truncates-row.md)
-- [L65: import missed a joined header that ends with a delimiter, and stored a joined `sep=`](bug-L65-joined-header-still-missed.md)
-- [L66: `recover` on a copy that joined only itself made a healthy original lose its writes](bug-L66-recovered-copy-retires-original.md)
-- [L67: a restore that only deleted the newest Raft segment was not recognized](bug-L67-restore-deletes-newest-segment.md)
-- [L68: after slow clocks were corrected, a suspended schedule deleted records](bug-L68-slow-clocks-bypass-expiry-check.md)
-- [L69: `changes --cursor C --cursor-file F` did not write F on an idle cluster](bug-L69-cursor-file-is-not-written.md)
-- [L70: import took a later header with unknown columns for a row](bug-L70-header-with-unknown-columns.md)
-- [L71: after a return to copies from before the upgrade, versions repeated and a feed cursor skipped changes](bug-L71-rollback-across-upgrade.md)
-- [L72: a write that waited through a suspend of its coordinator had no deadline](bug-L72-write-after-a-suspend.md)
-- [L73: `restore --abort` left the backup's expiry schedule](bug-L73-abort-keeps-schedule.md)
-- [L74: lost nodes that had elected a leader ignored a moved survivor, and kept serving](bug-L74-lost-leader-ignores-invitation.md)
-- [L75: the invitation of a recovered copy made its originals set their data aside](bug-L75-recovered-copy-invites-originals.md)
-- [L76: DuckDB's null partition overwrites a field with the text `NULL`](bug-L76-null-partition-becomes-keyword.md)
-- [L77: the Python client drops fields of a dataclass payload](bug-L77-python-drops-dataclass-fields.md)
-- [L78: a restarted recovered copy retires the originals, although its own original ran after the copy](bug-L78-restarted-copy-retires-originals.md)
-- [L82: a long repeat of a Python write outlives its idempotency key](bug-L82-long-python-repeat-outlives-key.md)
-- [L83: a repaired copy retires the originals, although its own original ran after the copy](bug-L83-repaired-copy-retires-originals.md)
-- [L88: import skipped the rows of a partition such as `C#/.NET`](bug-L88-partition-taken-for-hidden-directory.md)
-- [L89: one cell without digits hides a later header](bug-L89-repeated-header-hides-first.md)
-- [L90: a replacement node in a recovered copy makes an original set its data aside](bug-L90-replacement-in-copy-retires-original.md)
-- [L91: a recovered copy that joins only itself retires its originals](bug-L91-slow-copy-retires-originals.md)
-- [L93: the Python client drops attributes of a dataclass that 0.4.0 stored](bug-L93-python-drops-dataclass-attributes.md)
-- [L95: a recovered copy retires its originals even after its repair](bug-L95-repaired-copy-retires-originals.md)
-- [L96: a second recovery of a copy retires the originals of the first](bug-L96-second-recovery-retires-paused-originals.md)
-- [L97: a node that was setting its data aside made its peers do so without any check](bug-L97-retired-node-counts-as-survivor.md)
-- [L98: slow clocks confirm a suspended schedule that never passed a check](bug-L98-slow-clocks-confirm-suspended-schedule.md)
-- [L99: one slow clock bypasses the check of a new expiry field](bug-L99-one-slow-clock-bypasses-expiry-check.md)
-- [L100: creation times written during the check confirmed an expiry field](bug-L100-stale-check-time-confirms-creation-times.md)
-- [L101: one slow clock backdated a successful expiry check](bug-L101-one-slow-clock-backdates-expiry-check.md)
-- [L102: lost nodes that an older disk does not know make the survivor set its data aside (partly open)](bug-L102-unknown-lost-nodes-stop-survivor.md)
-- [L124: one fast clock backdated a successful expiry check](bug-L124-one-fast-clock-backdates-expiry-check.md)
-- [L130: `import --resume` repeats a row that was written separately, and undoes an edit](bug-L130-resume-repeats-split-row.md)
-- [L133: one slow clock backdates the checks of a confirmed expiry field (open)](bug-L133-slow-clock-backdates-later-checks.md)
-- [W1: a count included an id twice](bug-W1-count-twice.md)
-- [W2: a resumed scan missed an edited record](bug-W2-resumed-scan.md)
-- [W3: a scan that resumed at another replica missed records](bug-W3-scan-failover.md)
-- [W4: reads succeeded on part of the data during a restore](bug-W4-reads-during-restore.md)
-- [W5: `recover` reused the ID of a lost field](bug-W5-recover-reuses-field-id.md)
-- [W6: nodes with one `--join` list formed two clusters](bug-W6-two-clusters-from-one-join-list.md)
-- [W7: one huge embedding made `dot` searches return no records](bug-W7-huge-embedding.md)
-- [W8: one large component of the query took recall to 0.19-0.40](bug-W8-dominant-query-component.md)
-- [W9: import stored wrong numbers from a DuckDB Parquet V2 file](bug-W9-parquet-int32-deltas.md)
-- [W10: import stored wrong keywords](bug-W10-import-corrupts-keywords.md)
-- [W11: the Python client stored missing values as data](bug-W11-python-stores-missing-values.md)
-- [W12: a read-modify-write in Python rounded the payload](bug-W12-python-rounds-payloads.md)
-- [W13: after `recover`, a canceled purge resumed, and ended as `done` with matches left](bug-W13-canceled-purge-after-recover.md)
-- [W14: retries and search cursors took two ids with one 64-bit hash for one](bug-W14-colliding-ids.md)
-- [W15: a reused idempotency key applied a different operation on the same id](bug-W15-reused-idempotency-key.md)
-- [W16: `missing_shards` omitted the children of splits (open)](bug-W16-missing-child-shards.md)
-- [W17: a minority showed a wrong record total](bug-W17-stale-record-total.md)
-- [W18: the dashboard showed false values](bug-W18-dashboard-values.md)
-- [W19: recall was 0.41 if the query used only the records' small dimensions](bug-W19-unequal-record-scales.md)
-- [W20: the dry run of `recover` reported a paused survivor as current](bug-W20-dry-run-after-pause.md)
-- [W21: import misread three kinds of unusual files](bug-W21-import-misreads-text.md)
-- [W22: a restore that failed before its first record replaced every version when repeated](bug-W22-restore-replaces-versions.md)
-- [W23: a search for a rare, small component had a recall of 0.17](bug-W23-ties-hide-rare-components.md)
-- [W24: a second `recover` from an earlier directory repeated lost versions and cursors](bug-W24-second-recover-repeats-versions.md)
-- [W25: import stored a number that pandas had rounded as a keyword](bug-W25-pandas-exponent-keywords.md)
-- [W26: importing a Parquet export dropped the field `index_level_0`](bug-W26-parquet-index-level-field.md)
-- [W27: import misread PostgreSQL arrays whose elements start with an apostrophe](bug-W27-postgresql-apostrophes.md)
-- [W28: import stored the null marker of a database as a keyword](bug-W28-null-marker-becomes-keyword.md)
-- [W29: `--payload-columns price` moved `fields.price` out of the rows that had no `price`](bug-W29-payload-column-moves-field.md)
-- [W30: an unquoted delimiter shifted the columns of a CSV row](bug-W30-extra-cell-shifts-columns.md)
-- [W31: import stored NumPy's floats as keywords](bug-W31-numpy-floats-become-keywords.md)
-- [W32: after a crash, replicas that were known to differ answered again](bug-W32-crash-forgets-corrected-digest.md)
-- [W33: a part of a pipe's last value stayed in its record](bug-W33-truncated-value-stays.md)
-- [W34: import stored a list of joined floats as keywords](bug-W34-joined-floats-become-keywords.md)
-- [W35: Python sent a `timedelta64` without its unit](bug-W35-python-duration-without-unit.md)
-- [W36: a full feed page omitted unavailable shards](bug-W36-full-page-omits-missing-shard.md)
-- [W37: `changes --json` lost a payload's line breaks](bug-W37-changes-json-loses-line-breaks.md)
-- [W38: paused lost nodes ignored a moved survivor, and served stale reads](bug-W38-paused-lost-nodes-ignore-survivor.md)
-- [W39: an original that had set damaged data aside joined a recovered copy](bug-W39-emptied-original-joins-copy.md)
-- [W40: after a long string, an HTTP batch lost a later string's spaces](bug-W40-batch-drops-white-space.md)
-- [W41: paused lost nodes ignored a moved survivor whose `--join` had host names](bug-W41-host-names-in-join-of-survivor.md)
-- [W42: lost nodes of an earlier release keep serving after `recover` at a new address](bug-W42-old-lost-nodes-ignore-moved-survivor.md)
-- [W43: paused lost nodes keep serving if a moved survivor's `--join` gains them only after `recover`](bug-W43-paused-lost-nodes-ignore-late-join.md)
-- [W44: full feed pages listed available shards as missing](bug-W44-full-page-overloads-its-node.md)
-- [W45: lost nodes keep serving if they return after each has a replacement](bug-W45-replaced-lost-nodes-keep-serving.md)
-- [W46: the fix of H107 made originals join a recovered copy whose `--join` named one of them](bug-W46-originals-join-recovered-copy.md)
-- [W47: a float in a partition's path becomes a keyword](bug-W47-partition-float-becomes-keyword.md)
-- [W48: the Python client stores a wrong `datetime.time`](bug-W48-python-stores-wrong-time.md)
-- [W49: import trims Unicode spaces from unquoted list elements](bug-W49-list-element-loses-unicode-space.md)
-- [W50: a query far from tightly grouped records had a recall@10 of 0.6](bug-W50-distant-query-loses-recall.md)
-- [W51: under `dot`, a few long embeddings lowered recall](bug-W51-dot-search-misses-long-embeddings.md)
-- [W52: `group_by` with a limit above 1 lost recall where the codes could not rank](bug-W52-grouped-search-ignores-error-margin.md)
-- [W53: in few dimensions, queries between clusters had a recall of 0.69 to 0.94](bug-W53-query-between-clusters.md)
-- [W54: import changed CRLF inside a quoted CSV cell to LF](bug-W54-csv-cell-loses-carriage-return.md)
-- [W55: the index of a TSV file became part of each id](bug-W55-tsv-index-becomes-part-of-id.md)
-- [W56: the index of an appended TSV file became part of each id](bug-W56-appended-tsv-index-becomes-part-of-id.md)
-- [W61: import split a list element at a line break between digits](bug-W61-list-element-split-at-line-break.md)
-- [W62: the Python client rounded a UTC offset](bug-W62-python-rounds-utc-offset.md)
-- [W63: import changed fastparquet's partition values](bug-W63-fastparquet-partition-is-unescaped.md)
-- [W64: a numeric or boolean partition becomes a string in the payload](bug-W64-numeric-partition-becomes-string.md)
-- [W65: lost nodes keep serving after a copied survivor's `--join` changes](bug-W65-lost-nodes-serve-after-join-changes.md)
-- [W66: lost nodes serve beside a moved survivor that has no leader](bug-W66-lost-nodes-ignore-leaderless-moved-survivor.md)
-- [W67: distances that float32 cannot tell apart gave wrong results, even with `exact`](bug-W67-distances-beyond-float32.md)
-- [W68: under `cosine`, a price in one dimension and an unrelated query gave a recall of 0.5 to 0.8](bug-W68-cosine-with-price.md)
-- [W69: a search of a small index missed a record by its own embedding](bug-W69-small-index-misses-outlier.md)
-- [W70: queries with a few dominant components had a recall of 0.84 to 0.90](bug-W70-dominant-components-with-plain-codes.md)
-- [W71: the Python client ignores an enumeration member's value](bug-W71-python-ignores-enum-value.md)
-- [W73: a Hive partition stays escaped for a file of fastparquet](bug-W73-escaped-partition-stays-escaped.md)
-- [W76: an emptied original accepts the invitation of a replacement in a recovered copy](bug-W76-emptied-original-joins-replacement-in-copy.md)
-- [W77: lost nodes ignore a survivor that was recovered from an older disk and moved later](bug-W77-lost-nodes-ignore-later-move.md)
-- [W81: under `dot`, a few embeddings that are 1.25 to 1.5 times as long lowered recall](bug-W81-dot-search-misses-boosted-embeddings.md)
-- [W82: queries midway between two wide clusters had a recall of 0.89](bug-W82-query-between-wide-clusters.md)
-- [W85: an unnamed last column of a TSV file becomes part of each id](bug-W85-last-tsv-column-in-id.md)
-- [W87: lost nodes ignore a survivor that was recovered from an older disk at a new address](bug-W87-lost-nodes-ignore-older-moved-disk.md)
-- [W98: a Parquet column of the JSON type is imported with its quotes](bug-W98-parquet-json-column-keeps-quotes.md)
-- [W99: the byte order mark of an appended CSV part became part of an id](bug-W99-byte-order-mark-becomes-part-of-id.md)
-- [W100: import stores a pandas period or duration as a number without its unit](bug-W100-pandas-period-becomes-ordinal.md)
-- [W101: UTF-16 rows in a UTF-8 CSV file were stored with NUL bytes](bug-W101-appended-utf16-rows-are-stored.md)
-- [W117: a node without cells misses small clusters that were written before a large one](bug-W117-full-node-misses-early-small-clusters.md)
-- [W118: a node with cells misses small clusters that were written before a large one](bug-W118-cells-miss-early-small-clusters.md)
-- [W121: a partition of `timedelta` objects is stored without its unit](bug-W121-duration-partition-loses-unit.md)
-- [W122: the second of two byte order marks becomes part of an id](bug-W122-second-byte-order-mark-stays-in-id.md)
-- [B1: a keyword compaction stopped every builder](bug-B1-keyword-compaction-stall.md)
-- [B2: a burst of embeddings after cheap writes exceeded the lag bound](bug-B2-burst-after-cheap-writes.md)
-- [B3: price patches of records with lists exceeded the lag bound](bug-B3-patches-of-list-records.md)
-- [B4: deletes of records with many lists exceeded the lag bound](bug-B4-deletes-of-wide-records.md)
-- [B5: a window that was measured on plain codes admitted too many extended ones](bug-B5-graph-window.md)
-- [B5: embeddings with tied distances made each graph insert 70 times slower](bug-B5-tied-distances.md)
-- [B6: patches during a waiting backfill stopped all index queries](bug-B6-waiting-backfill-outage.md)
-- [B7: a checkpoint withheld memory that admission had offered](bug-B7-checkpoint-blocks-compaction.md)
-- [B8: refusals took memory quadratic in the shard count](bug-B8-refusal-memory.md)
-- [B9: shards applied their logs without a common memory bound](bug-B9-apply-memory.md)
-- [B10: a purge held its decoded filter once for each shard](bug-B10-purge-filter-memory.md)
-- [B11: the keys of skipped JSON objects were in no budget](bug-B11-nested-json-memory.md)
-- [B12: the copies of one large filter exceeded the memory limit](bug-B12-large-filter-memory.md)
-- [B13: during an upgrade from 0.3.0, one entry copied 1,000 large records](bug-B13-upgrade-patch-memory.md)
-- [B14: a large filter was encoded for many peers at once](bug-B14-concurrent-peer-encodings.md)
-- [B15: deletes of records with long keywords, after cheap edits, exceeded the lag bound](bug-B15-deletes-of-long-keywords.md)
-- [B16: a purge on a node with many shards exceeded the lag bound](bug-B16-purge-overshoots-in-each-shard.md)
-- [B17: a batch held five copies of its bytes](bug-B17-batch-arena-copies.md)
-- [B18: after a restart with a much lower limit, the directory exceeded it](bug-B18-directory-exceeds-limit.md)
-- [B19: 16 purges on many shards took a node to twice its memory limit](bug-B19-concurrent-purge-memory.md)
-- [B20: a burst of new long keywords after repeated ones exceeded the lag bound](bug-B20-new-long-keywords.md)
-- [B21: `index drop` stopped the index for longer than the lag bound](bug-B21-column-drop-stall.md)
-- [B22: during an outage a Go `Batcher` exceeded `MaxPendingBytes`](bug-B22-batcher-memory-during-outage.md)
-- [B23: the goroutines of index queries were in no budget](bug-B23-index-query-goroutines.md)
-- [B24: gRPC calls take memory before their admission](bug-B24-grpc-calls-before-admission.md)
-- [B27: a restore into 1,024 shards exceeded the memory limit, and stored nothing](bug-B27-probe-for-each-shard.md)
-- [B28: leaders admitted keywords that a smaller voter that was down could not hold](bug-B28-keywords-beyond-a-down-voter.md)
-- [B29: batches in key order exceeded the lag bound on a node with many shards](bug-B29-key-ordered-batches.md)
-- [B30: queries with a wide filter on a list blocked the builder and the cheap queries](bug-B30-wide-filter-blocks-builder.md)
-- [B31: a backup of records with many fields exceeded the memory limit](bug-B31-backup-pages-exceed-memory.md)
-- [B32: cheap queries waited behind long scans for scan memory](bug-B32-cheap-queries-wait-for-scan-memory.md)
-- [B33: a full node with 1,024 replicas exceeded its memory limit](bug-B33-many-replicas-on-a-full-node.md)
-- [B34: gRPC reads were not charged for field names](bug-B34-field-names-not-charged.md)
-- [B35: feed calls on 1,024 shards took a 128 MiB node to 819 MiB](bug-B35-probe-for-each-slow-call.md)
-- [B36: embeddings with an offset exceed the lag bound after cheap embeddings](bug-B36-costly-embeddings-exceed-lag-bound.md)
-- [B37: concurrent calls of `verify` exceeded the memory limit](bug-B37-concurrent-verify-memory.md)
-- [B38: creates directly after a large purge exceed the lag bound](bug-B38-creates-after-a-purge.md)
-- [B41: one batch of costly embeddings exceeds a short lag bound (open)](bug-B41-one-batch-exceeds-short-lag-bound.md)
-- [B48: concurrent counts take a full node with many shards above its memory limit](bug-B48-counts-exceed-memory-limit.md)
-- [B49: after deletes on a full node, one create exceeds the lag bound](bug-B49-deletes-leave-no-spare-slots.md)
-- [B57: a compaction takes the last spare slots during a sweep](bug-B57-compaction-takes-the-spare-slots.md)
-- [B58: a recovering replica takes the spare slots without advancing the sweep](bug-B58-recovery-takes-the-spare-slots.md)
-- [B65: concurrent deeply nested payloads exceed the memory limit](bug-B65-nested-payloads-exceed-memory-limit.md)
-- [B66: one batch of short embeddings exceeds a short lag bound (open)](bug-B66-undivided-batch-exceeds-short-lag-bound.md)
-- [S1: a revoked token stayed valid](bug-S1-revoked-token-stays-valid.md)
-- [S2: an invalid tokens file made a revoked token valid again](bug-S2-deleted-token-valid-again.md)
-- [H1: a leader's failure during a move left the shard without a leader](bug-H1-demoted-voter-blocks-election.md)
-- [H2: a few seconds of stale DNS pinned peer calls to the wrong node](bug-H2-stale-dns-pins-peer-calls.md)
-- [H3: the repair after one lost node overfilled every survivor](bug-H3-repair-overfills-survivors.md)
-- [H4: an idle cluster moved replicas without end](bug-H4-idle-cluster-moves-shards.md)
-- [H5: a backup did not fit in a cluster like its source](bug-H5-restore-refused-below-capacity.md)
-- [H6: a failed restore left the cluster refusing all writes](bug-H6-failed-restore-blocks-writes.md)
-- [H7: the sole survivor of a recovery refused every request](bug-H7-sole-survivor-refuses-requests.md)
-- [H8: after `CAPACITY_EXCEEDED`, a purge freed no disk](bug-H8-purge-frees-no-disk.md)
-- [H9: a damaged node whose disk was half full was never repaired](bug-H9-retired-data-blocks-repair.md)
-- [H10: an unreadable sector was never repaired](bug-H10-unreadable-sector.md)
-- [H11: full disks on a majority stopped reads](bug-H11-full-disks-stop-reads.md)
-- [H12: on a full or hung disk, a metadata change made `status` and reads hang](bug-H12-full-disk-blocks-requests.md)
-- [H13: `decommission` of a running node with a full disk never returned](bug-H13-decommission-of-full-node.md)
-- [H14: a learner with slow syncs was never promoted](bug-H14-slow-learner.md)
-- [H15: an empty node joined although a shard had no majority](bug-H15-empty-node-counts-a-copy.md)
-- [H16: a restart after `recover` set aside the only copy of a shard](bug-H16-recovered-register-lineage.md)
-- [H17: a copy made a healthy original set its data aside](bug-H17-copy-displaces-original.md)
-- [H18: `chown -R` after a crash made a node wait for all other voters (open)](bug-H18-chown-after-crash.md)
-- [H19: a refused start of an earlier release changed the directory](bug-H19-refused-downgrade.md)
-- [H20: one broken link failed metadata commands, `restore` and `verify`](bug-H20-metadata-calls-have-no-relay.md)
-- [H21: a running backup failed when one endpoint was cut off from its peers](bug-H21-backup-fails-at-a-cut-off-endpoint.md)
-- [H22: with `--replicas 1`, adding a node stopped queries and writes](bug-H22-single-replica-move.md)
-- [H23: small patches of large records used up the disk reserve](bug-H23-patches-use-disk-reserve.md)
-- [H24: restarts accumulated data log segments](bug-H24-restarts-accumulate-segments.md)
-- [H25: Python's `verify()` ignored every timeout while its endpoint was paused](bug-H25-python-verify-hangs.md)
-- [H26: one partitioned endpoint limited a feed consumer to about 100 changes a second](bug-H26-feed-at-isolated-endpoint.md)
-- [H27: after `recover` undid a split, a feed cursor was `UNAVAILABLE` without end](bug-H27-cursor-after-lost-split.md)
-- [H28: one broken link stopped moves to new nodes](bug-H28-broken-link-stops-moves.md)
-- [H29: `decommission` waited while another node was down](bug-H29-decommission-waits-for-down-node.md)
-- [H30: a shard with a silent majority limited the whole feed to 250 changes a second](bug-H30-silent-shard-throttles-feed.md)
-- [H31: lost nodes whose `--join` named only each other never joined](bug-H31-empty-seeds-never-join.md)
-- [H32: a damaged node whose seed was decommissioned was never repaired](bug-H32-damaged-node-never-joins.md)
-- [H33: one down endpoint blocks a running client after a move (open)](bug-H33-client-refused-after-move.md)
-- [H34: a node whose former peer port served clients never started](bug-H34-former-peer-port-serves-clients.md)
-- [H35: a cluster with a list refused the `backup` command of 0.4.0](bug-H35-old-backup-refused.md)
-- [H36: a node refused new writes while its accept queue was never empty](bug-H36-busy-accept-queue.md)
-- [H37: the last node of an earlier release could not be decommissioned](bug-H37-last-outdated-node-stays.md)
-- [H38: after `recover`, a copy still awaited the lost nodes](bug-H38-recovered-copy-awaits-lost-nodes.md)
-- [H39: `backup` and `export` needed the metadata group](bug-H39-backup-needs-metadata-majority.md)
-- [H40: a replacement refused its invitation if `--join` had a host name of a stopped member](bug-H40-seed-names-block-replacement.md)
-- [H41: an emptied, upgraded node refused the invitation of its 0.3.0 cluster](bug-H41-old-inviter-refused.md)
-- [H42: with a paused node, purge requests blocked other metadata updates](bug-H42-queued-metadata-updates.md)
-- [H43: a waiting backfill did not start again after deletes](bug-H43-backfill-waits-after-deletes.md)
-- [H44: during an upgrade, a shard that was once recovered never completed a removal](bug-H44-removal-never-ends.md)
-- [H45: a replacement refused its invitation if a stopped member advertised a host name](bug-H45-advertised-names-block-replacement.md)
-- [H46: a backfill kept waiting although its index fitted](bug-H46-backfill-waits-although-it-fits.md)
-- [H47: `purge` times out behind two silent endpoints](bug-H47-purge-waits-for-silent-endpoints.md)
-- [H48: a kill during a move causes a second incarnation at a later failover](bug-H48-second-incarnation-after-kill.md)
-- [H49: small records filled a disk so that deletes stopped for good](bug-H49-checkpoint-exceeds-headroom.md)
-- [H50: the only metadata voter ran on without its replica](bug-H50-missing-metadata-replica.md)
-- [H51: a Python call alternated between two silent endpoints](bug-H51-python-alternates-silent-endpoints.md)
-- [H52: one unavailable shard stopped a Go `Batcher`](bug-H52-batcher-blocked-by-one-shard.md)
-- [H53: a batch that deleted every embedding could panic the builder](bug-H53-cells-from-empty-sample.md)
-- [H54: deletes were refused until a hopeless rebuild had ended](bug-H54-deletes-refused-during-failing-pass.md)
-- [H55: a node whose replicas did not serve could not be decommissioned](bug-H55-decommission-waits-for-its-own-replicas.md)
-- [H56: two intact nodes formed no majority, if one had missed a move and the other had moved again](bug-H56-no-majority-after-missed-move.md)
-- [H57: `restore` never started while one node's syncs took 700 ms](bug-H57-restore-fails-with-slow-disk.md)
-- [H58: with `--replicas 1`, a directory without metadata was set aside](bug-H58-only-copy-without-metadata.md)
-- [H59: an import that started during a short outage failed](bug-H59-import-fails-after-short-outage.md)
-- [H60: a node that stalled repeatedly refused every purge of a connected client](bug-H60-purge-refused-while-node-stalls.md)
-- [H61: 2 s of read errors made every node set its intact data aside](bug-H61-read-outage-retires-all-nodes.md)
-- [H62: `restore` succeeded with a backup that exceeded the index](bug-H62-restore-overfills-index.md)
-- [H63: a node that keywords had filled accepted creates without limit](bug-H63-zero-capacity-lifts-record-limit.md)
-- [H64: concurrent searches that ended in a tie refused each other until their timeout](bug-H64-tied-searches-refuse-each-other.md)
-- [H65: the last part of a divided write was refused in every retry](bug-H65-last-part-always-refused.md)
-- [H66: after `recover`, an emptied node exited if its `--join` named a replacement and another lost node](bug-H66-emptied-node-exits-after-recover.md)
-- [H68: a Go `Batcher`'s retries made nodes refuse writes to available shards](bug-H68-batcher-fills-request-memory.md)
-- [H69: concurrent large reads made each other fail](bug-H69-large-reads-refuse-each-other.md)
-- [H72: intermittent read errors made nodes set intact data aside](bug-H72-intermittent-read-errors.md)
-- [H73: shards without a majority delayed the purge of all others](bug-H73-unavailable-shards-delay-purge.md)
-- [H74: with a long lag bound, a purge deleted nothing under load](bug-H74-purge-under-long-lag-bound.md)
-- [H75: a crash of a full cluster left a ready index unavailable](bug-H75-ready-index-lost-in-a-crash.md)
-- [H76: retried tied searches filled the request memory before any became a long scan](bug-H76-retried-searches-never-queue.md)
-- [H77: a NumPy date in a payload aborted the Python process](bug-H77-datetime-aborts-python.md)
-- [H78: with a long lag bound, scheduled expiry never started under load](bug-H78-expiry-under-a-long-lag-bound.md)
-- [H79: Python abandoned a count that waited for a lagging index](bug-H79-python-abandons-index-wait.md)
-- [H80: a stalling node refused every gRPC purge without a key](bug-H80-grpc-purge-without-a-key.md)
-- [H81: restarts on a full disk used up the reserve](bug-H81-restarts-use-up-the-reserve.md)
-- [H82: on a full disk, a small store refused deletes before it could free a segment](bug-H82-small-store-refuses-deletes.md)
-- [H83: a bad sector on a full disk did not count as damage](bug-H83-bad-sector-on-a-full-disk.md)
-- [H84: with one node down and another full and far behind, reads stop](bug-H84-full-lagging-node-stops-reads.md)
-- [H85: emptied lost nodes refused the invitation of a moved survivor, and never joined](bug-H85-emptied-node-refuses-survivor.md)
-- [H86: `verify` failed while an index lagged by over a minute](bug-H86-verify-under-a-long-lag.md)
-- [H87: after all nodes returned to copies, a query cursor and `export --resume` stayed `UNAVAILABLE`](bug-H87-query-cursor-after-copies.md)
-- [H88: a repair made every survivor fail `/readyz` at once](bug-H88-repair-makes-every-node-unready.md)
-- [H89: after `recover`, an interrupted restore waited for the lost nodes](bug-H89-restore-awaits-lost-nodes.md)
-- [H90: after `recover`, a node sent a child's writes to its lost leader](bug-H90-routes-keep-a-lost-term.md)
-- [H91: a node that caught up on a full disk used up its reserve](bug-H91-catch-up-uses-up-the-reserve.md)
-- [H92: the backup of a cluster whose backfill waited for memory did not fit in an identical one](bug-H92-backup-with-waiting-backfill.md)
-- [H93: a purge whose listing outlasted the timeout of a step deleted nothing](bug-H93-slow-listing-stops-purge.md)
-- [H94: the backup of a full cluster that had grown did not fit in an identical one](bug-H94-backup-of-a-grown-cluster.md)
-- [H95: beside a long lag, `verify` gave no result](bug-H95-verify-rescans-unindexed-changes.md)
-- [H96: `recover` reported success, and left shards without a majority](bug-H96-recover-skips-a-moved-shard.md)
-- [H97: an interrupted `recover` could not be resumed after the loss of a further node](bug-H97-recover-cannot-resume-with-more-nodes.md)
-- [H98: a Python long poll waited for a paused node](bug-H98-python-long-poll-at-paused-node.md)
-- [H99: with `DisableRouting`, unavailable shards throttled a Go `Batcher`](bug-H99-batcher-without-routing-is-throttled.md)
-- [H100: SIGHUP ended a node, which systemd would not restart](bug-H100-sighup-ends-node.md)
-- [H101: one node's blocked checkpoint kept an index from becoming ready](bug-H101-blocked-checkpoint-blocks-index-add.md)
-- [H102: writes took the memory of a field that a smaller node had missed](bug-H102-writes-take-the-memory-of-a-missed-field.md)
-- [H103: on 1,024 shards under load, a feed call without a cursor took over 30 s](bug-H103-feed-on-many-shards.md)
-- [H104: after `recover`, `index add` failed until the lost nodes were replaced](bug-H104-index-add-after-recovery.md)
-- [H105: one full disk made the repair of healthy shards wait for ever](bug-H105-repair-waits-for-full-disk.md)
-- [H106: a node with a full disk refused reads of records with many fields](bug-H106-wide-reads-on-full-disk.md)
-- [H107: a lost node that a moved survivor has invited waits for one that it has not](bug-H107-lost-node-awaits-uninvited-node.md)
-- [H108: a damaged lost node does not join a moved survivor whose `--join` gained it only after `recover`](bug-H108-damaged-lost-node-refuses-late-join.md)
-- [H109: `verify` used up the descriptors, and every node failed](bug-H109-verify-exhausts-descriptors.md)
-- [H110: `verify` failed on a healthy small node with 1,024 shards](bug-H110-verify-fails-on-many-shards.md)
-- [H112: Python's `create_purge` waits for an endpoint that it cannot connect to](bug-H112-python-purge-awaits-silent-endpoint.md)
-- [H113: on slow disks, `import --mode patch` never passed an absent id](bug-H113-patch-import-stops-on-slow-disks.md)
-- [H114: after `recover`, a restore with an expiry schedule cannot finish](bug-H114-restore-with-expiry-awaits-lost-nodes.md)
-- [H115: `decommission` of a node with a hung disk does not return](bug-H115-decommission-awaits-hung-disk.md)
-- [H116: a hung disk blocks the decommission of another node](bug-H116-hung-disk-blocks-other-decommission.md)
-- [H117: an outdated node that was once the only voter exits beside two healthy voters](bug-H117-stale-former-sole-voter-exits.md)
-- [H120: a decommission shrinks the metadata group to a node with a hung disk](bug-H120-metadata-shrinks-to-hung-disk.md)
-- [H121: on slow disks, every change of the metadata times out](bug-H121-metadata-update-on-slow-disks.md)
-- [H122: `verify` at several small nodes with 1,024 replicas fails (open)](bug-H122-verify-at-several-nodes.md)
-- [H123: a node that sends slowly stops a shard when it regains the leadership](bug-H123-slow-leader-keeps-leadership.md)
-- [H124: a leader that receives slowly keeps its leadership](bug-H124-slowly-receiving-leader-stays.md)
-- [H125: a paused leader is not replaced while its socket buffers drain](bug-H125-paused-leader-counts-as-running.md)
-- [H126: a leader of an earlier release never promotes a slow learner under writes (open)](bug-H126-old-leader-never-promotes-slow-learner.md)
-- [H127: a node without cells scanned every record for unfiltered searches, and refused them under load](bug-H127-full-node-refuses-unfiltered-searches.md)
-- [H129: a new metadata leader moves replicas back to a hung disk](bug-H129-new-leader-balances-onto-hung-disk.md)
-- [H130: the metadata group still shrinks to a hung disk if other disks are slow](bug-H130-metadata-plan-uses-earlier-poll.md)
-- [H131: a full index stops scheduled expiry on a field other than `expires_at`](bug-H131-full-index-stops-expiry.md)
-- [H134: a slow link stops writes after another node's link has recovered](bug-H134-second-slow-link.md)
-- [H138: calls of `verify` at many nodes evict each other's snapshots](bug-H138-verify-at-many-nodes.md)
-- [H140: a new node keeps asking a member with a hung disk to admit it](bug-H140-join-repeats-at-slow-member.md)
-- [H141: an emptied lost node exited while another still ran on its old data](bug-H141-emptied-lost-node-exits.md)
-- [H146: an import over a slow link stores nothing](bug-H146-import-on-slow-link-stores-nothing.md)
-- [H147: the Python client abandons an upload that is making progress](bug-H147-python-abandons-progressing-upload.md)
-- [H150: a failure of the last upgraded node stopped all writes with a key](bug-H150-stale-report-stops-keyed-writes.md)
-- [H151: `chmod -R` makes a directory of 0.3.0 count as a copy (open)](bug-H151-chmod-before-upgrade.md)
-- [H159: under `dot`, one longer embedding makes a node without cells scan every record, and refuse searches under load](bug-H159-full-dot-node-scans-every-record.md)
-- [H163: a check at one fast clock prolonged a later suspension](bug-H163-fast-check-time-prolongs-suspension.md)
-- [H164: a disk that was repaired twice separately fences the healthy majority (open)](bug-H164-repaired-fork-fences-majority.md)
-- [H167: `verify` fails at a healthy node if the first voter has broken links](bug-H167-verify-depends-on-first-voter-links.md)
-- [H175: a slow link to one endpoint fails a write of the Python client](bug-H175-python-stays-on-slow-endpoint.md)
-- [H184: with a short lag bound, a repeated batch never completes (partly open)](bug-H184-repeated-batch-never-completes.md)
-- [H185: the Python client restarts an upload on a link that all endpoints share](bug-H185-python-restarts-upload-on-shared-link.md)
-- [R1: a record at the limit of fields made a backup unrestorable](bug-R1-restore-fields-limit.md)
-- [R2: a restore dropped an existing cluster's indexes](bug-R2-restore-drops-indexes.md)
-- [R3: `index add` refused an index that had fitted a moment earlier](bug-R3-dropped-index-cannot-return.md)
-- [R4: no critical alert fired when all of a shard's replicas were down](bug-R4-lost-shard-has-no-alert.md)
-- [R5: a pause during a sweep stopped reclamation for twice its length](bug-R5-pause-suspends-sweep.md)
-- [R6: an exact search with `group_by` got HTTP 413](bug-R6-grouped-search-413.md)
-- [R7: an exact search among duplicates got HTTP 413](bug-R7-exact-search-ties-413.md)
-- [R8: facets within all limits got HTTP 413 on six nodes](bug-R8-legal-facets-refused.md)
-- [R9: `group_by` got HTTP 413 during an upgrade from 0.3.0](bug-R9-grouped-search-during-upgrade.md)
-- [R10: waiting feed consumers filled request memory](bug-R10-waiting-consumers-memory.md)
-- [R11: one oversized operation failed other callers' operations in a `Batcher`](bug-R11-oversized-operation.md)
-- [R12: a node that missed `index add` waited without a warning](bug-R12-waiting-backfill-warning.md)
-- [R13: on XFS the Raft log took over twice its documented bound](bug-R13-raft-log-size-on-xfs.md)
-- [R14: the dashboard hid problems, and some input locked it](bug-R14-dashboard-states.md)
-- [R15: changes expired while their shard was unavailable](bug-R15-retention-during-outage.md)
-- [R16: steady single writes lose half their throughput (open)](bug-R16-saved-results-slow-single-writes.md)
-- [R17: with `allow_partial`, one partitioned endpoint emptied the results of a healthy cluster](bug-R17-partial-result-at-isolated-endpoint.md)
-- [R18: the repeat of a `recover` whose response was lost failed](bug-R18-repeated-recover.md)
-- [R19: an idle cluster refused a batch of conditional puts](bug-R19-conditional-batch-overloaded.md)
-- [R20: a killed export could not be resumed](bug-R20-killed-export-cannot-resume.md)
-- [R21: no flag could tell `price` from `fields.price`](bug-R21-ignored-column-hides-field.md)
-- [R22: orjson refused a number that keeps its digits](bug-R22-exact-float-breaks-orjson.md)
-- [R23: a legal filter gets HTTP 413 on a small node (open)](bug-R23-legal-filter-is-refused.md)
-- [R24: one unindexed edit made an ordinary search read thousands of records](bug-R24-pending-edit-makes-search-exact.md)
-- [R25: `statistics.mean` refused a number that keeps its digits](bug-R25-exact-float-breaks-statistics.md)
-- [R26: Python refused an unread embedding after `astype`](bug-R26-converted-mark-refused.md)
-- [R27: Python took an empty matrix for an unread embedding](bug-R27-empty-matrix-acknowledged.md)
-- [R28: after a restart, puts with unchanged embeddings were refused](bug-R28-repeated-embeddings-refused.md)
-- [R29: `import --resume` refused a new stream of one row](bug-R29-one-row-stream-is-refused.md)
-- [R30: a truncated invalid first row discarded a pipe's checkpoint](bug-R30-truncated-invalid-row.md)
-- [R31: the last report of a down node kept refusing creates](bug-R31-down-node-keeps-record-limit.md)
-- [R32: `import --resume` refused a stream that had ended at a line break inside a row](bug-R32-stream-ends-inside-row.md)
-- [R33: a leader failover stopped an import whose pending rows were all rejected](bug-R33-failover-stops-import.md)
-- [R34: patches of scalars never measured the rate of changed entries](bug-R34-scalar-patches-not-metered.md)
-- [R35: `import --timeout 30m` stopped after 5 minutes of an outage](bug-R35-import-timeout-capped.md)
-- [R36: a payload with half a surrogate pair could not be restored over HTTP](bug-R36-payload-with-unpaired-surrogate.md)
-- [R37: a Python thread that outlived the main thread could not write over 1,000 operations](bug-R37-python-write-after-main-thread.md)
-- [R38: a Python write with a set in its payload could not be repeated by another process](bug-R38-python-payload-set.md)
-- [R39: with a long lag bound, changes expired while their shard was unavailable](bug-R39-feed-expires-with-long-lag-bound.md)
-- [R40: a divided write had an unknown outcome in a healthy cluster](bug-R40-divided-write-times-out.md)
-- [R41: a bad row whose last cell was `ID` stopped the import](bug-R41-bad-row-taken-for-header.md)
-- [R43: repeated or deleted long keywords kept the window of the initial rate](bug-R43-long-keywords-keep-initial-rate.md)
-- [R44: a node refuses to start with a much lower memory limit (open)](bug-R44-restart-with-low-limit-is-refused.md)
-- [R45: deletes during a request left a facet of few values incomplete](bug-R45-incomplete-facet-after-deletes.md)
-- [R46: `recover` reported a survivor that had just started as down](bug-R46-recover-misses-a-started-survivor.md)
-- [R47: a read of a disputed shard named only a node that was down](bug-R47-refusal-hidden-by-a-down-node.md)
-- [R48: no alert fired when every node that answered was empty](bug-R48-no-alert-for-empty-nodes.md)
-- [R49: `export` failed on records with many short list elements](bug-R49-export-short-lists.md)
-- [R50: a `--join` that named two clusters was accepted if one seed was slow](bug-R50-join-ignores-a-slow-cluster.md)
-- [R51: without a metadata majority, `backup` took the metadata of an isolated endpoint](bug-R51-backup-takes-isolated-metadata.md)
-- [R52: `record_capacity` overstated the room of a node with many list fields](bug-R52-capacity-of-many-lists.md)
-- [R53: a flag that was false did not override the body](bug-R53-false-flag-ignored.md)
-- [R54: one long or misencoded value failed a whole batch](bug-R54-one-value-fails-batch.md)
-- [R55: a stopping node sent a `GOAWAY` that raised the last stream ID](bug-R55-goaway-after-final-goaway.md)
-- [R56: a join waited for a hung member that `--join` named by a host name](bug-R56-join-waits-for-a-members-host-name.md)
-- [R57: a change feed call without a cursor answered `CURSOR_EXPIRED`](bug-R57-first-cursor-expires-in-a-recovery.md)
-- [R58: after a retry, `recover` omitted shards that had lost writes](bug-R58-recover-omits-shards-after-a-retry.md)
-- [R59: an HTTP batch with a malformed long string was applied](bug-R59-malformed-long-string.md)
-- [R60: nodes of earlier releases ignored new fields of `Init`](bug-R60-init-fields-ignored.md)
-- [R61: two long strings in nested JSON arrays failed a whole HTTP batch](bug-R61-array-element-counted-as-key.md)
-- [R62: concurrent status requests exceed the memory limit](bug-R62-concurrent-status-memory.md)
-- [R64: the Go client's `Write` exceeds the limit on a decoded request](bug-R64-go-write-exceeds-decoded-limit.md)
-- [R65: waiting feed consumers block an import of wide rows](bug-R65-waiting-consumers-block-wide-import.md)
-- [R66: the Python client retries on idle connections that a firewall has dropped](bug-R66-python-retries-on-dropped-connections.md)
-- [R67: `purge cancel` times out at an endpoint that is cut off](bug-R67-cancel-times-out-at-isolated-endpoint.md)
-- [R68: a restore of many lists is refused by an almost empty cluster](bug-R68-restore-of-lists-is-refused.md)
-- [R69: import ignores pandas' Arrow types of a partition](bug-R69-arrow-text-partition-is-rejected.md)
-- [R71: writes of repeated long keywords were refused although the index kept up](bug-R71-cheap-work-is-refused.md)
-- [R72: a Python write behind a load balancer outlasted its timeout](bug-R72-python-resends-exceed-timeout.md)
-- [R76: the Python client refused a dictionary whose key shadows `items`](bug-R76-python-refuses-key-named-items.md)
-- [R77: on slow disks, a read of a running purge is refused](bug-R77-purge-read-on-slow-disks.md)
-- [R83: import refuses a CSV file whose last column is aligned with tabs](bug-R83-tab-aligned-csv.md)
-- [R84: setting an unchanged schedule again confirmed its field at a slow time](bug-R84-repeated-set-confirms-field-at-slow-time.md)
-- [R85: with a short lag bound, a mostly idle node refuses a steady load](bug-R85-short-lag-bound-refuses-steady-load.md)
-- [R91: a rejected row makes import reject a valid row with the same id](bug-R91-rejected-row-displaces-valid-row.md)
-- [R92: over TLS, the Python client reports a refused write as an unknown outcome](bug-R92-python-misses-early-refusal-over-tls.md)
-- [R93: a Python client's first write fails after one slow attempt](bug-R93-python-first-write-ends-at-connect-timeout.md)
-- [R105: a node with a full disk deletes `retired-*` before its replicas are replaced (open)](bug-R105-retired-data-deleted-before-repair.md)
-- [R106: `restore` does not set a schedule that the metadata group did not confirm (open)](bug-R106-restore-refuses-unconfirmed-schedule.md)
-- [R107: `recover` refuses a survivor of 0.4.0 if the metadata has no majority (open)](bug-R107-recover-refuses-old-survivor.md)
-- [R108: after clocks step back, an expiry schedule stays suspended (open)](bug-R108-corrected-clocks-suspend-expiry.md)
-- [R109: one fast clock and one stopped node suspend a new schedule (open)](bug-R109-one-fast-clock-postpones-expiry.md)
-- [R110: concurrent `status` requests get `OVERLOADED` while a node is paused (open)](bug-R110-concurrent-status-is-refused.md)
-- [R111: a node with many replicas has less than the documented capacity (open)](bug-R111-many-replicas-lower-capacity.md)
-- [R112: searches that read thousands of candidates wait 3 s for memory (open)](bug-R112-tied-searches-wait-for-memory.md)
-- [R113: a repair whose destination is the last ready node starts late (open)](bug-R113-repair-waits-for-another-repair.md)
-- [R116: a batch that frees its own room waits for new reports](bug-R116-replacements-wait-for-reports.md)
-- [R126: setting a schedule again did not confirm its field](bug-R126-repeated-set-confirms-no-field.md)
-- [R127: two nodes whose clocks differ by over 5 s confirm no expiry field (open)](bug-R127-two-nodes-with-skew-confirm-no-field.md)
-- [R129: saved results exhausted a low limit on open files](bug-R129-saved-results-exhaust-descriptors.md)
-- [K5: a split while a node runs 0.3.0 (narrowed, and open)](bug-K5-split-beside-an-old-node.md)
-- [K7: expiry and wrong clocks](bug-K7-expiry-and-clocks.md)
-- [K10: without conditional writes, two backups to one location both succeeded](bug-K10-backups-without-conditional-writes.md)
-- [K12: mixed files of 0.3.0 opened, and a shard's only voter was set aside (partly open)](bug-K12-mixed-files-and-only-voters.md)
-- [K13: lost nodes that return alone acknowledge writes that are discarded (open)](bug-K13-lost-majority-returns-alone.md)
-- [K13: `recover` refused survivors that had missed a split](bug-K13-recover-after-a-missed-split.md)
-- [K14: a move after a split copied a divergence, and replaced an intact replica](bug-K14-divergence-copied-after-split.md)
-- [K15: the order of syncs in a snapshot install had no assertion](bug-K15-snapshot-install-order.md)
-- [K18: replicas that differ without a majority kept answering](bug-K18-disputed-replicas-answer.md)
-- [K21: searches missed records that were indexed before their group had a center](bug-K21-codes-before-their-center.md)
-- [K22: a complete facet could omit a tied value](bug-K22-facet-ties.md)
-- [K23: `verify` skipped the index rows of a child that split off](bug-K23-verify-skips-a-child.md)
-- [K24: the reported lag could not show a breach](bug-K24-lag-breach.md)
-- [K25: a suspend hid the age of a replica's index](bug-K25-suspend-stops-the-clock.md)
-- [K32: a purge waited for a full index, and failing checkpoints retained the change log](bug-K32-full-index-purge-and-change-log.md)
-- [K35: a large entry does not commit over slow peer links (open)](bug-K35-large-entry-on-a-slow-link.md)
-- [K37: a killed Parquet export blocked the next one](bug-K37-killed-parquet-export-blocks-next.md)
-- [K39: one client's calls make another's reads fail](bug-K39-calls-crowd-out-reads.md)
-- [K40: a slow replica's index lags without limit (open)](bug-K40-slow-replica-lags.md)
-- [K41: reads that fail in a 3x burst (not reproduced)](bug-K41-reads-in-a-burst.md)
-- [K42: memory without a budget](bug-K42-memory-without-a-budget.md)
-- [K44: a batch of existing keywords was refused as if they were new](bug-K44-existing-keywords-refused-as-new.md)
-- [K45: the backup of a full 0.3.0 cluster did not fit in the same memory](bug-K45-backup-of-a-full-older-cluster.md)
-- [K46: a replica without a leader deferred all sweeps of a restarted node](bug-K46-catch-up-never-ends.md)
-- [K48: three promises end at a limit of the disk (open)](bug-K48-disk-limits.md)
-- [K48: documents contradicted each other](bug-K48-documents-disagree.md)
-- [K48: a JSON Lines export lost a payload's line breaks](bug-K48-export-loses-line-breaks.md)
-- [K48: a facet above the scan budget was refused](bug-K48-facet-above-scan-budget.md)
-- [K48: half an emoji in one keyword failed a whole batch](bug-K48-surrogate-fails-batch.md)
-- [K49: a new node at a member's former address tried to join that member's cluster](bug-K49-invitation-at-a-reused-address.md)
-- [T0: CI failed on a busy machine](bug-T0-ci-fails-on-a-busy-machine.md)
-- [T1: tests that failed now and then on a busy machine](bug-T1-intermittent-tests.md)
-- [T2: `TestDivergedLeaderIsNoSnapshotSource` failed now and then](bug-T2-diverged-leader-test.md)
-- [T2: tests stopped their workloads, or suspended their checks](bug-T2-weakened-tests.md)
-- [T3: the simulation did not detect the reverts of the split data-loss fix](bug-T3-undetected-reverts.md)
-- [T4: the runs with bulk records were lightened, and three had no verdict](bug-T4-lightened-bulk-runs.md)
-- [T5: the checker and two tests accepted too much](bug-T5-checker-gaps.md)
-- [T6: the history checker timed out on a valid history](bug-T6-checker-times-out-on-purges.md)
-- [T7: the simulation's commit check skipped a leader, and failed a correct run](bug-T7-commit-check-skipped-a-leader.md)
-- [T8: three tests failed without a fault of the product](bug-T8-three-intermittent-tests.md)
-- [T9: release 0.4.0 passed the seeded test of workload changes](bug-T9-lag-test-passes-old-release.md)
-- [T10: a create is refused although `status` reports room](bug-T10-create-refused-below-capacity.md)
-- [T12: a test filled an index before a dropped one had freed its memory](bug-T12-test-races-with-index-drop.md)
-- [T13: the import crash fixture raced with its third batch](bug-T13-crash-fixture-races-with-third-batch.md)
-- [T14: a test read the key directory while the cleaner changed it](bug-T14-test-races-with-cleaner.md)
-- [Lead: an empty or null feed cursor silently started at the present](bug-lead-empty-feed-cursor.md)
-- [Leads: reused replica IDs, and fenced replicas that counted as live](bug-lead-replica-ids-and-fenced-replicas.md)
-- [A slow commit shortened the 10 minutes of a saved result](bug-lead-slow-commit.md)
-- [Leads: `verify` with a full index, and removals from stale metadata](bug-leads-verify-and-removal.md)
+[bugs/](bugs/README.md) has an entry for each bug, with its cause and its fix.

@@ -20,7 +20,7 @@ A new cluster loads more slowly, by up to 30% in the undisturbed runs. The small
 
 ## Throughput, at 37c3d97
 
-The same command with `--mix churn --closed-loop --duration 12s`, after the second sync of [L19](bug-L19-damaged-last-frame.md) and the further limits of admission.
+The same command with `--mix churn --closed-loop --duration 12s`, after the second sync of [L19](bugs/L19-damaged-last-frame.md) and the further limits of admission.
 The host withheld 38, 6 and 0 CPU seconds from the runs of 0.4.0, and 64, 1 and 1 from the others. No run had a violation.
 
 | load | 0.4.0 | 37c3d97 |

@@ -47,7 +47,7 @@ parquet-go adds 8.9 MB to the binary, and 2.2 MiB of file-backed resident memory
 
 ## Text in CSV
 
-CSV has no null, `encoding/csv` turns CRLF inside a cell into LF (see [W54](bug-W54-csv-cell-loses-carriage-return.md)), and spreadsheets evaluate and convert text.
+CSV has no null, `encoding/csv` turns CRLF inside a cell into LF (see [W54](bugs/W54-csv-cell-loses-carriage-return.md)), and spreadsheets evaluate and convert text.
 Stripping every leading apostrophe on import would damage `'90s` in other people's files. So import removes only
 an escape that export would have written, and a property test checks the round trip.
 

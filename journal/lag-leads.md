@@ -9,7 +9,7 @@ A model reviewer took these from the code. Each was tried once on one node, with
 | The move of one keyword rewrites all of its rows in one step. | The same run, in which all records shared 3 keywords. | 0.3 s |
 
 An entry ends after 256 KiB of fields, and the backlog of apply is bounded in time, which limits what pending writes can hide. The other two steps still grow with the node's size.
-A column drop did exceed the bound: see [B21](bug-B21-column-drop-stall.md).
+A column drop did exceed the bound: see [B21](bugs/B21-column-drop-stall.md).
 `finishCompaction` no longer exists, and `getBufferedBytes` already counts saved results.
 
 One result is unexplained. In one of three runs of B21's load, a steady overload of list puts lagged by 5.8 s once, while the machine's load average was near 200 on 32 cores.

@@ -34,5 +34,5 @@ takes 0.5 s. The regression test reached 572 MiB before the change. These are si
 Rows are now read as each operation needs one. Price edits of ordinary records, closed-loop on one node, took 4-8% more CPU time in three alternating
 pairs of runs, and from 3% less to 3% more in five later pairs with the order reversed.
 
-Entries of versions 1 and 2 are applied whole, as 0.3.0 does. [B13](bug-B13-upgrade-patch-memory.md) bounds their memory.
+Entries of versions 1 and 2 are applied whole, as 0.3.0 does. [B13](bugs/B13-upgrade-patch-memory.md) bounds their memory.
 A [later review](review-results-pages.md) added the weight of removed list elements, and made the leader requeue the commands behind a full entry.

@@ -1,6 +1,6 @@
 # Two leads that did not reproduce: EIO in a compaction, and a stale schema
 
-**A lasting `EIO` in a compaction of saved results.** For reads, [H10](bug-H10-unreadable-sector.md) has fixed it, and `TestUnreadableTableInACompactionFailsTheStore` passes.
+**A lasting `EIO` in a compaction of saved results.** For reads, [H10](bugs/H10-unreadable-sector.md) has fixed it, and `TestUnreadableTableInACompactionFailsTheStore` passes.
 From reading only: a failed write of a blob file stops the node. A failed write of a table is logged, and repeated in a new file after 500 ms.
 That was not run on a failing device.
 

@@ -40,20 +40,20 @@ In the last, a directory that is not copied could count as proof. But an unrecog
 
 ## Outcome
 
-The rule fixed [W45](bug-W45-replaced-lost-nodes-keep-serving.md), [L78](bug-L78-restarted-copy-retires-originals.md) and parts of [L75](bug-L75-recovered-copy-invites-originals.md) and [L90](bug-L90-replacement-in-copy-retires-original.md).
-For a directory that was not copied, it fixed [W42](bug-W42-old-lost-nodes-ignore-moved-survivor.md), [W43](bug-W43-paused-lost-nodes-ignore-late-join.md), [H107](bug-H107-lost-node-awaits-uninvited-node.md) and [H108](bug-H108-damaged-lost-node-refuses-late-join.md).
+The rule fixed [W45](bugs/W45-replaced-lost-nodes-keep-serving.md), [L78](bugs/L78-restarted-copy-retires-originals.md) and parts of [L75](bugs/L75-recovered-copy-invites-originals.md) and [L90](bugs/L90-replacement-in-copy-retires-original.md).
+For a directory that was not copied, it fixed [W42](bugs/W42-old-lost-nodes-ignore-moved-survivor.md), [W43](bugs/W43-paused-lost-nodes-ignore-late-join.md), [H107](bugs/H107-lost-node-awaits-uninvited-node.md) and [H108](bugs/H108-damaged-lost-node-refuses-late-join.md).
 A model tester then found five new bugs, the first two in the documented procedure:
 
 | bug | effect | part of the rule |
 |---|---|---|
-| [W65](bug-W65-lost-nodes-serve-after-join-changes.md) | Lost nodes served deleted records after a copied survivor's `--join` changed. | Only the addresses from the time of `recover` count. |
-| [W66](bug-W66-lost-nodes-ignore-leaderless-moved-survivor.md) | Lost nodes acknowledged writes beside a moved survivor without a leader. | There is no contact before the incarnation. |
-| [W76](bug-W76-emptied-original-joins-replacement-in-copy.md) | An emptied original joined a copy. | A directory that was not copied has no original, which is false for a replacement. |
-| [L95](bug-L95-repaired-copy-retires-originals.md) | A repaired drill retired its originals. | Invitations continue after the replacements. |
-| [L96](bug-L96-second-recovery-retires-paused-originals.md) | A second recovery retired the originals of the first. | Addresses replace the IDs of the silent nodes. |
+| [W65](bugs/W65-lost-nodes-serve-after-join-changes.md) | Lost nodes served deleted records after a copied survivor's `--join` changed. | Only the addresses from the time of `recover` count. |
+| [W66](bugs/W66-lost-nodes-ignore-leaderless-moved-survivor.md) | Lost nodes acknowledged writes beside a moved survivor without a leader. | There is no contact before the incarnation. |
+| [W76](bugs/W76-emptied-original-joins-replacement-in-copy.md) | An emptied original joined a copy. | A directory that was not copied has no original, which is false for a replacement. |
+| [L95](bugs/L95-repaired-copy-retires-originals.md) | A repaired drill retired its originals. | Invitations continue after the replacements. |
+| [L96](bugs/L96-second-recovery-retires-paused-originals.md) | A second recovery retired the originals of the first. | Addresses replace the IDs of the silent nodes. |
 
 A move by copying and a drill cannot be told apart, so for copied directories the rule only changed which of the two fails. Failing in the documented procedure is worse than the bugs that it fixed.
 `cluster/silent-nodes` decides again, and `cluster/recovery-addresses` is ignored. A survivor that was recovered under the rule has no silent nodes, like one that 0.4.0 recovered.
 
-Separate fixes cover [L78](bug-L78-restarted-copy-retires-originals.md), [L91](bug-L91-slow-copy-retires-originals.md), [L97](bug-L97-retired-node-counts-as-survivor.md),
-the only voter of [K12](bug-K12-mixed-files-and-only-voters.md), and the uncommitted metadata of W42.
+Separate fixes cover [L78](bugs/L78-restarted-copy-retires-originals.md), [L91](bugs/L91-slow-copy-retires-originals.md), [L97](bugs/L97-retired-node-counts-as-survivor.md),
+the only voter of [K12](bugs/K12-mixed-files-and-only-voters.md), and the uncommitted metadata of W42.

@@ -81,7 +81,7 @@ average of about 45. The ranges overlap, and so few runs on a busy machine canno
 
 - Files that only 0.3.0 or earlier wrote have no stamps, so most mixes among them are not detected at open.
 - A stamp that is more than 1,024 opens old is accepted.
-- [K12](bug-K12-mixed-files-and-only-voters.md) records what was tried of both.
+- [K12](bugs/K12-mixed-files-and-only-voters.md) records what was tried of both.
 
 ## Change log runs in deleted segments
 

@@ -42,7 +42,7 @@ Each was applied to the code as a mutation, and the named test failed.
 | A further scan resumes after the last candidate. | A row that moves behind that position between the scans is never seen. | `TestRescanFindsRowThatMovedBehindScanPosition` |
 
 So a further scan starts again from the request's cursor, with at least twice the limit, which at most
-doubles the total scan work. Past 32,768 candidates from one node, [its key ranges are divided](bug-W2-resumed-scan.md).
+doubles the total scan work. Past 32,768 candidates from one node, [its key ranges are divided](bugs/W2-resumed-scan.md).
 
 ## Limits per node
 

@@ -82,4 +82,4 @@ can then elect a leader that lacks an acknowledged entry. When the witness retur
 stops. If that leader's append contradicts the witness's committed log, the witness fences its replica:
 it keeps its data, logs an error and reports `IsFenced`, also after a restart. etcd raft alone would
 acknowledge such an append without comparing it. If the new leader has already truncated its log past the
-conflict, it sends a snapshot instead, which was not compared until the fix of [L24](bug-L24-late-witness-is-erased.md).
+conflict, it sends a snapshot instead, which was not compared until the fix of [L24](bugs/L24-late-witness-is-erased.md).

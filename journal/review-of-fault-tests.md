@@ -24,8 +24,8 @@ between 0eefa7a and bcdd1e17. None of those changes weakens a limit, a timing, a
 | test | with its strictness restored | outcome |
 |---|---|---|
 | Even seeds with bulk records dropped one index at a time (T4). | Seeds 2, 4 and 6 of `TestSeededFeatureSchedules` passed with `-bulk-records 100000 -recovery-timeout 3m`. Each answered 4,286 to 4,974 queries, and refused 10,759 to 12,812 for an index. 1,150,000 records were not run. | Restored. |
-| The lower-memory-limit tests wait 2.5 s (T5). | 30 of 30 cases passed, but a script shows the race that failed earlier runs. | Restored, with the fix of [T10](bug-T10-create-refused-below-capacity.md). |
-| `TestShardMovesToASlowNodeDuringAnUpgrade` stops its workload (T2). | It failed twice from 0.3.0 and once from 0.4.0, in three runs. | Still weakened, by [H126](bug-H126-old-leader-never-promotes-slow-learner.md). |
+| The lower-memory-limit tests wait 2.5 s (T5). | 30 of 30 cases passed, but a script shows the race that failed earlier runs. | Restored, with the fix of [T10](bugs/T10-create-refused-below-capacity.md). |
+| `TestShardMovesToASlowNodeDuringAnUpgrade` stops its workload (T2). | It failed twice from 0.3.0 and once from 0.4.0, in three runs. | Still weakened, by [H126](bugs/H126-old-leader-never-promotes-slow-learner.md). |
 | T11: two metering tests of `internal/index` read the meters instead of `GetWorkRates`. | The limit on the graph rate required that edit. But a `GetWorkRates` that ignored the measured graph rate then passed the metering and admission tests. | `TestMeasuredGraphRateIsReportedBelowTheSampledLimit` fails with that mutation. |
 
 ## R44's script
@@ -40,5 +40,5 @@ But the tests are less strict for a confirmation at a fast clock. The edited tes
 It keeps the assertions of no suspension and of the final values, once the third node reports.
 
 Its name claims too much. It never loads values from before the confirmation, and with those, real nodes show
-[L124](bug-L124-one-fast-clock-backdates-expiry-check.md) and [H163](bug-H163-fast-check-time-prolongs-suspension.md). The former test did not load them either.
-ad7022fd fixed both bugs and removed that test. [L101](bug-L101-one-slow-clock-backdates-expiry-check.md) reviews that change.
+[L124](bugs/L124-one-fast-clock-backdates-expiry-check.md) and [H163](bugs/H163-fast-check-time-prolongs-suspension.md). The former test did not load them either.
+ad7022fd fixed both bugs and removed that test. [L101](bugs/L101-one-slow-clock-backdates-expiry-check.md) reviews that change.

@@ -25,13 +25,13 @@ func readProse(t *testing.T, file string) string {
 	return codeBlock.ReplaceAllString(string(content), "")
 }
 
-func listPages(t *testing.T, directories ...string) (pages []string) {
-	for _, directory := range directories {
-		matches, err := fs.Glob(repository, path.Join(directory, "*.md"))
+func listPages(t *testing.T, directoryPatterns ...string) (pages []string) {
+	for _, pattern := range directoryPatterns {
+		matches, err := fs.Glob(repository, path.Join(pattern, "*.md"))
 		require.NoError(t, err)
-		require.NotEmpty(t, matches, directory)
 		pages = append(pages, matches...)
 	}
+	require.NotEmpty(t, pages)
 	return pages
 }
 
@@ -44,7 +44,7 @@ func listAnchors(t *testing.T, page string) (anchors []string) {
 }
 
 func TestLinksHaveTargets(t *testing.T) {
-	for _, page := range listPages(t, ".", "docs", "journal", "clients/python") {
+	for _, page := range listPages(t, ".", "docs", "docs/*", "journal", "journal/bugs", "clients/python") {
 		for _, link := range relativeLink.FindAllStringSubmatch(readProse(t, page), -1) {
 			target, anchor := page, link[2]
 			if link[1] != "" {
@@ -59,10 +59,10 @@ func TestLinksHaveTargets(t *testing.T) {
 }
 
 func TestEveryPageIsListed(t *testing.T) {
-	for _, page := range listPages(t, "docs", "journal") {
+	for _, page := range listPages(t, "docs", "docs/*", "journal", "journal/bugs") {
 		index, link := "README.md", page
-		if path.Dir(page) == "journal" {
-			index, link = "journal/README.md", path.Base(page)
+		if strings.HasPrefix(page, "journal/") {
+			index, link = path.Join(path.Dir(page), "README.md"), path.Base(page)
 		}
 		assert.True(t, page == index || strings.Contains(readProse(t, index), "]("+link+")"), "%s omits %s", index, page)
 	}

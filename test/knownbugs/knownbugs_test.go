@@ -31,7 +31,7 @@ var (
 	deterministicLine = regexp.MustCompile(`(?m)^# Deterministic\.$`)
 	requiredPathLine  = regexp.MustCompile(`(?m)^# Requires (/\S+)\.$`)
 	binaryVariable    = regexp.MustCompile(`LAGBOUND_PREVIOUS_BINARY\w*`)
-	knownIssueLink    = regexp.MustCompile(`\]\(test/knownbugs/(scripts/[^)]+)\)`)
+	knownIssueLink    = regexp.MustCompile(`\]\(\.\./test/knownbugs/(scripts/[^)]+)\)`)
 )
 
 func listScripts(t *testing.T) []string {
@@ -50,7 +50,7 @@ func checkOutcome(exitStatus int, output string, isDeterministic bool) (violatio
 	case exitStatus != 0 || violation != "":
 		return "", fmt.Errorf("the script ended with exit status %d, and without a verdict", exitStatus)
 	case isDeterministic:
-		return "", errors.New("the script passed unexpectedly: replace it with a regular test, and update README.md")
+		return "", errors.New("the script passed unexpectedly: replace it with a regular test, and remove its known issue")
 	default:
 		return "", nil
 	}
@@ -120,11 +120,11 @@ func TestOnlyAReportedViolationIsExpected(t *testing.T) {
 	}
 }
 
-func TestReadmeListsEveryScript(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+func TestKnownIssuesListEveryScript(t *testing.T) {
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	require.NoError(t, err)
 	var listed []string
-	for _, match := range knownIssueLink.FindAllStringSubmatch(string(readme), -1) {
+	for _, match := range knownIssueLink.FindAllStringSubmatch(string(page), -1) {
 		listed = append(listed, match[1])
 	}
 	slices.Sort(listed)

@@ -18,7 +18,7 @@ const (
 )
 
 // sweepPace divides a sweep among the inserts that the spare slots allow. A sweep frees its slots only at its end,
-// so an insert without a spare slot would wait for all the rest. See journal/bug-B38-creates-after-a-purge.md.
+// so an insert without a spare slot would wait for all the rest. See journal/bugs/B38-creates-after-a-purge.md.
 type sweepPace struct {
 	insertSeconds float64
 	// timeRatio is the time of the sweep for each unit of the time of inserts.

@@ -1,24 +1,0 @@
-# K13: `recover` refused survivors that had missed a split
-
-**Found by** a model tester of the documents, which stated it. [The other part of K13](bug-K13-lost-majority-returns-alone.md) is open.
-
-**How it showed.** One node was down during a split, a fourth stored it in its metadata, and the other two were lost. `recover` answered
-`a split of shard 1 was lost`, although the survivor held the records of both halves.
-
-**Cause.** It required a surviving replica with the metadata's range for every shard.
-
-**Fix.** It recovers the parent with its whole range, and then repeats each missed split with the child's ID from the metadata. The children inherit the
-gaps in the versions and the change log. An interrupted command resumes from the ranges. That exposed [H90](bug-H90-routes-keep-a-lost-term.md).
-
-It still refuses in three cases:
-
-- A replica of a descendant survives too, so two shards would own its keys until the split. Naming its node as lost gives it up.
-- The parent's survivor runs 0.4.0, which would destroy a new child that the metadata places elsewhere.
-- The missed split is one of a child that the survivor has yet to create from its log.
-
-`test/knownbugs/scripts/k13_recover_refuses_missed_split.py` shows the first case, as an expected failure. The other two were not run on processes.
-
-**Tests.** `TestRecoveryRepeatsASplitThatTheSurvivorMissed` failed before the fix. `TestRecoveryRepeatsMissedSplitsFromTheWidestRange` covers the plan.
-In three runs on processes, a survivor had missed three splits and its own removal. All 3,000 records returned, new versions exceeded the lost ones, and `verify` passed.
-
-**Cost.** The command lists only the parent, with the records of all its descendants.

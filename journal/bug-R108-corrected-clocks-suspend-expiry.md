@@ -1,12 +1,0 @@
-# R108: after clocks step back, an expiry schedule stays suspended (open)
-
-**Found by** a model reviewer of the documents.
-
-**What it narrows.** A suspension ends when a check passes. A schedule was set on an empty field while the clock was an hour fast. After the correction it was suspended,
-and an expired record stayed for the script's 15 s, although most values were future times. The script omits L68's case, a schedule that is suspended while `CheckedAt` is in the future.
-
-**What it prevents.** [L68](bug-L68-slow-clocks-bypass-expiry-check.md) and [L98](bug-L98-slow-clocks-confirm-suspended-schedule.md): a check at a slow time took creation times for expiry times, and a purge deleted their records.
-
-**Why both cannot hold.** The nodes see the same step when fast clocks are corrected as when correct clocks become slow.
-
-**Test.** `r108_corrected_clocks_suspend_expiry.py`, which is expected to fail.
