@@ -1,0 +1,5 @@
+//go:build integration && !long
+
+package testtier
+
+const selectedTier = integrationTier
