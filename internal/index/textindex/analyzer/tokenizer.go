@@ -1,0 +1,200 @@
+package analyzer
+
+import (
+	"bytes"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/clipperhouse/uax29/v2/words"
+	"golang.org/x/text/cases"
+)
+
+// TokenKind says how a token relates to the words of its text.
+type TokenKind uint8
+
+const (
+	// Primary is a word, or a bigram in a script without spaces. Only these count toward the length of a field.
+	Primary TokenKind = iota
+	// Compound joins the two preceding Primary tokens, as "tshirt" does for "T-shirt" and "hm" for "H&M".
+	Compound
+	// Unigram is one Han character of a longer run. It is indexed so that a query of one character matches.
+	Unigram
+)
+
+// Token is one occurrence of a term. Its slices are read-only, and valid only during the call that receives it.
+type Token struct {
+	// Word is folded, and Term is also stemmed. Each has 1 to MaxTermBytes bytes of valid UTF-8.
+	Word, Term []byte
+	Kind       TokenKind
+}
+
+// Tokenizer holds the buffers for analyzing one text at a time. It is not safe for concurrent use.
+type Tokenizer struct {
+	analyzer   *Analyzer
+	normalizer normalizer
+	visit      func(Token)
+	// previous is the last word, if nothing but a connector has followed it. isConnected says that one has.
+	previous       []byte
+	isConnected    bool
+	word, compound []byte
+}
+
+// NewTokenizer returns a tokenizer with the analyzer's rules.
+func (a *Analyzer) NewTokenizer() *Tokenizer {
+	return &Tokenizer{analyzer: a, normalizer: normalizer{caser: cases.Fold()}}
+}
+
+// FoldText returns text with its case, accents and width folded.
+func (t *Tokenizer) FoldText(text string) string {
+	folded, _ := t.normalizer.foldText([]byte(text))
+	return string(folded)
+}
+
+// VisitTokens calls visit for each token of text, in order. Invalid UTF-8 separates words.
+func (t *Tokenizer) VisitTokens(text []byte, visit func(Token)) {
+	t.visit = visit
+	folded, isASCII := t.normalizer.foldText(text)
+	if isASCII {
+		t.splitSpacedRun(folded)
+		return
+	}
+	for len(folded) > 0 {
+		var spaced, unspaced []byte
+		spaced, folded = cutBefore(folded, isUnspaced)
+		unspaced, folded = cutBefore(folded, func(character rune) bool { return !isUnspaced(character) })
+		t.splitSpacedRun(spaced)
+		t.splitUnspacedRun(unspaced)
+	}
+}
+
+func cutBefore(text []byte, isEnd func(rune) bool) (before, rest []byte) {
+	if index := bytes.IndexFunc(text, isEnd); index >= 0 {
+		return text[:index], text[index:]
+	}
+	return text, nil
+}
+
+var unspacedScripts = []*unicode.RangeTable{
+	unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Hangul,
+	unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar,
+}
+
+// isUnspaced reports whether character belongs to a script whose words only a dictionary could separate.
+func isUnspaced(character rune) bool {
+	const firstThai, prolongedSoundMark = '\u0e00', 'ー'
+	return character >= firstThai && isWordCharacter(character) &&
+		(character == prolongedSoundMark || unicode.In(character, unspacedScripts...))
+}
+
+func isWordCharacter(character rune) bool {
+	return unicode.IsLetter(character) || unicode.IsNumber(character) ||
+		character >= utf8.RuneSelf && unicode.IsMark(character)
+}
+
+// splitUnspacedRun emits overlapping bigrams, or the run itself if it has one character.
+func (t *Tokenizer) splitUnspacedRun(run []byte) {
+	previousStart := 0
+	for start, character := range string(run) {
+		end := start + utf8.RuneLen(character)
+		if start > 0 || end == len(run) {
+			t.emitToken(run[previousStart:end], Primary)
+		}
+		if end-start < len(run) && unicode.Is(unicode.Han, character) {
+			t.emitToken(run[start:end], Unigram)
+		}
+		previousStart = start
+	}
+}
+
+func (t *Tokenizer) splitSpacedRun(run []byte) {
+	t.handleSeparator(' ')
+	for segments := words.FromBytes(run); segments.Next(); {
+		switch segment := segments.Value(); {
+		case len(segment) == 1 && segment[0] == ' ':
+			t.handleSeparator(' ')
+		case isAlphanumericASCII(segment):
+			t.emitWord(segment)
+		default:
+			t.splitSegment(segment)
+		}
+	}
+}
+
+func isAlphanumericASCII(segment []byte) bool {
+	for _, character := range segment {
+		if character-'a' > 'z'-'a' && character-'0' > 9 {
+			return false
+		}
+	}
+	return true
+}
+
+// splitSegment handles the punctuation that UAX #29 leaves inside a word: "size:m", "levi's" and "10,5".
+func (t *Tokenizer) splitSegment(segment []byte) {
+	word := t.word[:0]
+	for start, character := range string(segment) {
+		rest := segment[start+utf8.RuneLen(character):]
+		switch {
+		case isWordCharacter(character):
+			word = utf8.AppendRune(word, character)
+		case (character == '.' || character == ',') && isBetweenDigits(word, rest):
+			word = append(word, '.')
+		case character == '\'' && len(word) > 0 && !isBetweenDigits(word, rest) && !isElision(word, rest):
+			// The word continues without its apostrophe.
+		default:
+			t.emitWord(word)
+			t.handleSeparator(character)
+			word = word[:0]
+		}
+	}
+	t.emitWord(word)
+	t.word = word
+}
+
+func isBetweenDigits(before, after []byte) bool {
+	last, _ := utf8.DecodeLastRune(before)
+	next, _ := utf8.DecodeRune(after)
+	return unicode.IsDigit(last) && unicode.IsDigit(next)
+}
+
+// isElision reports whether an apostrophe follows a French or Italian particle, as in "l'été" but not in "M&M's".
+func isElision(before, after []byte) bool {
+	switch string(before) {
+	case "c", "d", "j", "l", "m", "n", "s", "t", "qu", "un", "all", "dall", "dell", "nell", "sull":
+		return len(after) > 1
+	}
+	return false
+}
+
+func (t *Tokenizer) handleSeparator(separator rune) {
+	const hyphen = '\u2010'
+	isConnector := separator == '-' || separator == hyphen || separator == '&' || separator == '\''
+	t.isConnected = isConnector && !t.isConnected && len(t.previous) > 0
+	if !t.isConnected {
+		t.previous = t.previous[:0]
+	}
+}
+
+// emitWord emits word unless it is empty, and its compound with the previous word. "10-5" does not become "105".
+func (t *Tokenizer) emitWord(word []byte) {
+	if len(word) == 0 {
+		return
+	}
+	t.emitToken(word, Primary)
+	if t.isConnected && !isBetweenDigits(t.previous, word) {
+		t.compound = append(append(t.compound[:0], t.previous...), word...)
+		t.emitToken(t.compound, Compound)
+	}
+	t.previous, t.isConnected = append(t.previous[:0], word...), false
+}
+
+func (t *Tokenizer) emitToken(word []byte, kind TokenKind) {
+	if len(word) > MaxTermBytes {
+		end := MaxTermBytes
+		for !utf8.RuneStart(word[end]) {
+			end--
+		}
+		word = word[:end]
+	}
+	t.visit(Token{Word: word, Term: t.analyzer.StemWord(word), Kind: kind})
+}

@@ -1,0 +1,155 @@
+package bm25
+
+import (
+	"bytes"
+	"hash/maphash"
+
+	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
+)
+
+// MaxDocumentTerms bounds the distinct terms of a document. Further ones are ignored. It is above what the 16 KiB of
+// a record's text can hold.
+const MaxDocumentTerms = 1 << 15
+
+const minTableSlots = 256
+
+// Posting is a distinct term of a document.
+type Posting struct {
+	// TermIndex is an argument for Batch.GetTerm.
+	TermIndex uint32
+	Impact    uint8
+}
+
+type batchTerm struct {
+	start, end, hash uint32
+	// postingEnd is one more than the index of the term's latest posting.
+	postingEnd uint32
+}
+
+// Batch analyzes documents into postings, and numbers their distinct terms from 0. The index builds a segment from
+// it, and a coordinator scores a record with it. It is not safe for concurrent use.
+type Batch struct {
+	tokenizer *analyzer.Tokenizer
+	fields    []Field
+	// visitToken is addToken, bound once to avoid an allocation per text.
+	visitToken func(analyzer.Token)
+
+	seed maphash.Seed
+	// slots is a hash table with linear probing. A slot is 0, or one more than an index of terms.
+	slots     []uint32
+	terms     []batchTerm
+	termBytes []byte
+	postings  []Posting
+
+	// The remaining fields describe the last document. Its postings begin at documentStart.
+	documentStart int
+	frequencies   []uint64
+	// occurrences has an index of frequencies for each token of the current field.
+	occurrences []uint32
+	fieldLength int
+}
+
+// NewBatch returns an empty batch for documents that have the given fields.
+func NewBatch(textAnalyzer *analyzer.Analyzer, fields []Field) *Batch {
+	batch := &Batch{
+		tokenizer: textAnalyzer.NewTokenizer(), fields: fields,
+		seed: maphash.MakeSeed(), slots: make([]uint32, minTableSlots),
+	}
+	batch.visitToken = batch.addToken
+	return batch
+}
+
+// Reset removes all documents and terms, and keeps the buffers.
+func (b *Batch) Reset() {
+	// A table that fitted the last batch probably fits the next, and a larger one takes longer to clear.
+	if len(b.slots) > minTableSlots && len(b.slots) > 16*len(b.terms) {
+		b.slots = b.slots[:len(b.slots)/2]
+	}
+	clear(b.slots)
+	b.terms, b.termBytes, b.postings, b.documentStart = b.terms[:0], b.termBytes[:0], b.postings[:0], 0
+}
+
+// AddDocument analyzes one text per field, and returns the number of postings that it appended.
+func (b *Batch) AddDocument(texts [][]byte) (postingCount int) {
+	b.documentStart, b.frequencies = len(b.postings), b.frequencies[:0]
+	for i, text := range texts {
+		b.occurrences, b.fieldLength = b.occurrences[:0], 0
+		b.tokenizer.VisitTokens(text, b.visitToken)
+		unitFrequency := b.fields[i].computeUnitFrequency(b.fieldLength)
+		for _, index := range b.occurrences {
+			b.frequencies[index] += unitFrequency
+		}
+	}
+	for i, frequency := range b.frequencies {
+		b.postings[b.documentStart+i].Impact = computeImpact(frequency)
+	}
+	return len(b.frequencies)
+}
+
+// GetPostings returns the postings of all documents, in the order of the documents.
+func (b *Batch) GetPostings() []Posting { return b.postings }
+
+// GetTermCount returns the number of distinct terms in all documents.
+func (b *Batch) GetTermCount() int { return len(b.terms) }
+
+// GetTerm returns the term at termIndex, which is valid until Reset.
+func (b *Batch) GetTerm(termIndex int) []byte {
+	return b.termBytes[b.terms[termIndex].start:b.terms[termIndex].end]
+}
+
+// GetImpact returns the impact of term in the last document, or 0 if that lacks it.
+func (b *Batch) GetImpact(term string) uint8 {
+	number := *b.findSlot([]byte(term), uint32(maphash.String(b.seed, term)))
+	if number == 0 || int(b.terms[number-1].postingEnd) <= b.documentStart {
+		return 0
+	}
+	return b.postings[b.terms[number-1].postingEnd-1].Impact
+}
+
+func (b *Batch) addToken(token analyzer.Token) {
+	if len(b.frequencies) == MaxDocumentTerms {
+		return
+	}
+	if token.Kind == analyzer.Primary {
+		b.fieldLength++
+	}
+	termIndex := b.internTerm(token.Term)
+	term := &b.terms[termIndex]
+	if int(term.postingEnd) <= b.documentStart {
+		b.postings, b.frequencies = append(b.postings, Posting{TermIndex: termIndex}), append(b.frequencies, 0)
+		term.postingEnd = uint32(len(b.postings))
+	}
+	b.occurrences = append(b.occurrences, term.postingEnd-1-uint32(b.documentStart))
+}
+
+func (b *Batch) internTerm(term []byte) (termIndex uint32) {
+	if 2*len(b.terms) >= len(b.slots) {
+		b.growTable()
+	}
+	hash := uint32(maphash.Bytes(b.seed, term))
+	slot := b.findSlot(term, hash)
+	if *slot == 0 {
+		start := len(b.termBytes)
+		b.termBytes = append(b.termBytes, term...)
+		b.terms = append(b.terms, batchTerm{start: uint32(start), end: uint32(len(b.termBytes)), hash: hash})
+		*slot = uint32(len(b.terms))
+	}
+	return *slot - 1
+}
+
+// findSlot returns the slot that has term, or the empty one where it belongs.
+func (b *Batch) findSlot(term []byte, hash uint32) *uint32 {
+	for index := hash; ; index++ {
+		slot := &b.slots[index&uint32(len(b.slots)-1)]
+		if *slot == 0 || b.terms[*slot-1].hash == hash && bytes.Equal(b.GetTerm(int(*slot-1)), term) {
+			return slot
+		}
+	}
+}
+
+func (b *Batch) growTable() {
+	b.slots = append(b.slots[:0], make([]uint32, 2*len(b.slots))...)
+	for i, term := range b.terms {
+		*b.findSlot(b.GetTerm(i), term.hash) = uint32(i + 1)
+	}
+}
