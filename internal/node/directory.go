@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,6 +40,9 @@ type dataDirectory struct {
 	root     string
 	lock     io.Closer
 	identity identity
+	// identityVersion is the format version of the stored identity. After the start, identityMutex guards it.
+	identityVersion uint32
+	identityMutex   sync.Mutex
 	// isNew means that the identity is not saved yet.
 	isNew bool
 	// isCopy means that the node started on a copy that its peers had not confirmed.

@@ -20,10 +20,14 @@ import (
 )
 
 var (
-	identityFormat    = safefile.Format{Name: "identity", Version: 2, OldestVersion: 1}
+	identityFormat    = safefile.Format{Name: "identity", Version: 3, OldestVersion: 1}
 	retirementFormat  = safefile.Format{Name: "retirement", Version: 1}
 	soleReplicaFormat = safefile.Format{Name: "sole-replica", Version: 1}
 )
+
+// rollbackIdentityVersion is the version of identityFormat that the previous release accepts.
+// All versions have the same content. They only tell which releases may open the directory.
+const rollbackIdentityVersion = 2
 
 // identity ties a node ID to one history of one disk.
 type identity struct {
@@ -53,8 +57,7 @@ func (d *dataDirectory) loadIdentity(name string) error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	var version uint32
-	if d.identity, version, err = d.readIdentity(d.getPath(identityName)); errors.Is(err, fs.ErrNotExist) {
+	if d.identity, d.identityVersion, err = d.readIdentity(d.getPath(identityName)); errors.Is(err, fs.ErrNotExist) {
 		if state, err := d.readClusterState(); state != nil {
 			return fmt.Errorf("%w: %s is missing", safefile.ErrCorrupt, d.getPath(identityName))
 		} else if err != nil {
@@ -77,8 +80,8 @@ func (d *dataDirectory) loadIdentity(name string) error {
 		}
 	}
 	// An earlier release reads the identity first, and then refuses the directory before it writes to it.
-	if version < identityFormat.Version {
-		return d.writeIdentity()
+	if d.identityVersion < rollbackIdentityVersion {
+		return d.writeIdentity(d.fs, rollbackIdentityVersion)
 	}
 	return nil
 }
@@ -101,15 +104,20 @@ func (d *dataDirectory) saveIdentity() error {
 	if !d.isNew {
 		return nil
 	}
-	return d.writeIdentity()
+	return d.writeIdentity(d.fs, rollbackIdentityVersion)
 }
 
-func (d *dataDirectory) writeIdentity() error {
+func (d *dataDirectory) writeIdentity(fileSystem vfs.FS, formatVersion uint32) error {
 	content, err := json.Marshal(d.identity)
 	if err != nil {
 		return err
 	}
-	return safefile.WriteBytes(d.fs, d.getPath(identityName), identityFormat, content)
+	format := safefile.Format{Name: identityFormat.Name, Version: formatVersion}
+	if err := safefile.WriteBytes(fileSystem, d.getPath(identityName), format, content); err != nil {
+		return err
+	}
+	d.identityVersion = formatVersion
+	return nil
 }
 
 // isSoleReplica reports whether the data has a shard with no other voter. It needs no metadata.

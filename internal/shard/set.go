@@ -17,6 +17,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/diskspace"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
@@ -43,6 +44,8 @@ type Config struct {
 	// OnRefusal is called with a short label for each write that gets OVERLOADED or CAPACITY_EXCEEDED.
 	OnRefusal func(reason string)
 	Logger    *slog.Logger
+	// VersionGate selects the version of the entries that a leader proposes.
+	VersionGate *version.Gate
 }
 
 // Set is all replicas of one node. Their ranges never overlap. It is safe for

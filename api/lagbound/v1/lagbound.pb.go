@@ -98,6 +98,55 @@ func (ErrorCode) EnumDescriptor() ([]byte, []int) {
 	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{0}
 }
 
+// ErrorReason refines an ErrorCode. Later releases add values, so treat an unknown one as unspecified.
+type ErrorReason int32
+
+const (
+	// The code says all that a program can act on.
+	ErrorReason_ERROR_REASON_UNSPECIFIED ErrorReason = 0
+	// The request needs a feature of a release to which the cluster's upgrade is not finalized.
+	ErrorReason_ERROR_REASON_UPGRADE_NOT_FINALIZED ErrorReason = 1
+)
+
+// Enum value maps for ErrorReason.
+var (
+	ErrorReason_name = map[int32]string{
+		0: "ERROR_REASON_UNSPECIFIED",
+		1: "ERROR_REASON_UPGRADE_NOT_FINALIZED",
+	}
+	ErrorReason_value = map[string]int32{
+		"ERROR_REASON_UNSPECIFIED":           0,
+		"ERROR_REASON_UPGRADE_NOT_FINALIZED": 1,
+	}
+)
+
+func (x ErrorReason) Enum() *ErrorReason {
+	p := new(ErrorReason)
+	*p = x
+	return p
+}
+
+func (x ErrorReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ErrorReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_lagbound_v1_lagbound_proto_enumTypes[1].Descriptor()
+}
+
+func (ErrorReason) Type() protoreflect.EnumType {
+	return &file_lagbound_v1_lagbound_proto_enumTypes[1]
+}
+
+func (x ErrorReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ErrorReason.Descriptor instead.
+func (ErrorReason) EnumDescriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{1}
+}
+
 type OperationKind int32
 
 const (
@@ -134,11 +183,11 @@ func (x OperationKind) String() string {
 }
 
 func (OperationKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_lagbound_v1_lagbound_proto_enumTypes[1].Descriptor()
+	return file_lagbound_v1_lagbound_proto_enumTypes[2].Descriptor()
 }
 
 func (OperationKind) Type() protoreflect.EnumType {
-	return &file_lagbound_v1_lagbound_proto_enumTypes[1]
+	return &file_lagbound_v1_lagbound_proto_enumTypes[2]
 }
 
 func (x OperationKind) Number() protoreflect.EnumNumber {
@@ -147,7 +196,7 @@ func (x OperationKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OperationKind.Descriptor instead.
 func (OperationKind) EnumDescriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{1}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{2}
 }
 
 type Consistency int32
@@ -186,11 +235,11 @@ func (x Consistency) String() string {
 }
 
 func (Consistency) Descriptor() protoreflect.EnumDescriptor {
-	return file_lagbound_v1_lagbound_proto_enumTypes[2].Descriptor()
+	return file_lagbound_v1_lagbound_proto_enumTypes[3].Descriptor()
 }
 
 func (Consistency) Type() protoreflect.EnumType {
-	return &file_lagbound_v1_lagbound_proto_enumTypes[2]
+	return &file_lagbound_v1_lagbound_proto_enumTypes[3]
 }
 
 func (x Consistency) Number() protoreflect.EnumNumber {
@@ -199,7 +248,7 @@ func (x Consistency) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Consistency.Descriptor instead.
 func (Consistency) EnumDescriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{2}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{3}
 }
 
 type PurgeState int32
@@ -238,11 +287,11 @@ func (x PurgeState) String() string {
 }
 
 func (PurgeState) Descriptor() protoreflect.EnumDescriptor {
-	return file_lagbound_v1_lagbound_proto_enumTypes[3].Descriptor()
+	return file_lagbound_v1_lagbound_proto_enumTypes[4].Descriptor()
 }
 
 func (PurgeState) Type() protoreflect.EnumType {
-	return &file_lagbound_v1_lagbound_proto_enumTypes[3]
+	return &file_lagbound_v1_lagbound_proto_enumTypes[4]
 }
 
 func (x PurgeState) Number() protoreflect.EnumNumber {
@@ -251,7 +300,7 @@ func (x PurgeState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PurgeState.Descriptor instead.
 func (PurgeState) EnumDescriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{3}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{4}
 }
 
 type NodeState int32
@@ -290,11 +339,11 @@ func (x NodeState) String() string {
 }
 
 func (NodeState) Descriptor() protoreflect.EnumDescriptor {
-	return file_lagbound_v1_lagbound_proto_enumTypes[4].Descriptor()
+	return file_lagbound_v1_lagbound_proto_enumTypes[5].Descriptor()
 }
 
 func (NodeState) Type() protoreflect.EnumType {
-	return &file_lagbound_v1_lagbound_proto_enumTypes[4]
+	return &file_lagbound_v1_lagbound_proto_enumTypes[5]
 }
 
 func (x NodeState) Number() protoreflect.EnumNumber {
@@ -303,7 +352,7 @@ func (x NodeState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeState.Descriptor instead.
 func (NodeState) EnumDescriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{4}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{5}
 }
 
 type ReplicaState int32
@@ -342,11 +391,11 @@ func (x ReplicaState) String() string {
 }
 
 func (ReplicaState) Descriptor() protoreflect.EnumDescriptor {
-	return file_lagbound_v1_lagbound_proto_enumTypes[5].Descriptor()
+	return file_lagbound_v1_lagbound_proto_enumTypes[6].Descriptor()
 }
 
 func (ReplicaState) Type() protoreflect.EnumType {
-	return &file_lagbound_v1_lagbound_proto_enumTypes[5]
+	return &file_lagbound_v1_lagbound_proto_enumTypes[6]
 }
 
 func (x ReplicaState) Number() protoreflect.EnumNumber {
@@ -355,7 +404,7 @@ func (x ReplicaState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaState.Descriptor instead.
 func (ReplicaState) EnumDescriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{5}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{6}
 }
 
 type IndexState int32
@@ -394,11 +443,11 @@ func (x IndexState) String() string {
 }
 
 func (IndexState) Descriptor() protoreflect.EnumDescriptor {
-	return file_lagbound_v1_lagbound_proto_enumTypes[6].Descriptor()
+	return file_lagbound_v1_lagbound_proto_enumTypes[7].Descriptor()
 }
 
 func (IndexState) Type() protoreflect.EnumType {
-	return &file_lagbound_v1_lagbound_proto_enumTypes[6]
+	return &file_lagbound_v1_lagbound_proto_enumTypes[7]
 }
 
 func (x IndexState) Number() protoreflect.EnumNumber {
@@ -407,7 +456,7 @@ func (x IndexState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use IndexState.Descriptor instead.
 func (IndexState) EnumDescriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{6}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{7}
 }
 
 type Error struct {
@@ -416,7 +465,9 @@ type Error struct {
 	Message      string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	RetryAfterMs uint32                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// A reading of the node's clock, as "CLOCK:MILLISECONDS", if it refused a write for its lagbound-call-start.
-	NodeTime      string `protobuf:"bytes,4,opt,name=node_time,json=nodeTime,proto3" json:"node_time,omitempty"`
+	NodeTime string `protobuf:"bytes,4,opt,name=node_time,json=nodeTime,proto3" json:"node_time,omitempty"`
+	// Distinguishes causes that share a code. Programs should use it, and never the text of message.
+	Reason        ErrorReason `protobuf:"varint,5,opt,name=reason,proto3,enum=lagbound.v1.ErrorReason" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,6 +528,13 @@ func (x *Error) GetNodeTime() string {
 		return x.NodeTime
 	}
 	return ""
+}
+
+func (x *Error) GetReason() ErrorReason {
+	if x != nil {
+		return x.Reason
+	}
+	return ErrorReason_ERROR_REASON_UNSPECIFIED
 }
 
 // Value is a field's value. In a patch, a Value with no kind clears the field.
@@ -5660,12 +5718,13 @@ var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
 
 const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\n" +
-	"\x1alagbound/v1/lagbound.proto\x12\vlagbound.v1\"\x90\x01\n" +
+	"\x1alagbound/v1/lagbound.proto\x12\vlagbound.v1\"\xc2\x01\n" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.lagbound.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x1b\n" +
-	"\tnode_time\x18\x04 \x01(\tR\bnodeTime\"\x82\x01\n" +
+	"\tnode_time\x18\x04 \x01(\tR\bnodeTime\x120\n" +
+	"\x06reason\x18\x05 \x01(\x0e2\x18.lagbound.v1.ErrorReasonR\x06reason\"\x82\x01\n" +
 	"\x05Value\x12\x1a\n" +
 	"\akeyword\x18\x01 \x01(\tH\x00R\akeyword\x12\x16\n" +
 	"\x05int64\x18\x02 \x01(\x03H\x00R\x05int64\x12=\n" +
@@ -6121,7 +6180,10 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x1aERROR_CODE_OUTCOME_UNKNOWN\x10\b\x12 \n" +
 	"\x1cERROR_CODE_CAPACITY_EXCEEDED\x10\t\x12\x1d\n" +
 	"\x19ERROR_CODE_CURSOR_EXPIRED\x10\n" +
-	"*|\n" +
+	"*S\n" +
+	"\vErrorReason\x12\x1c\n" +
+	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12&\n" +
+	"\"ERROR_REASON_UPGRADE_NOT_FINALIZED\x10\x01*|\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_KIND_PUT\x10\x01\x12\x18\n" +
@@ -6197,257 +6259,259 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 	return file_lagbound_v1_lagbound_proto_rawDescData
 }
 
-var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
 var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                 // 0: lagbound.v1.ErrorCode
-	(OperationKind)(0),             // 1: lagbound.v1.OperationKind
-	(Consistency)(0),               // 2: lagbound.v1.Consistency
-	(PurgeState)(0),                // 3: lagbound.v1.PurgeState
-	(NodeState)(0),                 // 4: lagbound.v1.NodeState
-	(ReplicaState)(0),              // 5: lagbound.v1.ReplicaState
-	(IndexState)(0),                // 6: lagbound.v1.IndexState
-	(*Error)(nil),                  // 7: lagbound.v1.Error
-	(*Value)(nil),                  // 8: lagbound.v1.Value
-	(*KeywordList)(nil),            // 9: lagbound.v1.KeywordList
-	(*Record)(nil),                 // 10: lagbound.v1.Record
-	(*PutRequest)(nil),             // 11: lagbound.v1.PutRequest
-	(*PutResponse)(nil),            // 12: lagbound.v1.PutResponse
-	(*PatchRequest)(nil),           // 13: lagbound.v1.PatchRequest
-	(*PatchResponse)(nil),          // 14: lagbound.v1.PatchResponse
-	(*DeleteRequest)(nil),          // 15: lagbound.v1.DeleteRequest
-	(*DeleteResponse)(nil),         // 16: lagbound.v1.DeleteResponse
-	(*GetRequest)(nil),             // 17: lagbound.v1.GetRequest
-	(*GetResponse)(nil),            // 18: lagbound.v1.GetResponse
-	(*Operation)(nil),              // 19: lagbound.v1.Operation
-	(*WriteRequest)(nil),           // 20: lagbound.v1.WriteRequest
-	(*OperationResult)(nil),        // 21: lagbound.v1.OperationResult
-	(*WriteResponse)(nil),          // 22: lagbound.v1.WriteResponse
-	(*ReadRequest)(nil),            // 23: lagbound.v1.ReadRequest
-	(*ReadResult)(nil),             // 24: lagbound.v1.ReadResult
-	(*ReadResponse)(nil),           // 25: lagbound.v1.ReadResponse
-	(*ValueList)(nil),              // 26: lagbound.v1.ValueList
-	(*Condition)(nil),              // 27: lagbound.v1.Condition
-	(*Filter)(nil),                 // 28: lagbound.v1.Filter
-	(*OrderBy)(nil),                // 29: lagbound.v1.OrderBy
-	(*QueryRequest)(nil),           // 30: lagbound.v1.QueryRequest
-	(*QueryResponse)(nil),          // 31: lagbound.v1.QueryResponse
-	(*CountRequest)(nil),           // 32: lagbound.v1.CountRequest
-	(*CountResponse)(nil),          // 33: lagbound.v1.CountResponse
-	(*Facet)(nil),                  // 34: lagbound.v1.Facet
-	(*FacetsRequest)(nil),          // 35: lagbound.v1.FacetsRequest
-	(*FacetBucket)(nil),            // 36: lagbound.v1.FacetBucket
-	(*FacetBuckets)(nil),           // 37: lagbound.v1.FacetBuckets
-	(*FacetsResponse)(nil),         // 38: lagbound.v1.FacetsResponse
-	(*GroupBy)(nil),                // 39: lagbound.v1.GroupBy
-	(*SearchRequest)(nil),          // 40: lagbound.v1.SearchRequest
-	(*SearchResponse)(nil),         // 41: lagbound.v1.SearchResponse
-	(*CreatePurgeRequest)(nil),     // 42: lagbound.v1.CreatePurgeRequest
-	(*CreatePurgeResponse)(nil),    // 43: lagbound.v1.CreatePurgeResponse
-	(*GetPurgeRequest)(nil),        // 44: lagbound.v1.GetPurgeRequest
-	(*GetPurgeResponse)(nil),       // 45: lagbound.v1.GetPurgeResponse
-	(*CancelPurgeRequest)(nil),     // 46: lagbound.v1.CancelPurgeRequest
-	(*CancelPurgeResponse)(nil),    // 47: lagbound.v1.CancelPurgeResponse
-	(*VerifyRequest)(nil),          // 48: lagbound.v1.VerifyRequest
-	(*VerifyResponse)(nil),         // 49: lagbound.v1.VerifyResponse
-	(*NodeStatus)(nil),             // 50: lagbound.v1.NodeStatus
-	(*ReplicaStatus)(nil),          // 51: lagbound.v1.ReplicaStatus
-	(*ShardStatus)(nil),            // 52: lagbound.v1.ShardStatus
-	(*Schema)(nil),                 // 53: lagbound.v1.Schema
-	(*PurgeStatus)(nil),            // 54: lagbound.v1.PurgeStatus
-	(*StatusRequest)(nil),          // 55: lagbound.v1.StatusRequest
-	(*StatusResponse)(nil),         // 56: lagbound.v1.StatusResponse
-	(*GetRoutesRequest)(nil),       // 57: lagbound.v1.GetRoutesRequest
-	(*Route)(nil),                  // 58: lagbound.v1.Route
-	(*GetRoutesResponse)(nil),      // 59: lagbound.v1.GetRoutesResponse
-	(*InitRequest)(nil),            // 60: lagbound.v1.InitRequest
-	(*InitResponse)(nil),           // 61: lagbound.v1.InitResponse
-	(*DecommissionRequest)(nil),    // 62: lagbound.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),   // 63: lagbound.v1.DecommissionResponse
-	(*RecoverRequest)(nil),         // 64: lagbound.v1.RecoverRequest
-	(*RecoverResponse)(nil),        // 65: lagbound.v1.RecoverResponse
-	(*RecoveredShard)(nil),         // 66: lagbound.v1.RecoveredShard
-	(*ReadChangesRequest)(nil),     // 67: lagbound.v1.ReadChangesRequest
-	(*Change)(nil),                 // 68: lagbound.v1.Change
-	(*ReadChangesResponse)(nil),    // 69: lagbound.v1.ReadChangesResponse
-	(*ReadBackupRequest)(nil),      // 70: lagbound.v1.ReadBackupRequest
-	(*ReadBackupResponse)(nil),     // 71: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),    // 72: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),   // 73: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),  // 74: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil), // 75: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),   // 76: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),  // 77: lagbound.v1.FinishRestoreResponse
-	(*AbortRestoreRequest)(nil),    // 78: lagbound.v1.AbortRestoreRequest
-	(*AbortRestoreResponse)(nil),   // 79: lagbound.v1.AbortRestoreResponse
-	(*IndexStatus)(nil),            // 80: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),        // 81: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),       // 82: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),       // 83: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),      // 84: lagbound.v1.DropIndexResponse
-	(*SetExpiryRequest)(nil),       // 85: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                 // 86: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),      // 87: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),     // 88: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),    // 89: lagbound.v1.ClearExpiryResponse
-	nil,                            // 90: lagbound.v1.Record.FieldsEntry
-	nil,                            // 91: lagbound.v1.PutRequest.FieldsEntry
-	nil,                            // 92: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                            // 93: lagbound.v1.Operation.FieldsEntry
-	nil,                            // 94: lagbound.v1.Filter.ConditionsEntry
-	nil,                            // 95: lagbound.v1.QueryRequest.FilterEntry
-	nil,                            // 96: lagbound.v1.CountRequest.FilterEntry
-	nil,                            // 97: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                            // 98: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                            // 99: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                            // 100: lagbound.v1.SearchRequest.FilterEntry
-	nil,                            // 101: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                            // 102: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	nil,                            // 103: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                            // 104: lagbound.v1.Schema.FieldsEntry
+	(ErrorReason)(0),               // 1: lagbound.v1.ErrorReason
+	(OperationKind)(0),             // 2: lagbound.v1.OperationKind
+	(Consistency)(0),               // 3: lagbound.v1.Consistency
+	(PurgeState)(0),                // 4: lagbound.v1.PurgeState
+	(NodeState)(0),                 // 5: lagbound.v1.NodeState
+	(ReplicaState)(0),              // 6: lagbound.v1.ReplicaState
+	(IndexState)(0),                // 7: lagbound.v1.IndexState
+	(*Error)(nil),                  // 8: lagbound.v1.Error
+	(*Value)(nil),                  // 9: lagbound.v1.Value
+	(*KeywordList)(nil),            // 10: lagbound.v1.KeywordList
+	(*Record)(nil),                 // 11: lagbound.v1.Record
+	(*PutRequest)(nil),             // 12: lagbound.v1.PutRequest
+	(*PutResponse)(nil),            // 13: lagbound.v1.PutResponse
+	(*PatchRequest)(nil),           // 14: lagbound.v1.PatchRequest
+	(*PatchResponse)(nil),          // 15: lagbound.v1.PatchResponse
+	(*DeleteRequest)(nil),          // 16: lagbound.v1.DeleteRequest
+	(*DeleteResponse)(nil),         // 17: lagbound.v1.DeleteResponse
+	(*GetRequest)(nil),             // 18: lagbound.v1.GetRequest
+	(*GetResponse)(nil),            // 19: lagbound.v1.GetResponse
+	(*Operation)(nil),              // 20: lagbound.v1.Operation
+	(*WriteRequest)(nil),           // 21: lagbound.v1.WriteRequest
+	(*OperationResult)(nil),        // 22: lagbound.v1.OperationResult
+	(*WriteResponse)(nil),          // 23: lagbound.v1.WriteResponse
+	(*ReadRequest)(nil),            // 24: lagbound.v1.ReadRequest
+	(*ReadResult)(nil),             // 25: lagbound.v1.ReadResult
+	(*ReadResponse)(nil),           // 26: lagbound.v1.ReadResponse
+	(*ValueList)(nil),              // 27: lagbound.v1.ValueList
+	(*Condition)(nil),              // 28: lagbound.v1.Condition
+	(*Filter)(nil),                 // 29: lagbound.v1.Filter
+	(*OrderBy)(nil),                // 30: lagbound.v1.OrderBy
+	(*QueryRequest)(nil),           // 31: lagbound.v1.QueryRequest
+	(*QueryResponse)(nil),          // 32: lagbound.v1.QueryResponse
+	(*CountRequest)(nil),           // 33: lagbound.v1.CountRequest
+	(*CountResponse)(nil),          // 34: lagbound.v1.CountResponse
+	(*Facet)(nil),                  // 35: lagbound.v1.Facet
+	(*FacetsRequest)(nil),          // 36: lagbound.v1.FacetsRequest
+	(*FacetBucket)(nil),            // 37: lagbound.v1.FacetBucket
+	(*FacetBuckets)(nil),           // 38: lagbound.v1.FacetBuckets
+	(*FacetsResponse)(nil),         // 39: lagbound.v1.FacetsResponse
+	(*GroupBy)(nil),                // 40: lagbound.v1.GroupBy
+	(*SearchRequest)(nil),          // 41: lagbound.v1.SearchRequest
+	(*SearchResponse)(nil),         // 42: lagbound.v1.SearchResponse
+	(*CreatePurgeRequest)(nil),     // 43: lagbound.v1.CreatePurgeRequest
+	(*CreatePurgeResponse)(nil),    // 44: lagbound.v1.CreatePurgeResponse
+	(*GetPurgeRequest)(nil),        // 45: lagbound.v1.GetPurgeRequest
+	(*GetPurgeResponse)(nil),       // 46: lagbound.v1.GetPurgeResponse
+	(*CancelPurgeRequest)(nil),     // 47: lagbound.v1.CancelPurgeRequest
+	(*CancelPurgeResponse)(nil),    // 48: lagbound.v1.CancelPurgeResponse
+	(*VerifyRequest)(nil),          // 49: lagbound.v1.VerifyRequest
+	(*VerifyResponse)(nil),         // 50: lagbound.v1.VerifyResponse
+	(*NodeStatus)(nil),             // 51: lagbound.v1.NodeStatus
+	(*ReplicaStatus)(nil),          // 52: lagbound.v1.ReplicaStatus
+	(*ShardStatus)(nil),            // 53: lagbound.v1.ShardStatus
+	(*Schema)(nil),                 // 54: lagbound.v1.Schema
+	(*PurgeStatus)(nil),            // 55: lagbound.v1.PurgeStatus
+	(*StatusRequest)(nil),          // 56: lagbound.v1.StatusRequest
+	(*StatusResponse)(nil),         // 57: lagbound.v1.StatusResponse
+	(*GetRoutesRequest)(nil),       // 58: lagbound.v1.GetRoutesRequest
+	(*Route)(nil),                  // 59: lagbound.v1.Route
+	(*GetRoutesResponse)(nil),      // 60: lagbound.v1.GetRoutesResponse
+	(*InitRequest)(nil),            // 61: lagbound.v1.InitRequest
+	(*InitResponse)(nil),           // 62: lagbound.v1.InitResponse
+	(*DecommissionRequest)(nil),    // 63: lagbound.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),   // 64: lagbound.v1.DecommissionResponse
+	(*RecoverRequest)(nil),         // 65: lagbound.v1.RecoverRequest
+	(*RecoverResponse)(nil),        // 66: lagbound.v1.RecoverResponse
+	(*RecoveredShard)(nil),         // 67: lagbound.v1.RecoveredShard
+	(*ReadChangesRequest)(nil),     // 68: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                 // 69: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),    // 70: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),      // 71: lagbound.v1.ReadBackupRequest
+	(*ReadBackupResponse)(nil),     // 72: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),    // 73: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),   // 74: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),  // 75: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil), // 76: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),   // 77: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),  // 78: lagbound.v1.FinishRestoreResponse
+	(*AbortRestoreRequest)(nil),    // 79: lagbound.v1.AbortRestoreRequest
+	(*AbortRestoreResponse)(nil),   // 80: lagbound.v1.AbortRestoreResponse
+	(*IndexStatus)(nil),            // 81: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),        // 82: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),       // 83: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),       // 84: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),      // 85: lagbound.v1.DropIndexResponse
+	(*SetExpiryRequest)(nil),       // 86: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                 // 87: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),      // 88: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),     // 89: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),    // 90: lagbound.v1.ClearExpiryResponse
+	nil,                            // 91: lagbound.v1.Record.FieldsEntry
+	nil,                            // 92: lagbound.v1.PutRequest.FieldsEntry
+	nil,                            // 93: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                            // 94: lagbound.v1.Operation.FieldsEntry
+	nil,                            // 95: lagbound.v1.Filter.ConditionsEntry
+	nil,                            // 96: lagbound.v1.QueryRequest.FilterEntry
+	nil,                            // 97: lagbound.v1.CountRequest.FilterEntry
+	nil,                            // 98: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                            // 99: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                            // 100: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                            // 101: lagbound.v1.SearchRequest.FilterEntry
+	nil,                            // 102: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                            // 103: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	nil,                            // 104: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                            // 105: lagbound.v1.Schema.FieldsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
-	9,   // 1: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
-	90,  // 2: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	91,  // 3: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	92,  // 4: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
-	10,  // 5: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
-	1,   // 6: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	93,  // 7: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
-	19,  // 8: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
-	7,   // 9: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
-	21,  // 10: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
-	10,  // 11: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
-	24,  // 12: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
-	8,   // 13: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
-	8,   // 14: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
-	26,  // 15: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
-	26,  // 16: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
-	8,   // 17: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
-	8,   // 18: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
-	8,   // 19: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
-	8,   // 20: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
-	26,  // 21: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
-	28,  // 22: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
-	94,  // 23: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
-	95,  // 24: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
-	29,  // 25: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
-	2,   // 26: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
-	10,  // 27: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
-	96,  // 28: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
-	2,   // 29: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
-	97,  // 30: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	98,  // 31: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
-	2,   // 32: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
-	36,  // 33: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	99,  // 34: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
-	100, // 35: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
-	2,   // 36: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
-	39,  // 37: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
-	10,  // 38: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	101, // 39: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	102, // 40: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	3,   // 41: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	3,   // 42: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	4,   // 43: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	103, // 44: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
-	5,   // 45: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
-	51,  // 46: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	104, // 47: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
-	3,   // 48: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
-	50,  // 49: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
-	52,  // 50: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
-	53,  // 51: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	80,  // 52: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	86,  // 53: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
-	54,  // 54: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	58,  // 55: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	53,  // 56: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	66,  // 57: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	10,  // 58: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	68,  // 59: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	10,  // 60: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	53,  // 61: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	10,  // 62: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	6,   // 63: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	86,  // 64: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	8,   // 65: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	8,   // 66: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	8,   // 67: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	8,   // 68: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	27,  // 69: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
-	27,  // 70: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	27,  // 71: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	27,  // 72: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	34,  // 73: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	37,  // 74: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	27,  // 75: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	27,  // 76: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	27,  // 77: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 78: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	13,  // 79: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	15,  // 80: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	17,  // 81: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	20,  // 82: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	23,  // 83: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	30,  // 84: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	32,  // 85: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	35,  // 86: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	40,  // 87: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	42,  // 88: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	44,  // 89: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	46,  // 90: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	48,  // 91: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	55,  // 92: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	57,  // 93: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	60,  // 94: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	62,  // 95: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	64,  // 96: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	67,  // 97: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	70,  // 98: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	72,  // 99: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	74,  // 100: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	76,  // 101: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	78,  // 102: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	81,  // 103: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	83,  // 104: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	85,  // 105: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	88,  // 106: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	12,  // 107: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	14,  // 108: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	16,  // 109: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	18,  // 110: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	22,  // 111: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	25,  // 112: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	31,  // 113: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	33,  // 114: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	38,  // 115: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	41,  // 116: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	43,  // 117: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	45,  // 118: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	47,  // 119: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	49,  // 120: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	56,  // 121: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	59,  // 122: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	61,  // 123: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	63,  // 124: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	65,  // 125: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	69,  // 126: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	71,  // 127: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	73,  // 128: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	75,  // 129: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	77,  // 130: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	79,  // 131: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	82,  // 132: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	84,  // 133: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	87,  // 134: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	89,  // 135: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	107, // [107:136] is the sub-list for method output_type
-	78,  // [78:107] is the sub-list for method input_type
-	78,  // [78:78] is the sub-list for extension type_name
-	78,  // [78:78] is the sub-list for extension extendee
-	0,   // [0:78] is the sub-list for field type_name
+	1,   // 1: lagbound.v1.Error.reason:type_name -> lagbound.v1.ErrorReason
+	10,  // 2: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
+	91,  // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	92,  // 4: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	93,  // 5: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	11,  // 6: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
+	2,   // 7: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
+	94,  // 8: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	20,  // 9: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
+	8,   // 10: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
+	22,  // 11: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
+	11,  // 12: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
+	25,  // 13: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
+	9,   // 14: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
+	9,   // 15: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
+	27,  // 16: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
+	27,  // 17: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
+	9,   // 18: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
+	9,   // 19: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
+	9,   // 20: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
+	9,   // 21: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
+	27,  // 22: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
+	29,  // 23: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
+	95,  // 24: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	96,  // 25: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	30,  // 26: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
+	3,   // 27: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
+	11,  // 28: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
+	97,  // 29: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	3,   // 30: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
+	98,  // 31: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	99,  // 32: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	3,   // 33: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
+	37,  // 34: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
+	100, // 35: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	101, // 36: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	3,   // 37: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
+	40,  // 38: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
+	11,  // 39: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
+	102, // 40: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	103, // 41: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	4,   // 42: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	4,   // 43: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 44: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
+	104, // 45: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	6,   // 46: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
+	52,  // 47: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
+	105, // 48: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	4,   // 49: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
+	51,  // 50: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
+	53,  // 51: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
+	54,  // 52: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
+	81,  // 53: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	87,  // 54: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	55,  // 55: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
+	59,  // 56: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	54,  // 57: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	67,  // 58: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	11,  // 59: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	69,  // 60: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	11,  // 61: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	54,  // 62: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	11,  // 63: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	7,   // 64: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	87,  // 65: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	9,   // 66: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	9,   // 67: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	9,   // 68: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	9,   // 69: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	28,  // 70: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 71: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 72: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 73: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	35,  // 74: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	38,  // 75: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	28,  // 76: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 77: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 78: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
+	12,  // 79: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	14,  // 80: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	16,  // 81: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	18,  // 82: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	21,  // 83: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	24,  // 84: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	31,  // 85: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	33,  // 86: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	36,  // 87: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	41,  // 88: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	43,  // 89: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	45,  // 90: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	47,  // 91: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	49,  // 92: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	56,  // 93: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	58,  // 94: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	61,  // 95: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	63,  // 96: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	65,  // 97: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	68,  // 98: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	71,  // 99: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	73,  // 100: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	75,  // 101: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	77,  // 102: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	79,  // 103: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	82,  // 104: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	84,  // 105: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	86,  // 106: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	89,  // 107: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	13,  // 108: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	15,  // 109: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	17,  // 110: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	19,  // 111: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	23,  // 112: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	26,  // 113: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	32,  // 114: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	34,  // 115: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	39,  // 116: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	42,  // 117: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	44,  // 118: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	46,  // 119: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	48,  // 120: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	50,  // 121: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	57,  // 122: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	60,  // 123: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	62,  // 124: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	64,  // 125: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	66,  // 126: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	70,  // 127: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	72,  // 128: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	74,  // 129: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	76,  // 130: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	78,  // 131: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	80,  // 132: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	83,  // 133: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	85,  // 134: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	88,  // 135: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	90,  // 136: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	108, // [108:137] is the sub-list for method output_type
+	79,  // [79:108] is the sub-list for method input_type
+	79,  // [79:79] is the sub-list for extension type_name
+	79,  // [79:79] is the sub-list for extension extendee
+	0,   // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -6478,7 +6542,7 @@ func file_lagbound_v1_lagbound_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
-			NumEnums:      7,
+			NumEnums:      8,
 			NumMessages:   98,
 			NumExtensions: 0,
 			NumServices:   1,

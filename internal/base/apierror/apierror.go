@@ -31,6 +31,9 @@ const (
 	CursorExpired    = lagboundv1.ErrorCode_ERROR_CODE_CURSOR_EXPIRED
 )
 
+// Reason distinguishes causes that share a Code.
+type Reason = lagboundv1.ErrorReason
+
 var grpcCodes = map[Code]codes.Code{
 	InvalidArgument:  codes.InvalidArgument,
 	Unauthenticated:  codes.Unauthenticated,
@@ -47,6 +50,7 @@ var grpcCodes = map[Code]codes.Code{
 // Error is a failure that a client can act on.
 type Error struct {
 	Code    Code
+	Reason  Reason
 	Message string
 	// RetryAfter is how long to wait before a retry, or 0.
 	RetryAfter time.Duration
@@ -73,6 +77,13 @@ func NewTooLarge(format string, arguments ...any) *Error {
 	return &Error{Code: InvalidArgument, Message: fmt.Sprintf(format, arguments...), TooLarge: true}
 }
 
+// WithReason returns a copy of e that has reason.
+func (e *Error) WithReason(reason Reason) *Error {
+	clone := *e
+	clone.Reason = reason
+	return &clone
+}
+
 // GetCodeName returns the public name of code, such as "NOT_FOUND".
 func GetCodeName(code Code) string { return strings.TrimPrefix(code.String(), "ERROR_CODE_") }
 
@@ -82,6 +93,7 @@ func (e *Error) Error() string { return GetCodeName(e.Code) + ": " + e.Message }
 func (e *Error) ToProto() *lagboundv1.Error {
 	return &lagboundv1.Error{
 		Code:         e.Code,
+		Reason:       e.Reason,
 		Message:      strings.ToValidUTF8(e.Message, "\uFFFD"),
 		RetryAfterMs: uint32(e.RetryAfter.Milliseconds()),
 		NodeTime:     e.NodeTime,
@@ -92,6 +104,7 @@ func (e *Error) ToProto() *lagboundv1.Error {
 func FromProto(message *lagboundv1.Error) *Error {
 	return &Error{
 		Code:       message.GetCode(),
+		Reason:     message.GetReason(),
 		Message:    message.GetMessage(),
 		RetryAfter: time.Duration(message.GetRetryAfterMs()) * time.Millisecond,
 		NodeTime:   message.GetNodeTime(),

@@ -13,6 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/placement"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -161,6 +162,9 @@ func newInitialState(clusterID uint64, nodes []Node, options *initOptions) *Stat
 	state := &State{
 		Version: 1, ClusterID: clusterID, Schema: options.schema, LagBound: options.lagBound, ReplicaCount: options.replicaCount,
 		Nodes: nodes, InitialNodeCount: len(nodes), NextShardID: 1, NextPurgeID: 1,
+	}
+	if len(state.ListOutdatedNodes(uint32(version.Current))) == 0 {
+		state.ClusterVersion = version.Current
 	}
 	for _, keyRange := range record.FullRange.Divide(cmp.Or(options.shardCount, len(nodes))) {
 		state.Shards = append(state.Shards, Shard{ID: state.allocateShardID(), Range: keyRange})

@@ -27,7 +27,6 @@ func TestRequestTakesEffectOnceAlsoBeyondTheHistory(t *testing.T) {
 
 	abandoned := WithRequestID(t.Context(), 2, state)
 	require.NoError(t, apply(WithRequestID(t.Context(), 2, state)))
-	require.EqualValues(t, newestStateFormatVersion, state.getFormatVersion())
 	for id := range uint64(requestHistoryLength) {
 		require.NoError(t, apply(abandoned))
 		require.NoError(t, apply(WithRequestID(t.Context(), 3+id, state)))

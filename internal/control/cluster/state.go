@@ -12,16 +12,16 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 const (
-	// stateFormatVersion is the first byte of an encoded State.
-	stateFormatVersion = 1
-	// listStateFormatVersion replaces it if the schema has a keyword_list, whose values 0.3.0 would omit.
-	listStateFormatVersion = 2
-	// newestStateFormatVersion replaces both if the state has a field that 0.4.0 would drop.
-	newestStateFormatVersion = 3
+	// stateFormatVersion is the first byte of an encoded State. All versions are the same JSON document.
+	// They keep a release from updating a state that has fields which it would drop.
+	stateFormatVersion = 4
+	// previousStateFormatVersion is written until the upgrade from version.Previous is finalized.
+	previousStateFormatVersion = 3
 	// maxStateBytes bounds the JSON document, and maxEncodedStateBytes its
 	// compressed form, which must fit in one Raft command.
 	maxStateBytes        = 4 << 20
@@ -41,6 +41,8 @@ type State struct {
 	Schema       *record.Schema `json:"schema"`
 	LagBound     time.Duration  `json:"lag_bound"`
 	ReplicaCount int            `json:"replica_count"`
+	// ClusterVersion only rises. It is 0 in a cluster from before release 0.6.0, so use GetClusterVersion.
+	ClusterVersion version.Version `json:"cluster_version,omitempty"`
 
 	Nodes            []Node `json:"nodes"`
 	InitialNodeCount int    `json:"initial_node_count"`
@@ -255,17 +257,11 @@ type encodedState struct {
 	data []byte
 }
 
-// getFormatVersion returns the oldest version that holds all of s.
 func (s *State) getFormatVersion() byte {
-	switch {
-	case len(s.Incarnations) > 0, s.Restore.Compared, s.Restore.Aborting, s.Restore.CreatedExpiry,
-		s.SkippedVersions.Last > 0, len(s.RequestIDs) > 0:
-		return newestStateFormatVersion
-	case s.Schema.CountListFields() > 0:
-		return listStateFormatVersion
-	default:
-		return stateFormatVersion
+	if s.GetClusterVersion() == version.Previous {
+		return previousStateFormatVersion
 	}
+	return stateFormatVersion
 }
 
 func encodeState(state *State) (*encodedState, error) {
@@ -292,9 +288,9 @@ func encodeState(state *State) (*encodedState, error) {
 
 // decodeState retains data.
 func decodeState(data []byte) (*encodedState, error) {
-	if len(data) == 0 || data[0] < stateFormatVersion || data[0] > newestStateFormatVersion {
-		return nil, fmt.Errorf("cluster state of %d bytes does not start with a format version from %d to %d",
-			len(data), stateFormatVersion, newestStateFormatVersion)
+	if len(data) == 0 || data[0] == 0 || data[0] > stateFormatVersion {
+		return nil, fmt.Errorf("cluster state of %d bytes does not start with a format version from 1 to %d",
+			len(data), stateFormatVersion)
 	}
 	reader, err := gzip.NewReader(bytes.NewReader(data[1:]))
 	if err != nil {

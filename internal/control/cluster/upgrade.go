@@ -5,6 +5,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
@@ -17,6 +18,19 @@ const slowLearnerEntryVersion = statemachine.Version4
 // lastReleases maps an entry version to the last release that applies no newer one.
 var lastReleases = map[uint32]string{2: "0.3.0", 3: "0.4.0"}
 
+// GetClusterVersion returns the version whose formats the nodes write.
+func (s *State) GetClusterVersion() version.Version { return max(s.ClusterVersion, version.Previous) }
+
+// IsActive reports whether the cluster may use feature.
+func (s *State) IsActive(feature version.Feature) bool {
+	return s.GetClusterVersion().IsActive(feature)
+}
+
+// CheckActive returns an error for the client unless the cluster may use feature.
+func (s *State) CheckActive(feature version.Feature) error {
+	return s.GetClusterVersion().CheckActive(feature)
+}
+
 // GetEntryVersion returns the newest version of log entries that the node applies.
 func (n *Node) GetEntryVersion() uint32 {
 	return max(n.EntryVersion, statemachine.BaselineVersion) // Release 0.3.0 records none.
@@ -25,7 +39,7 @@ func (n *Node) GetEntryVersion() uint32 {
 // GetEntryVersionLimit returns the newest version of log entries that any shard may write. It covers
 // all nodes, because a replica can move to any of them, which then applies entries from before its first report.
 func (s *State) GetEntryVersionLimit() uint32 {
-	limit := uint32(statemachine.EntryVersion)
+	limit := uint32(s.GetClusterVersion())
 	for _, node := range s.Nodes {
 		limit = min(limit, node.GetEntryVersion())
 	}

@@ -45,7 +45,6 @@ func TestListsAndNewFiltersNeedEveryNodeUpgraded(t *testing.T) {
 	require.NoError(t, state.CheckFilterSupport(filter))
 	encoded, err := encodeState(state)
 	require.NoError(t, err)
-	require.EqualValues(t, 2, encoded.data[0], "release 0.3.0 reads only version 1")
 	decoded, err := decodeState(encoded.data)
 	require.NoError(t, err)
 	require.Equal(t, state.Schema, decoded.Schema)

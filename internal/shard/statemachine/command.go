@@ -12,8 +12,12 @@ import (
 // EntryVersion is the newest version of a log entry, which is a Header and
 // a sequence of commands. A command's first byte is its kind. Version 2 has the
 // encoding of version 1, and expires saved results sooner. Version 3 adds the options of a patch,
-// keyword lists and version 2 of filters. docs/formats.md lists what version 4 adds.
-const EntryVersion = Version4
+// keyword lists and version 2 of filters. docs/formats.md lists what versions 4 and 5 add.
+const EntryVersion = Version5
+
+// Version5 is the entry version of release 0.6.0, which a leader writes once it knows that the upgrade is finalized.
+// Nodes learn that at different times, so the next leader may still write Version4.
+const Version5 = 5
 
 // Version4 is the entry version of release 0.5.0. Behavior that every node must share
 // starts once each of them has recorded it.

@@ -1,0 +1,26 @@
+package version
+
+// Feature is a format or behavior that the previous release does not understand.
+type Feature struct {
+	// name completes "the cluster cannot use".
+	name         string
+	firstVersion Version
+}
+
+// The features of Current. The next release deletes them, together with the code that runs while they are inactive.
+var (
+	// Epochs identifies each leadership in log entries, record versions and change feed cursors.
+	Epochs = Feature{"leadership epochs", Current}
+
+	// ConfirmedStart lets a local stamp confirm that a node's disk is current.
+	ConfirmedStart = Feature{"local stamps", Current}
+
+	// DeclaredIdentity changes a cluster's incarnation and addresses only on an operator's command.
+	DeclaredIdentity = Feature{"declared incarnations and moves", Current}
+
+	// RecordFormat adds logical field types and a list of parts to records and operations.
+	RecordFormat = Feature{"the new record format", Current}
+
+	// IndexComponents gives each index its own section of the checkpoint's manifest.
+	IndexComponents = Feature{"index components", Current}
+)
