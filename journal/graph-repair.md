@@ -5,7 +5,7 @@ Identical runs differed by up to 1.6x in time, and each figure is one run with o
 dimensions, cosine, 1,000 Zipf-sized clusters. Recall is recall@10 at ef 40 after an exact rerank of 16.
 Churn replaces the oldest slots, with a sweep after each 8%.
 
-    go test -run '^$' -bench Churn -benchtime 1x -v ./internal/index/hnsw
+    go test -run '^$' -bench Churn -benchtime 1x -v ./internal/index/vectorindex/hnsw
 
 ## Problem
 

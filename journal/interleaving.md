@@ -3,7 +3,7 @@
 Hardware: one core of an AMD EPYC VM (AVX-512 VNNI, a 32 MiB L3 shared with other jobs), at a load average of
 about 70. The group sizes alternate 40 times within one process. Commit fe07947 has the benchmark, and b6fe272 removes it.
 
-    go test ./internal/index/hnsw -run '^$' -bench Interleaving -benchtime 1x -v -graph.workers 1
+    go test ./internal/index/vectorindex/hnsw -run '^$' -bench Interleaving -benchtime 1x -v -graph.workers 1
 
 ## Problem
 

@@ -29,7 +29,7 @@ numbers. Until then there are three hazards:
 
 ## Result
 
-    go test ./internal/index/hnsw -run '^$' -bench SmallSweeps -benchtime 1x -v -graph.slots 2500000
+    go test ./internal/index/vectorindex/hnsw -run '^$' -bench SmallSweeps -benchtime 1x -v -graph.slots 2500000
 
 | tombstones among 2,500,000 x 64 | full scan, CPU ms | now |
 |---|---|---|

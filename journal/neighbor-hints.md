@@ -32,7 +32,7 @@ Complete hints have since lost their search, and slots with upper layers use hin
 
 ## Recall
 
-`go test -run '^$' -bench Hints -benchtime 1x -v ./internal/index/hnsw -graph.slots 300000 -graph.turnovers 1` has three
+`go test -run '^$' -bench Hints -benchtime 1x -v ./internal/index/vectorindex/hnsw -graph.slots 300000 -graph.turnovers 1` has three
 graphs that exchange hints. Recall@10 at ef 40 was 0.983 fresh and 0.981 after a turnover. An insert took
 32 us with a search and 14.5 us with a hint, the one in 16 that searches anyway included.
 
@@ -68,7 +68,7 @@ Until 0.3.0 such nodes used no hints. But a leader's neighbors that the follower
 in the right region. They now replace the search of the upper layers, and layer 0 is searched in full. The recipient marks
 these hints itself, because a hint can look complete and still lack the nearest slots.
 
-    go test ./internal/index/hnsw -run '^$' -bench PartialHints -benchtime 1x -v
+    go test ./internal/index/vectorindex/hnsw -run '^$' -bench PartialHints -benchtime 1x -v
 
 | graphs that share a third of their embeddings | µs per insert: searched, hinted |
 |---|---|

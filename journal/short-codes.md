@@ -3,7 +3,7 @@
 Hardware: one core of an AMD EPYC VM (AVX-512 VNNI, a 32 MiB L3 shared with other jobs), at a load average of
 70 to 90. Settings alternate within one process, three times. Commit 2d9eac4 has the code, and b6fe272 removes it.
 
-    go test ./internal/index/hnsw -run '^$' -bench ShortCodes -benchtime 1x -v -graph.vectors base.fvecs -graph.queries query.fvecs
+    go test ./internal/index/vectorindex/hnsw -run '^$' -bench ShortCodes -benchtime 1x -v -graph.vectors base.fvecs -graph.queries query.fvecs
 
 ## Problem
 

@@ -84,7 +84,7 @@ The last is the best on the synthetic data, needs one distance instead of two, a
 in 52 µs against 86. Dot recall on data like Fashion-MNIST needs an ef well above 40.
 
 Fashion-MNIST with the other metrics, at ef 24 and 40: L2 0.981 and 0.991, cosine 0.967 and 0.981, for
-45 to 49 µs per insert (`go test -run '^$' -bench Fashion -benchtime 1x -v ./internal/index/hnsw`).
+45 to 49 µs per insert (`go test -run '^$' -bench Fashion -benchtime 1x -v ./internal/index/vectorindex/hnsw`).
 
 At ef 64 and 256, dot recall on Fashion-MNIST is 0.897 and 0.995, so the index searches by dot product with
 up to four times the ef.

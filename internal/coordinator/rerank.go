@@ -6,7 +6,7 @@ import (
 	"math"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/index/planner"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/index/cells"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/cells"
 )
 
 func putEmbedding(t *testing.T, x *Index, number int, values []float32) {

@@ -5,7 +5,8 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/index/cells"
+	"github.com/lagbound/lagbound/internal/index/tags"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/cells"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 type cellIndex struct {
 	// Index.mutex guards the next five fields. partition may be nil.
 	partition *cells.Partition
-	columns   []cells.Column
+	columns   []tags.Column
 	// isComplete says that every row with an embedding is in a cell, apart from those of the running Apply.
 	isComplete bool
 	staleTags  staleTags

@@ -12,7 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/index/cells"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/cells"
 )
 
 // searchWithCells runs the steps of a search that the planner sends to the cells, as it does on a large index.

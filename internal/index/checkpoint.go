@@ -9,9 +9,9 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
-	"github.com/lagbound/lagbound/internal/index/cells"
-	"github.com/lagbound/lagbound/internal/index/hnsw"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/cells"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
 // A checkpoint is a manifest, a log of the rows, and the logs of the graph and the cells. Integers are uvarints.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/process"
 	"github.com/lagbound/lagbound/internal/cli/workload"
-	"github.com/lagbound/lagbound/internal/index/hnsw"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
 var (

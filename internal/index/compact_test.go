@@ -11,7 +11,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/itemlog/itemlogtest"
-	"github.com/lagbound/lagbound/internal/index/planner"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
 )
 
 // forceCompaction runs up to sliceCount slices, whether or not a compaction is due. It reports whether work is left.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
-	"github.com/lagbound/lagbound/internal/index/hnsw"
-	"github.com/lagbound/lagbound/internal/index/planner"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
 )
 
 // groupSelectorBytes covers a groupSelector's buffers, and groupBytes its state for each group.

@@ -2,7 +2,7 @@ package index
 
 import (
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/index/hnsw"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
 // hintsPerGroup is the number of hints whose cache misses overlap.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/index/hnsw"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
 func TestVisitHintsVisitsEachPresentEmbeddingInOrder(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
-	"github.com/lagbound/lagbound/internal/index/hnsw"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
-	"github.com/lagbound/lagbound/internal/index/cells"
-	"github.com/lagbound/lagbound/internal/index/hnsw"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/cells"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
 // Load reads the checkpoint with the given manifest. The index has the checkpoint's fields, not those of

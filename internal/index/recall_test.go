@@ -9,7 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/cli/workload"
-	"github.com/lagbound/lagbound/internal/index/planner"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
 )
 
 // recallFixture is an index that is large enough for a search to start with a traversal.

@@ -2,7 +2,7 @@ package index
 
 import (
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/index/planner"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
 )
 
 // negligibleShare of a query's largest magnitude is about two steps of its code.

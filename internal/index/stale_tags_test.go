@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/index/planner"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
 )
 
 // Every row has the keywords with the highest IDs, and there are more of them than a list has bitmaps.

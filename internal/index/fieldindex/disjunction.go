@@ -3,7 +3,7 @@ package fieldindex
 import (
 	"slices"
 
-	"github.com/lagbound/lagbound/internal/index/cells"
+	"github.com/lagbound/lagbound/internal/index/tags"
 )
 
 // disjunction matches the rows that match any of its alternatives.
@@ -130,13 +130,13 @@ func mergeIntervals(intervals []interval) []interval {
 
 func (d *disjunction) countByRank() (count int, ok bool) { return 0, false }
 
-func (d *disjunction) appendTagConditions(conditions []cells.Condition) []cells.Condition {
-	alternatives := make([][]cells.Condition, len(d.alternatives))
+func (d *disjunction) appendTagConditions(conditions []tags.Condition) []tags.Condition {
+	alternatives := make([][]tags.Condition, len(d.alternatives))
 	for i, alternative := range d.alternatives {
 		alternatives[i] = alternative.appendTagConditions(nil)
 		if len(alternatives[i]) == 0 {
 			return conditions
 		}
 	}
-	return append(conditions, cells.Condition{Alternatives: alternatives})
+	return append(conditions, tags.Condition{Alternatives: alternatives})
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/index/cells"
+	"github.com/lagbound/lagbound/internal/index/tags"
 )
 
 // keyLookupCost is the cost of finding the row of a key, in rows of a walk.
@@ -74,9 +74,9 @@ func (p *keyPredicate) buildTerm() term {
 func (p *keyPredicate) countByRank() (count int, ok bool) { return 0, false }
 
 // appendTagConditions leaves the matches of an In to AppendNamedRows.
-func (p *keyPredicate) appendTagConditions(conditions []cells.Condition) []cells.Condition {
+func (p *keyPredicate) appendTagConditions(conditions []tags.Condition) []tags.Condition {
 	if p.condition.HasIn {
-		return append(conditions, cells.Condition{Alternatives: [][]cells.Condition{}})
+		return append(conditions, tags.Condition{Alternatives: [][]tags.Condition{}})
 	}
 	return conditions
 }

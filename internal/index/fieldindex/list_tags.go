@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/lagbound/lagbound/internal/index/cells"
+	"github.com/lagbound/lagbound/internal/index/tags"
 )
 
 // A list has several tags. The first exactTagCount hold a bit for each of its bitmaps. The others are a blocked
@@ -54,11 +54,11 @@ func (s *listStore) gatherTags(tagIndex int, rows []uint32, tags []uint16) {
 	}
 }
 
-func (p *listPredicate) newTagCondition(tagIndex int, ranges ...cells.TagRange) cells.Condition {
-	return cells.Condition{ColumnID: getTagColumnID(p.column.field.ID, tagIndex), Ranges: ranges}
+func (p *listPredicate) newTagCondition(tagIndex int, ranges ...tags.Range) tags.Condition {
+	return tags.Condition{ColumnID: getTagColumnID(p.column.field.ID, tagIndex), Ranges: ranges}
 }
 
-func (p *listPredicate) appendTagConditions(conditions []cells.Condition) []cells.Condition {
+func (p *listPredicate) appendTagConditions(conditions []tags.Condition) []tags.Condition {
 	if p.matchesNothing() {
 		return append(conditions, p.newTagCondition(0))
 	}
@@ -75,7 +75,7 @@ func (p *listPredicate) appendTagConditions(conditions []cells.Condition) []cell
 	for tagIndex := range exactTagCount {
 		shift := tagIndex * tagBits
 		if tested := uint16((required | p.excludedBitmaps) >> shift); tested != 0 {
-			expected := cells.TagRange{First: uint16(required >> shift), IgnoredBits: ^tested}
+			expected := tags.Range{First: uint16(required >> shift), IgnoredBits: ^tested}
 			conditions = append(conditions, p.newTagCondition(tagIndex, expected))
 		}
 	}
@@ -83,17 +83,17 @@ func (p *listPredicate) appendTagConditions(conditions []cells.Condition) []cell
 }
 
 // appendKeywordConditions appends conditions that admit the lists with any of ids.
-func (p *listPredicate) appendKeywordConditions(conditions []cells.Condition, ids []uint32) []cells.Condition {
-	var ranges [listTagCount][]cells.TagRange
+func (p *listPredicate) appendKeywordConditions(conditions []tags.Condition, ids []uint32) []tags.Condition {
+	var ranges [listTagCount][]tags.Range
 	summary := p.newTagCondition(0)
 	summary.IsForElements = true
 	for _, id := range ids {
-		summary.Ranges = append(summary.Ranges, cells.TagRange{First: computeKeywordTag(id)})
+		summary.Ranges = append(summary.Ranges, tags.Range{First: computeKeywordTag(id)})
 		switch tagIndex, mask := p.lists.getTagMask(id); {
 		case tagIndex >= exactTagCount:
-			ranges[tagIndex] = append(ranges[tagIndex], cells.TagRange{First: mask, IgnoredBits: ^mask})
+			ranges[tagIndex] = append(ranges[tagIndex], tags.Range{First: mask, IgnoredBits: ^mask})
 		case ranges[tagIndex] == nil:
-			ranges[tagIndex] = []cells.TagRange{{First: 1, Span: math.MaxUint16 - 1, IgnoredBits: ^mask}}
+			ranges[tagIndex] = []tags.Range{{First: 1, Span: math.MaxUint16 - 1, IgnoredBits: ^mask}}
 		default:
 			ranges[tagIndex][0].IgnoredBits &^= mask
 		}
@@ -101,10 +101,10 @@ func (p *listPredicate) appendKeywordConditions(conditions []cells.Condition, id
 	if len(ids) > maxTestedKeywords {
 		return append(conditions, summary)
 	}
-	var anyTag cells.Condition
+	var anyTag tags.Condition
 	for tagIndex := range ranges {
 		if ranges[tagIndex] != nil {
-			anyTag.Alternatives = append(anyTag.Alternatives, []cells.Condition{p.newTagCondition(tagIndex, ranges[tagIndex]...)})
+			anyTag.Alternatives = append(anyTag.Alternatives, []tags.Condition{p.newTagCondition(tagIndex, ranges[tagIndex]...)})
 		}
 	}
 	return append(conditions, summary, anyTag)

@@ -2,7 +2,7 @@ package fieldindex
 
 import (
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/index/cells"
+	"github.com/lagbound/lagbound/internal/index/tags"
 )
 
 // predicate is one compiled condition: a *valuePredicate, *listPredicate, *keyPredicate or *disjunction.
@@ -15,7 +15,7 @@ type predicate interface {
 	countByRank() (count int, ok bool)
 	getScanCost() scanCost
 	// appendTagConditions appends conditions that the tags of every present match satisfy.
-	appendTagConditions([]cells.Condition) []cells.Condition
+	appendTagConditions([]tags.Condition) []tags.Condition
 }
 
 // conjunction matches the rows that match all its predicates.
@@ -106,7 +106,7 @@ func (c conjunction) narrowSelection(selected *rowSelection, start int) {
 	}
 }
 
-func (c conjunction) appendTagConditions(conditions []cells.Condition) []cells.Condition {
+func (c conjunction) appendTagConditions(conditions []tags.Condition) []tags.Condition {
 	for _, p := range c {
 		conditions = p.appendTagConditions(conditions)
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/index/cells"
+	"github.com/lagbound/lagbound/internal/index/tags"
 )
 
 // A tag is a lossy 16-bit copy of a value, for structures that store their rows in another order. Tag 0 is that of an
@@ -63,11 +63,11 @@ func getTagColumnID(field record.FieldID, tagIndex int) uint32 {
 }
 
 // ListTagColumns returns the columns of tags for a result of GetFields.
-func ListTagColumns(fields []record.Field) (columns []cells.Column) {
+func ListTagColumns(fields []record.Field) (columns []tags.Column) {
 	for _, field := range fields {
 		for tagIndex := range countTags(field) {
 			isSummarized := field.Type != record.Int64 && tagIndex == 0
-			columns = append(columns, cells.Column{
+			columns = append(columns, tags.Column{
 				ID: getTagColumnID(field.ID, tagIndex), IsSummarized: isSummarized,
 				HasElements: isSummarized && field.Type == record.KeywordList,
 			})
@@ -108,13 +108,13 @@ func (t *Table) AppendElementTags(tags []uint16, columnIndex int, row uint32) []
 }
 
 // ListTagConditions returns conditions that the tags of every present match satisfy, apart from AppendNamedRows.
-func (m *Matcher) ListTagConditions() []cells.Condition { return m.predicates.appendTagConditions(nil) }
+func (m *Matcher) ListTagConditions() []tags.Condition { return m.predicates.appendTagConditions(nil) }
 
-func (p *valuePredicate) appendTagConditions(conditions []cells.Condition) []cells.Condition {
+func (p *valuePredicate) appendTagConditions(conditions []tags.Condition) []tags.Condition {
 	c := p.column
-	condition := cells.Condition{ColumnID: getTagColumnID(c.field.ID, 0)}
+	condition := tags.Condition{ColumnID: getTagColumnID(c.field.ID, 0)}
 	addRange := func(first, last uint16) {
-		condition.Ranges = append(condition.Ranges, cells.TagRange{First: first, Span: last - first})
+		condition.Ranges = append(condition.Ranges, tags.Range{First: first, Span: last - first})
 	}
 	switch {
 	case c.dictionary == nil:

@@ -1,8 +1,6 @@
 package hnsw
 
-import (
-	"sync/atomic"
-)
+import "sync/atomic"
 
 // readerEpochs counts the readers of the current and the previous epoch. The
 // writer advances the epoch only after the previous one has no readers.

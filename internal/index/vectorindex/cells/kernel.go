@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/lagbound/lagbound/internal/index/tags"
 )
 
 // The portable kernels define the results of the assembly kernels, which replace them where the CPU allows.
@@ -64,7 +66,7 @@ func listIndexesInRange(indexes []uint32, scores []float32, low, high float32) [
 }
 
 // matchTagsPortable clears the bits of masks[i] whose tag in blocks[i] is in none of ranges.
-func matchTagsPortable(tags []uint16, ranges []TagRange, blocks, masks []uint32) {
+func matchTagsPortable(tags []uint16, ranges []tags.Range, blocks, masks []uint32) {
 	for i, block := range blocks {
 		var matches uint32
 		for _, r := range ranges {
@@ -78,7 +80,7 @@ func matchTagsPortable(tags []uint16, ranges []TagRange, blocks, masks []uint32)
 	}
 }
 
-// matchTagSetPortable clears the bits of masks[i] whose tag in blocks[i] is not in set, which is a tagSet.
+// matchTagSetPortable clears the bits of masks[i] whose tag in blocks[i] is not in set, which is a tags.Set.
 func matchTagSetPortable(tags []uint16, set, blocks, masks []uint32) {
 	for i, block := range blocks {
 		var matches uint32

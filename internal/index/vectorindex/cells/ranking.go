@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/tags"
 )
 
 // cutoffCount sampled bounds divide the cells into groups that are measured together.
@@ -37,7 +38,7 @@ type ranking struct {
 }
 
 // begin ranks the cells for which isEligible reports true and whose summaries admit conditions.
-func (r *ranking) begin(p *Partition, query *point, conditions []Condition, isEligible func(*cell) bool) {
+func (r *ranking) begin(p *Partition, query *point, conditions []tags.Condition, isEligible func(*cell) bool) {
 	r.query, r.componentSum, r.ids, r.measured = query, query.sumComponents(), r.ids[:0], r.measured[:0]
 	for first := 0; first < len(p.cells); first += cellsPerWord {
 		selected := p.selectCells(uint32(first), ^uint64(0)>>max(0, first+cellsPerWord-len(p.cells)), conditions)

@@ -2,9 +2,7 @@
 // what it has seen so far, and gets the next step. journal/cells.md has the measurements behind the constants.
 package planner
 
-import (
-	"math"
-)
+import "math"
 
 // DefaultEf is the effort of a search whose client has chosen none.
 const DefaultEf = 64

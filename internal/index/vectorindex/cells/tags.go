@@ -6,23 +6,14 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/index/tags"
 )
 
 // cellsPerWord cells share each word of a summary.
 const cellsPerWord = 64
 
-// Column describes the tags of one field.
-type Column struct {
-	// ID identifies the field. A new column has tag 0 in every row.
-	ID uint32
-	// IsSummarized lets a search skip the cells that lack a listed tag. It suits keywords.
-	IsSummarized bool
-	// HasElements makes the summary hold the results of Host.AppendElementTags instead of the tags. It suits lists.
-	HasElements bool
-}
-
 type column struct {
-	Column
+	tags.Column
 	// tags is indexed by position.
 	tags *memory.Array[uint16]
 	// summary has bucketCount words for each cellsPerWord cells. A cell's bit is set in the word of each
@@ -43,9 +34,9 @@ func countSummaryWords(cellCount, bucketCount int) int {
 	return (cellCount + cellsPerWord - 1) / cellsPerWord * bucketCount
 }
 
-func (c Column) isInMask(columnMask uint64) bool { return columnMask>>(c.ID%64)&1 != 0 }
+func (c *column) isInMask(columnMask uint64) bool { return columnMask>>(c.ID%64)&1 != 0 }
 
-func (c Column) estimateBytes(positionCount, cellCount, bucketCount int) int64 {
+func estimateColumnBytes(c tags.Column, positionCount, cellCount, bucketCount int) int64 {
 	size := memory.EstimateArrayBytes(2 * int64(positionCount))
 	if c.IsSummarized {
 		size += memory.EstimateArrayBytes(8 * int64(countSummaryWords(cellCount, bucketCount)))
@@ -53,7 +44,7 @@ func (c Column) estimateBytes(positionCount, cellCount, bucketCount int) int64 {
 	return size
 }
 
-func (p *Partition) newColumn(description Column) (*column, error) {
+func (p *Partition) newColumn(description tags.Column) (*column, error) {
 	c := &column{Column: description}
 	if c.IsSummarized {
 		c.bucketCount = p.config.getSummaryBuckets()
@@ -111,7 +102,7 @@ func (p *Partition) listSummaryTags(buffer *[]uint16, columnIndex int, position 
 }
 
 // selectCells returns those of candidates, a set of the cells from firstID on, that may have a tag in ranges.
-func (c *column) selectCells(firstID uint32, candidates uint64, ranges []TagRange) uint64 {
+func (c *column) selectCells(firstID uint32, candidates uint64, ranges []tags.Range) uint64 {
 	if !c.IsSummarized {
 		return candidates
 	}
@@ -141,7 +132,7 @@ func (p *Partition) findColumn(id uint32) *column {
 
 // SetColumns keeps the given columns, in the order of Host.GatherTags, adds the missing ones and frees the others.
 // After an error the partition must be closed.
-func (p *Partition) SetColumns(descriptions []Column) (err error) {
+func (p *Partition) SetColumns(descriptions []tags.Column) (err error) {
 	columns := make([]*column, len(descriptions))
 	for i, description := range descriptions {
 		columns[i] = p.findColumn(description.ID)

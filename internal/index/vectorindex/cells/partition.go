@@ -18,6 +18,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
+	"github.com/lagbound/lagbound/internal/index/tags"
 )
 
 const (
@@ -123,7 +124,7 @@ func (c *Config) getMaxPositions() int {
 
 // EstimateBytes returns about what a partition with this config charges for rowCount rows. cellLimit is
 // its GetCellLimit, which never decreases.
-func (c *Config) EstimateBytes(rowCount, cellLimit int, columns []Column) int64 {
+func (c *Config) EstimateBytes(rowCount, cellLimit int, columns []tags.Column) int64 {
 	cellCount, recordBytes := computeMaxCells(rowCount), getRecordBytes(c.Dimensions)
 	positionCount := rowCount + cellCount*blockRows/3
 	cellCount = max(cellCount, cellLimit)
@@ -134,7 +135,7 @@ func (c *Config) EstimateBytes(rowCount, cellLimit int, columns []Column) int64 
 		estimateRecordTableBytes(c.Dimensions, positionCount) +
 		memory.EstimateArrayBytes(int64(4*positionCount/blockRows))
 	for _, column := range columns {
-		size += column.estimateBytes(positionCount, cellCount, c.getSummaryBuckets())
+		size += estimateColumnBytes(column, positionCount, cellCount, c.getSummaryBuckets())
 	}
 	return size
 }

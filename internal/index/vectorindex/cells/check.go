@@ -3,6 +3,8 @@ package cells
 import (
 	"bytes"
 	"slices"
+
+	"github.com/lagbound/lagbound/internal/index/tags"
 )
 
 // checkScratch is one worker's memory for IsRowValid.
@@ -34,7 +36,7 @@ func (p *Partition) IsRowValid(workerIndex int, row uint32, staleColumnMask uint
 			continue
 		}
 		p.config.Host.GatherTags(i, b.positions[:1], b.tags[:1])
-		isMissing := func(tag uint16) bool { return c.selectCells(id, 1<<(id%cellsPerWord), []TagRange{{First: tag}}) == 0 }
+		isMissing := func(tag uint16) bool { return c.selectCells(id, 1<<(id%cellsPerWord), []tags.Range{{First: tag}}) == 0 }
 		if c.tags.Items[position] != b.tags[0] || slices.ContainsFunc(p.listSummaryTags(&b.summaryTags, i, position), isMissing) {
 			return false
 		}

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/index/tags"
 )
 
 func generateSlice[T any](length int, generate func() T) []T {
@@ -71,23 +73,23 @@ func TestMaskKernelsAgree(t *testing.T) {
 
 func TestTagKernelsAgree(t *testing.T) {
 	random := requireAVX2(t)
-	kernels := []func(tags []uint16, ranges []TagRange, blocks, masks []uint32){matchTagsAVX2}
+	kernels := []func(rowTags []uint16, ranges []tags.Range, blocks, masks []uint32){matchTagsAVX2}
 	if hasVNNI {
 		kernels = append(kernels, matchTagsAVX512)
 	}
 	generateTag := func() uint16 { return uint16(random.IntN(4)<<14 + random.IntN(6) - 3) }
-	tags := generateSlice(20*blockRows, generateTag)
+	rowTags := generateSlice(20*blockRows, generateTag)
 	for range 200 {
-		ranges := generateSlice(random.IntN(4), func() TagRange {
-			return TagRange{generateTag(), generateTag(), generateTag() * uint16(random.IntN(2))}
+		ranges := generateSlice(random.IntN(4), func() tags.Range {
+			return tags.Range{First: generateTag(), Span: generateTag(), IgnoredBits: generateTag() * uint16(random.IntN(2))}
 		})
 		blocks := generateSlice(random.IntN(50), func() uint32 { return random.Uint32N(20) })
 		initial := generateSlice(len(blocks), random.Uint32)
 		expected := slices.Clone(initial)
-		matchTagsPortable(tags, ranges, blocks, expected)
+		matchTagsPortable(rowTags, ranges, blocks, expected)
 		for _, kernel := range kernels {
 			masks := slices.Clone(initial)
-			kernel(tags, ranges, blocks, masks)
+			kernel(rowTags, ranges, blocks, masks)
 			require.Equal(t, expected, masks)
 		}
 	}
@@ -96,37 +98,39 @@ func TestTagKernelsAgree(t *testing.T) {
 func TestTagSetAgreesWithRanges(t *testing.T) {
 	random := requireAVX2(t)
 	generateTag := func() uint16 { return uint16(random.IntN(4)<<14 + random.IntN(600) - 300) }
-	generateRange := func() TagRange { return TagRange{First: generateTag(), Span: uint16(random.IntN(2) * random.IntN(70))} }
-	tags := generateSlice(20*blockRows, generateTag)
+	generateRange := func() tags.Range {
+		return tags.Range{First: generateTag(), Span: uint16(random.IntN(2) * random.IntN(70))}
+	}
+	rowTags := generateSlice(20*blockRows, generateTag)
 	for range 200 {
-		condition := Condition{Ranges: generateSlice(maxComparedRanges+1+random.IntN(20), generateRange)}
+		condition := tags.Condition{Ranges: generateSlice(tags.MaxComparedRanges+1+random.IntN(20), generateRange)}
 		blocks := generateSlice(random.IntN(50), func() uint32 { return random.Uint32N(20) })
 		initial := generateSlice(len(blocks), func() uint32 { return random.Uint32() * random.Uint32N(4) })
 		expected := slices.Clone(initial)
-		matchTagsPortable(tags, condition.Ranges, blocks, expected)
-		for _, kernel := range []func(tags []uint16, set, blocks, masks []uint32){matchTagSetPortable, matchTagSetAVX2} {
+		matchTagsPortable(rowTags, condition.Ranges, blocks, expected)
+		for _, kernel := range []func(rowTags []uint16, set, blocks, masks []uint32){matchTagSetPortable, matchTagSetAVX2} {
 			masks := slices.Clone(initial)
-			kernel(tags, condition.getSet()[:], blocks, masks)
+			kernel(rowTags, condition.GetSet()[:], blocks, masks)
 			require.Equal(t, expected, masks)
 		}
 	}
 }
 
-// BenchmarkMatchTags times 1,024 blocks in the cache. 0 ranges stands for a tagSet.
+// BenchmarkMatchTags times 1,024 blocks in the cache. 0 ranges stands for a tags.Set.
 func BenchmarkMatchTags(b *testing.B) {
 	const blockCount = 1024
 	random := rand.New(rand.NewPCG(1, 2))
-	tags := generateSlice(blockCount*blockRows, func() uint16 { return uint16(random.Uint32()) })
+	rowTags := generateSlice(blockCount*blockRows, func() uint16 { return uint16(random.Uint32()) })
 	blocks := generateSlice(blockCount, func() uint32 { return random.Uint32N(blockCount) })
-	masks, set := slices.Repeat([]uint32{1}, blockCount), slices.Repeat([]uint32{^uint32(0)}, len(tagSet{}))
+	masks, set := slices.Repeat([]uint32{1}, blockCount), slices.Repeat([]uint32{^uint32(0)}, len(tags.Set{}))
 	for _, rangeCount := range []int{0, 1, 16, 32, 256} {
-		ranges := slices.Repeat([]TagRange{{Span: 1<<16 - 1}}, rangeCount)
+		ranges := slices.Repeat([]tags.Range{{Span: 1<<16 - 1}}, rangeCount)
 		b.Run(strconv.Itoa(rangeCount), func(b *testing.B) {
 			for b.Loop() {
 				if rangeCount == 0 {
-					matchTagSet(tags, set, blocks, masks)
+					matchTagSet(rowTags, set, blocks, masks)
 				} else {
-					matchTags(tags, ranges, blocks, masks)
+					matchTags(rowTags, ranges, blocks, masks)
 				}
 			}
 		})

@@ -1,6 +1,10 @@
 package cells
 
-import "golang.org/x/sys/cpu"
+import (
+	"golang.org/x/sys/cpu"
+
+	"github.com/lagbound/lagbound/internal/index/tags"
+)
 
 // GODEBUG=cpu.avx512f=off and cpu.avx2=off select the slower kernels.
 var (
@@ -25,9 +29,9 @@ func estimateScoresAVX2(query, records []byte, positions []uint32, scores []floa
 
 func selectRangeAVX2(scores []float32, low, high float32, indexes []uint32) (count int)
 
-func matchTagsAVX512(tags []uint16, ranges []TagRange, blocks, masks []uint32)
+func matchTagsAVX512(tags []uint16, ranges []tags.Range, blocks, masks []uint32)
 
-func matchTagsAVX2(tags []uint16, ranges []TagRange, blocks, masks []uint32)
+func matchTagsAVX2(tags []uint16, ranges []tags.Range, blocks, masks []uint32)
 
 func matchTagSetAVX2(tags []uint16, set, blocks, masks []uint32)
 

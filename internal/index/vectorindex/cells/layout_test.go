@@ -8,6 +8,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/tags"
 )
 
 // randomHost derives each row's embedding and tag from its number.
@@ -40,7 +41,7 @@ func TestLayoutSweepJoinsBlocksAndKeepsTheirRows(t *testing.T) {
 	p, err := New(Config{Dimensions: 384, Metric: vector.L2, MaxRows: len(rows), Budget: budget, Host: randomHost{}}, rows[:99])
 	require.NoError(t, err)
 	defer p.Close()
-	require.NoError(t, p.SetColumns([]Column{{ID: 1}}))
+	require.NoError(t, p.SetColumns([]tags.Column{{ID: 1}}))
 	require.NoError(t, p.Assign(rows))
 	removed, kept := rows[:3000], rows[3000:]
 	for _, row := range removed {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/tags"
 )
 
 const (
@@ -28,7 +29,7 @@ type Progress struct {
 // rows that were assigned or whose tags changed meanwhile, and may repeat those.
 type Cursor struct {
 	partition  *Partition
-	conditions []Condition
+	conditions []tags.Condition
 	query      *point
 	ranking    ranking
 	// A distance's score is scoreFactor times its excess over distanceOrigin, squared for L2.
@@ -70,7 +71,7 @@ func (c *Config) EstimateCursorBytes(rowCount int) int {
 
 // NewCursor starts a search among the rows that conditions admit. query has unit length for the cosine metric.
 // It returns nil if the space cannot represent query, or the rows near it.
-func (p *Partition) NewCursor(query []float32, conditions []Condition) *Cursor {
+func (p *Partition) NewCursor(query []float32, conditions []tags.Condition) *Cursor {
 	c := cursors.Get().(*Cursor)
 	c.partition, c.conditions, c.progress, c.lowestScore = p, conditions, Progress{}, math.MaxFloat32
 	c.preferred, c.candidates, c.visited = c.preferred[:0], c.candidates[:0], c.visited[:0]

@@ -57,7 +57,7 @@ func (t floatTable) rerankNeighbors(query []float32, neighbors []Neighbor) {
 // ef whose recall@10 reaches 0.95. A query includes the exact rerank of its
 // results, so that its recall compares with that of a float32 index.
 //
-//	go test ./internal/index/hnsw -run '^$' -bench Fvecs -benchtime 1x -v \
+//	go test ./internal/index/vectorindex/hnsw -run '^$' -bench Fvecs -benchtime 1x -v \
 //		-graph.vectors base.fvecs -graph.queries query.fvecs -graph.metric l2
 func BenchmarkFvecs(b *testing.B) {
 	const minRecall, minSearchCount, maxEf = 0.95, 50_000, 4096
