@@ -14,7 +14,7 @@ type Allocator struct {
 	firstSummaryWord int
 }
 
-// GetLimit returns a number above every allocated index. Only Compact lowers it.
+// GetLimit returns a number above every allocated index. Only Compact and Trim lower it.
 func (a *Allocator) GetLimit() int { return a.limit }
 
 // GetFreeCount returns the number of free indexes below the limit.
@@ -79,6 +79,13 @@ func (a *Allocator) Release(index uint32) {
 	a.summary[wordIndex/wordBits] |= 1 << (wordIndex % wordBits)
 	a.firstSummaryWord = min(a.firstSummaryWord, wordIndex/wordBits)
 	a.freeCount++
+}
+
+// Trim lowers the limit to just above the highest allocated index.
+func (a *Allocator) Trim() {
+	for ; a.freeCount > 0 && a.IsFree(uint32(a.limit-1)); a.limit-- {
+		a.removeFree(a.limit - 1)
+	}
 }
 
 // Compact lowers the limit toward the used count, and reports whether it changed. It calls move, at most

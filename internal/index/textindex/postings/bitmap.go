@@ -1,0 +1,30 @@
+package postings
+
+import "math/bits"
+
+// Bitmap is a set of a segment's documents. It has the length of the segment's live bitmap.
+type Bitmap []uint64
+
+// Contains reports whether document is in the set.
+func (b Bitmap) Contains(document int) bool { return b[document>>6]>>(document&63)&1 != 0 }
+
+// CountIntersection returns the number of documents that are also in other.
+func (b Bitmap) CountIntersection(other Bitmap) int {
+	return kernels.countIntersection(b, other[:len(b)])
+}
+
+// AppendLiveRows appends the rows of the live documents in matches.
+func (s *Segment) AppendLiveRows(rows []uint32, matches Bitmap) []uint32 {
+	for i, word := range matches {
+		for word &= s.live[i]; word != 0; word &= word - 1 {
+			rows = append(rows, s.rows[64*i+bits.TrailingZeros64(word)])
+		}
+	}
+	return rows
+}
+
+func addDocuments[T uint16 | int32](bitmap Bitmap, documents []T) {
+	for _, document := range documents {
+		bitmap[document>>6] |= 1 << (document & 63)
+	}
+}

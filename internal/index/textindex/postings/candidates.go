@@ -1,0 +1,100 @@
+package postings
+
+import (
+	"math/bits"
+	"sync"
+
+	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
+)
+
+// rejectedScore makes any score negative when it is added. Times an impact, it still fits an int32.
+const rejectedScore = -textquery.MaxScore - 1
+
+// getPostingIndexes returns 0, 1, 2 and so on. In place of a list's documents, it makes a kernel return indexes.
+var getPostingIndexes = sync.OnceValue(func() (indexes []uint16) {
+	for i := range resizeBuffer(&indexes, MaxDocuments) {
+		indexes[i] = uint16(i)
+	}
+	return indexes
+})
+
+// candidateSet holds ascending documents of one segment, with their partial scores.
+type candidateSet struct {
+	documents, scores []int32
+	buffer            []uint16
+}
+
+func (c *candidateSet) resizeTo(count int) {
+	resizeBuffer(&c.documents, count)
+	resizeBuffer(&c.scores, count)
+}
+
+func (c *candidateSet) truncateTo(count int) {
+	c.documents, c.scores = c.documents[:count], c.scores[:count]
+}
+
+// assignDocuments replaces the set by documents, with scores of 0.
+func (c *candidateSet) assignDocuments(documents []int32) {
+	c.resizeTo(len(documents))
+	copy(c.documents, documents)
+	clear(c.scores)
+}
+
+// selectPostings replaces the set by the postings of source that have at least minImpact, which is below 256.
+func (c *candidateSet) selectPostings(source *list, minImpact, weight int) {
+	c.resizeTo(len(source.impacts))
+	if source.documents != nil || minImpact <= 1 {
+		documents := source.expandDocuments(&c.buffer)
+		c.truncateTo(kernels.selectPostings(documents, source.impacts, minImpact, weight, c.documents, c.scores))
+		return
+	}
+	c.truncateTo(kernels.selectPostings(getPostingIndexes(), source.impacts, minImpact, weight, c.documents, c.scores))
+	// Finding one posting's document costs about as much as expanding 8 words.
+	if 8*len(c.documents) < len(source.bitmap) {
+		resolveBitmapIndexes(c.documents, source)
+		return
+	}
+	documents := source.expandDocuments(&c.buffer)
+	for i, index := range c.documents {
+		c.documents[i] = int32(documents[index])
+	}
+}
+
+// resolveBitmapIndexes replaces ascending indexes of postings by their documents.
+func resolveBitmapIndexes(indexes []int32, source *list) {
+	const stride = 16
+	ranks, wordIndex := source.ranks, 0
+	for i, index := range indexes {
+		for wordIndex+stride < len(ranks) && int32(ranks[wordIndex+stride]) <= index {
+			wordIndex += stride
+		}
+		for wordIndex+1 < len(ranks) && int32(ranks[wordIndex+1]) <= index {
+			wordIndex++
+		}
+		word := source.bitmap[wordIndex]
+		for range index - int32(ranks[wordIndex]) {
+			word &= word - 1
+		}
+		indexes[i] = int32(64*wordIndex + bits.TrailingZeros64(word))
+	}
+}
+
+// addImpacts adds weight times each candidate's impact in source, or absentScore, and keeps the scores from minScore.
+func (c *candidateSet) addImpacts(source *list, weight, minScore, absentScore int) {
+	if len(c.documents) == 0 {
+		return
+	}
+	impacts := resizeBuffer(&c.buffer, len(c.documents))
+	source.lookUpImpacts(c.documents, impacts)
+	c.truncateTo(kernels.addImpacts(c.documents, c.scores, impacts, weight, minScore, absentScore))
+}
+
+// retainDocuments keeps the candidates that are in bitmap.
+func (c *candidateSet) retainDocuments(bitmap Bitmap) {
+	count := 0
+	for i, document := range c.documents {
+		c.documents[count], c.scores[count] = document, c.scores[i]
+		count += toInt(bitmap.Contains(int(document)))
+	}
+	c.truncateTo(count)
+}

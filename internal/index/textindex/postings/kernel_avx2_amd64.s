@@ -1,0 +1,278 @@
+// The portable functions in kernel.go define the results of these kernels.
+
+#include "textflag.h"
+
+// APPEND_SELECTED appends the lanes of candidates and scores that the 8-bit mask in DX selects to R8 and R9, at the
+// index R10. R12 points to setBitIndexes.
+#define APPEND_SELECTED(candidates, scores) \
+	VPMOVZXBD (R12)(DX*8), Y7 \
+	VPERMD candidates, Y7, candidates \
+	VPERMD scores, Y7, scores \
+	VMOVDQU candidates, (R8)(R10*4) \
+	VMOVDQU scores, (R9)(R10*4) \
+	POPCNTL DX, DX \
+	ADDQ DX, R10
+
+// prefetchRange needs no optional instruction.
+TEXT ·prefetchRange(SB), NOSPLIT, $0-16
+	MOVQ address+0(FP), SI
+	MOVQ size+8(FP), CX
+loop:
+	PREFETCHT1 (SI)
+	ADDQ $64, SI
+	SUBQ $64, CX
+	JG   loop
+	RET
+
+// The outer loop compares 32 impacts into the mask AX, and the inner one compresses the groups of 8 postings that
+// have a selected one.
+TEXT ·selectPostingsAVX2(SB), NOSPLIT, $0-120
+	MOVQ documents_base+0(FP), SI
+	MOVQ impacts_base+24(FP), DI
+	MOVQ impacts_len+32(FP), CX
+	VMOVQ minImpact+48(FP), X0
+	VPBROADCASTB X0, Y0
+	VMOVQ weight+56(FP), X1
+	VPBROADCASTD X1, Y1
+	MOVQ candidates_base+64(FP), R8
+	MOVQ scores_base+88(FP), R9
+	LEAQ ·setBitIndexes(SB), R12
+	XORL R10, R10
+outer:
+	VPMINUB (DI), Y0, Y2
+	VPCMPEQB Y0, Y2, Y2
+	VPMOVMSKB Y2, AX
+	CMPQ CX, $32
+	JGE  full
+	BZHIL CX, AX, AX
+full:
+	TESTL AX, AX
+	JZ   next
+inner:
+	TZCNTL AX, BX
+	ANDL $24, BX
+	SHRXL BX, AX, DX
+	MOVBLZX DX, DX
+	SHLXL BX, DX, R11
+	XORL R11, AX
+	VPMOVZXWD (SI)(BX*2), Y2
+	VPMOVZXBD (DI)(BX*1), Y3
+	VPMADDWD Y1, Y3, Y3
+	APPEND_SELECTED(Y2, Y3)
+	TESTL AX, AX
+	JNZ  inner
+next:
+	ADDQ $32, DI
+	ADDQ $64, SI
+	SUBQ $32, CX
+	JG   outer
+	MOVQ R10, ret+112(FP)
+	VZEROUPPER
+	RET
+
+// Compares each candidate with the 32 documents in Y0 and Y1. R12 is the last of them, or 65536 at the end of the
+// list, and R13 has two bits for each that is in the list.
+TEXT ·lookUpArrayAVX2(SB), NOSPLIT, $0-96
+	MOVQ candidates_base+0(FP), R8
+	MOVQ candidates_len+8(FP), R10
+	MOVQ documents_base+24(FP), SI
+	MOVQ documents_len+32(FP), CX
+	MOVQ impacts_base+48(FP), DI
+	MOVQ output_base+72(FP), R9
+	XORL R11, R11
+	MOVQ $-1, R13
+load:
+	VMOVDQU (SI), Y0
+	VMOVDQU 32(SI), Y1
+	MOVWLZX 62(SI), R12
+	CMPQ CX, $32
+	JG   loop
+	LEAQ (CX)(CX*1), AX
+	BZHIQ AX, R13, R13
+	MOVL $65536, R12
+loop:
+	CMPL (R8)(R11*4), R12
+	JG   advance
+	VPBROADCASTW (R8)(R11*4), Y2
+	VPCMPEQW Y0, Y2, Y3
+	VPCMPEQW Y1, Y2, Y4
+	VPMOVMSKB Y3, BX
+	VPMOVMSKB Y4, AX
+	SHLQ $32, AX
+	ORQ  AX, BX
+	TZCNTQ BX, DX
+	SHRL $1, DX
+	LEAQ (DI)(DX*1), DX
+	ANDQ R13, BX
+	CMOVQEQ R8, DX // An absent candidate reads a cached address instead of an impact.
+	MOVBLZX (DX), DX
+	CMOVLEQ BX, DX
+	MOVW DX, (R9)(R11*2)
+	INCQ R11
+	CMPQ R11, R10
+	JL   loop
+	VZEROUPPER
+	RET
+advance:
+	ADDQ $64, SI
+	ADDQ $32, DI
+	SUBQ $32, CX
+	JMP  load
+
+// Scalar, because the gathers of processors without AVX-512 are no faster. It has no branch that depends on the data,
+// so its cache misses overlap.
+TEXT ·lookUpBitmapAVX2(SB), NOSPLIT, $0-120
+	MOVQ candidates_base+0(FP), R8
+	MOVQ candidates_len+8(FP), R10
+	MOVQ bitmap_base+24(FP), SI
+	MOVQ ranks_base+48(FP), R12
+	MOVQ impacts_base+72(FP), DI
+	MOVQ output_base+96(FP), R9
+	XORL R11, R11
+loop:
+	MOVL (R8)(R11*4), AX
+	MOVL AX, CX
+	SHRL $6, CX
+	NOTL AX
+	SHLXQ AX, (SI)(CX*8), BX
+	MOVWLZX (R12)(CX*2), CX
+	POPCNTQ BX, DX
+	ADDL CX, DX
+	LEAQ -1(DI)(DX*1), DX
+	SARQ $63, BX
+	CMOVQEQ R8, DX
+	MOVBLZX (DX), DX
+	ANDL BX, DX
+	MOVW DX, (R9)(R11*2)
+	INCQ R11
+	CMPQ R11, R10
+	JL   loop
+	RET
+
+TEXT ·addImpactsAVX2(SB), NOSPLIT, $0-104
+	MOVQ candidates_base+0(FP), R8
+	MOVQ candidates_len+8(FP), CX
+	MOVQ scores_base+24(FP), R9
+	MOVQ impacts_base+48(FP), SI
+	VMOVQ weight+72(FP), X3
+	VPBROADCASTD X3, Y3
+	VMOVQ minScore+80(FP), X4
+	VPBROADCASTD X4, Y4
+	VMOVQ absentScore+88(FP), X5
+	VPBROADCASTD X5, Y5
+	VPXOR Y6, Y6, Y6
+	LEAQ ·setBitIndexes(SB), R12
+	XORL R10, R10
+	XORL R11, R11
+loop:
+	VPMOVZXWD (SI)(R11*2), Y0
+	VPCMPEQD Y6, Y0, Y2
+	VPAND Y5, Y2, Y2
+	VPMULLD Y3, Y0, Y0
+	VPADDD (R9)(R11*4), Y2, Y2
+	VPADDD Y2, Y0, Y0
+	VMOVDQU (R8)(R11*4), Y1
+	VPCMPGTD Y0, Y4, Y2
+	VMOVMSKPS Y2, DX
+	XORL $255, DX
+	CMPQ CX, $8
+	JGE  full
+	BZHIL CX, DX, DX
+full:
+	APPEND_SELECTED(Y1, Y0)
+	ADDQ $8, R11
+	SUBQ $8, CX
+	JG   loop
+	MOVQ R10, ret+96(FP)
+	VZEROUPPER
+	RET
+
+TEXT ·expandBitmapAVX2(SB), NOSPLIT, $0-48
+	MOVQ documents_base+0(FP), DI
+	MOVQ bitmap_base+24(FP), SI
+	MOVQ bitmap_len+32(FP), CX
+	LEAQ (SI)(CX*8), CX
+	LEAQ ·setBitIndexes(SB), R12
+	VPXOR X0, X0, X0
+	MOVL $8, AX
+	VMOVD AX, X1
+	VPBROADCASTW X1, X1
+loop:
+	MOVBLZX (SI), AX
+	VPMOVZXBW (R12)(AX*8), X2
+	VPADDW X0, X2, X2
+	VMOVDQU X2, (DI)
+	POPCNTL AX, AX
+	LEAQ (DI)(AX*2), DI
+	VPADDW X1, X0, X0
+	INCQ SI
+	CMPQ SI, CX
+	JB   loop
+	RET
+
+#define COMBINE_BITMAPS(operation) \
+loop: \
+	VMOVDQU (DI), Y0 \
+	VMOVDQU 32(DI), Y1 \
+	operation (SI), Y0, Y0 \
+	operation 32(SI), Y1, Y1 \
+	VMOVDQU Y0, (DI) \
+	VMOVDQU Y1, 32(DI) \
+	ADDQ $64, SI \
+	ADDQ $64, DI \
+	SUBQ $8, CX \
+	JG   loop \
+	VZEROUPPER
+
+TEXT ·uniteBitmapsAVX2(SB), NOSPLIT, $0-48
+	MOVQ output_base+0(FP), DI
+	MOVQ output_len+8(FP), CX
+	MOVQ input_base+24(FP), SI
+	COMBINE_BITMAPS(VPOR)
+	RET
+
+TEXT ·intersectBitmapsAVX2(SB), NOSPLIT, $0-48
+	MOVQ output_base+0(FP), DI
+	MOVQ output_len+8(FP), CX
+	MOVQ input_base+24(FP), SI
+	COMBINE_BITMAPS(VPAND)
+	RET
+
+// Looks up the bit count of each half byte in Y3.
+TEXT ·countIntersectionAVX2(SB), NOSPLIT, $0-56
+	MOVQ first_base+0(FP), DI
+	MOVQ first_len+8(FP), CX
+	MOVQ second_base+24(FP), SI
+	MOVQ $0x0302020102010100, AX
+	VMOVQ AX, X3
+	MOVQ $0x0403030203020201, AX
+	VPINSRQ $1, AX, X3, X3
+	VINSERTI128 $1, X3, Y3, Y3
+	MOVL $15, AX
+	VMOVD AX, X4
+	VPBROADCASTB X4, Y4
+	VPXOR Y5, Y5, Y5
+	VPXOR Y1, Y1, Y1
+loop:
+	VMOVDQU (DI), Y0
+	VPAND (SI), Y0, Y0
+	VPSRLW $4, Y0, Y2
+	VPAND Y4, Y0, Y0
+	VPAND Y4, Y2, Y2
+	VPSHUFB Y0, Y3, Y0
+	VPSHUFB Y2, Y3, Y2
+	VPADDB Y2, Y0, Y0
+	VPSADBW Y5, Y0, Y0
+	VPADDQ Y0, Y1, Y1
+	ADDQ $32, SI
+	ADDQ $32, DI
+	SUBQ $4, CX
+	JG   loop
+	VEXTRACTI128 $1, Y1, X0
+	VPADDQ X0, X1, X1
+	VPEXTRQ $1, X1, AX
+	VMOVQ X1, BX
+	ADDQ BX, AX
+	MOVQ AX, ret+48(FP)
+	VZEROUPPER
+	RET

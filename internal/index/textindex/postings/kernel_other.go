@@ -1,0 +1,9 @@
+//go:build !amd64
+
+package postings
+
+import "unsafe"
+
+var instructionSets []instructionSet
+
+func prefetchRange(unsafe.Pointer, int) {}

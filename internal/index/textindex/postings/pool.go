@@ -1,0 +1,97 @@
+package postings
+
+import (
+	"sync"
+
+	"github.com/lagbound/lagbound/internal/base/memory"
+)
+
+// Pool maps the memory of segments, and reserves it from a budget. It also keeps spare bytes reserved, which only a
+// merge may use, so that deleted documents can be reclaimed when the budget is exhausted. It is safe for concurrent use.
+type Pool struct {
+	budget *memory.Budget
+
+	mutex                                sync.Mutex
+	spareBytes, usedBytes, reservedBytes int64
+}
+
+// NewPool reserves spareBytes from budget, or returns memory.ErrExhausted.
+func NewPool(budget *memory.Budget, spareBytes int64) (*Pool, error) {
+	if err := budget.TryReserve(spareBytes); err != nil {
+		return nil, err
+	}
+	return &Pool{budget: budget, spareBytes: spareBytes, reservedBytes: spareBytes}, nil
+}
+
+// GetReservedBytes returns what the pool holds in its budget.
+func (p *Pool) GetReservedBytes() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.reservedBytes
+}
+
+// Close releases the spare bytes. Each segment releases its own.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	p.spareBytes = 0
+	p.mutex.Unlock()
+	p.releaseBytes(0)
+}
+
+func (p *Pool) reserveBytes(size int64, mayUseSpare bool) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	missingBytes := p.usedBytes + size - p.reservedBytes
+	if !mayUseSpare {
+		missingBytes += p.spareBytes
+	}
+	if missingBytes > 0 {
+		if err := p.budget.TryReserve(missingBytes); err != nil {
+			return err
+		}
+		p.reservedBytes += missingBytes
+	}
+	p.usedBytes += size
+	return nil
+}
+
+func (p *Pool) releaseBytes(size int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.usedBytes -= size
+	if excessBytes := p.reservedBytes - p.usedBytes - p.spareBytes; excessBytes > 0 {
+		p.budget.Release(excessBytes)
+		p.reservedBytes -= excessBytes
+	}
+}
+
+// region is zeroed off-heap memory that is charged to a pool.
+type region struct {
+	pool  *Pool
+	array *memory.Array[byte]
+}
+
+func (p *Pool) mapRegion(size int, mayUseSpare bool) (region, error) {
+	chargedBytes := memory.EstimateArrayBytes(int64(size))
+	if err := p.reserveBytes(chargedBytes, mayUseSpare); err != nil {
+		return region{}, err
+	}
+	array, err := memory.NewScratchArray[byte](size)
+	if err != nil {
+		p.releaseBytes(chargedBytes)
+		return region{}, err
+	}
+	return region{p, array}, nil
+}
+
+func (r region) shrinkTo(size int) {
+	previousBytes := r.array.ChargedBytes()
+	r.array.Shrink(size)
+	r.pool.releaseBytes(previousBytes - r.array.ChargedBytes())
+}
+
+func (r region) close() {
+	chargedBytes := r.array.ChargedBytes()
+	r.array.Close()
+	r.pool.releaseBytes(chargedBytes)
+}

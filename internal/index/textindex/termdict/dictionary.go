@@ -1,0 +1,222 @@
+// Package termdict is the text index's mutable, ordered map between terms and their IDs.
+//
+// It is a B+ tree of two levels: off-heap pages of terms, and a directory of those pages on the Go heap, which takes
+// 0.4% of their size. Each posting list holds a reference to its term. A term keeps its ID until its last reference is
+// released, and its memory is then reclaimed at once.
+package termdict
+
+import (
+	"bytes"
+	"math"
+	"sync"
+
+	"github.com/lagbound/lagbound/internal/base/invariant"
+	"github.com/lagbound/lagbound/internal/base/memory"
+)
+
+const (
+	// termsPerLock bounds how long one call excludes others.
+	termsPerLock = 128
+	// minTermBytes is the memory of a term of one byte.
+	minTermBytes = 15
+	maxTermCount = math.MaxInt32
+	noID         = math.MaxUint32
+)
+
+// termState is indexed by ID.
+type termState struct {
+	// pageNumber is the next ID in the list of withheld ones, if referenceCount is 0.
+	pageNumber, referenceCount uint32
+}
+
+// Dictionary is safe for concurrent use. A term has at most 100 bytes.
+type Dictionary struct {
+	mutex     sync.RWMutex
+	pages     *memory.Array[page]
+	directory []pageReference
+	terms     *memory.Array[termState]
+	ids       memory.Allocator
+	termCount int
+	// While suspensionCount is positive, the IDs of removed terms are in a list that begins at firstWithheldID.
+	suspensionCount int
+	firstWithheldID uint32
+}
+
+// New returns an empty dictionary whose memory is charged to budget.
+func New(budget *memory.Budget) (*Dictionary, error) {
+	capacity := int(min(budget.Limit()/minTermBytes+1, maxTermCount))
+	terms, err := memory.NewArray[termState](budget, capacity)
+	if err != nil {
+		return nil, err
+	}
+	pages, err := memory.NewArray[page](budget, capacity*minTermBytes/pageBytes+1)
+	if err != nil {
+		terms.Close()
+		return nil, err
+	}
+	return &Dictionary{pages: pages, terms: terms, firstWithheldID: noID}, nil
+}
+
+// Close releases the dictionary's memory.
+func (d *Dictionary) Close() {
+	d.pages.Close()
+	d.terms.Close()
+}
+
+// GetStats returns the number of terms, and the bytes that the dictionary holds in its budget.
+func (d *Dictionary) GetStats() (termCount int, chargedBytes int64) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.termCount, d.pages.ChargedBytes() + d.terms.ChargedBytes()
+}
+
+// runLocked calls step for each index below count, until it fails. It returns the number of successful calls.
+func (d *Dictionary) runLocked(count int, step func(index int) error) (doneCount int, err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for index := range count {
+		if err := step(index); err != nil {
+			return index, err
+		}
+		if (index+1)%termsPerLock == 0 {
+			d.mutex.Unlock()
+			d.mutex.Lock() //nolint:staticcheck // The readers that were waiting have run.
+		}
+	}
+	return count, nil
+}
+
+// AcquireTerms takes a reference to getTerm(i) for each element of ids, and stores its ID there. It adds the absent
+// terms. After memory.ErrExhausted it has taken none.
+func (d *Dictionary) AcquireTerms(getTerm func(index int) []byte, ids []uint32) error {
+	acquiredCount, err := d.runLocked(len(ids), func(i int) (err error) {
+		ids[i], err = d.acquireTerm(getTerm(i))
+		return err
+	})
+	if err != nil {
+		d.ReleaseIDs(ids[:acquiredCount])
+	}
+	return err
+}
+
+func (d *Dictionary) acquireTerm(term []byte) (id uint32, err error) {
+	at, isPresent := d.findPosition(term)
+	if isPresent {
+		id = d.getID(at)
+		d.terms.Items[id].referenceCount++
+		return id, nil
+	}
+	id = d.ids.Allocate()
+	if err = d.insertTerm(at, term, id); err != nil {
+		d.freeID(id)
+	}
+	return id, err
+}
+
+// RetainIDs takes another reference to each of the terms.
+func (d *Dictionary) RetainIDs(ids []uint32) {
+	_, _ = d.runLocked(len(ids), func(i int) error {
+		d.getState(ids[i]).referenceCount++
+		return nil
+	})
+}
+
+// ReleaseIDs drops a reference to each of the terms, and removes those that have no other. It needs no memory.
+func (d *Dictionary) ReleaseIDs(ids []uint32) {
+	_, _ = d.runLocked(len(ids), func(i int) error {
+		state := d.getState(ids[i])
+		if state.referenceCount--; state.referenceCount == 0 {
+			d.removeTerm(ids[i])
+			state.pageNumber, d.firstWithheldID = d.firstWithheldID, ids[i]
+			d.freeWithheldIDs()
+		}
+		return nil
+	})
+}
+
+func (d *Dictionary) getState(id uint32) *termState {
+	state := &d.terms.Items[id]
+	if state.referenceCount == 0 {
+		invariant.Failf("term ID %d has no reference", id)
+	}
+	return state
+}
+
+func (d *Dictionary) freeWithheldIDs() {
+	for d.suspensionCount == 0 && d.firstWithheldID != noID {
+		id := d.firstWithheldID
+		d.firstWithheldID = d.terms.Items[id].pageNumber
+		d.freeID(id)
+	}
+}
+
+func (d *Dictionary) freeID(id uint32) {
+	d.ids.Release(id)
+	d.ids.Trim()
+	d.terms.Shrink(d.ids.GetLimit())
+}
+
+// SuspendIDReuse makes each ID stand for at most one term until the call of resume, as a checkpoint needs.
+func (d *Dictionary) SuspendIDReuse() (resume func()) {
+	changeCount := func(change int) {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.suspensionCount += change
+		d.freeWithheldIDs()
+	}
+	changeCount(1)
+	return func() { changeCount(-1) }
+}
+
+// FindID returns the present ID of term.
+func (d *Dictionary) FindID(term string) (id uint32, isPresent bool) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	if at, isPresent := d.findPosition([]byte(term)); isPresent {
+		return d.getID(at), true
+	}
+	return 0, false
+}
+
+// AppendTerm appends the term of id, to which the caller holds a reference.
+func (d *Dictionary) AppendTerm(buffer []byte, id uint32) []byte {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	current := &d.pages.Items[d.getState(id).pageNumber]
+	return append(buffer, current.getTerm(current.findID(id))...)
+}
+
+// Term is an entry of the dictionary. Text is valid only during the call that receives it.
+type Term struct {
+	Text               []byte
+	ID, ReferenceCount uint32
+}
+
+// VisitTerms passes the terms that begin with prefix to visit, in ascending order, until it returns false. It locks one
+// page at a time, and so may omit a term that is added meanwhile. visit must not use the dictionary.
+func (d *Dictionary) VisitTerms(prefix string, visit func(Term) bool) {
+	for start := []byte(prefix); start != nil; {
+		start = d.visitPage([]byte(prefix), start, visit)
+	}
+}
+
+// visitPage returns the first term of the next page, or nil at the end.
+func (d *Dictionary) visitPage(prefix, start []byte, visit func(Term) bool) (next []byte) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	if len(d.directory) == 0 {
+		return nil
+	}
+	at, _ := d.findPosition(start)
+	current := d.getPage(at.pageIndex)
+	for i := at.entryIndex; i < current.getCount(); i++ {
+		text, id := current.getTerm(i), current.getID(i)
+		if !bytes.HasPrefix(text, prefix) || !visit(Term{text, id, d.terms.Items[id].referenceCount}) {
+			return nil
+		}
+	}
+	if at.pageIndex+1 == len(d.directory) {
+		return nil
+	}
+	return append(start[:0], d.getPage(at.pageIndex+1).getTerm(0)...)
+}
