@@ -66,3 +66,6 @@ func (a *Analyzer) StemWord(word []byte) []byte {
 	}
 	return a.stemmer.stemWord(word)
 }
+
+// RemoveStemming returns the analyzer whose terms are the words of a.
+func (a *Analyzer) RemoveStemming() *Analyzer { return &Analyzer{name: noLanguage + versionSuffix} }

@@ -82,11 +82,12 @@ var unspacedScripts = []*unicode.RangeTable{
 // isUnspaced reports whether character belongs to a script whose words only a dictionary could separate.
 func isUnspaced(character rune) bool {
 	const firstThai, prolongedSoundMark = '\u0e00', 'ー'
-	return character >= firstThai && isWordCharacter(character) &&
+	return character >= firstThai && IsWordCharacter(character) &&
 		(character == prolongedSoundMark || unicode.In(character, unspacedScripts...))
 }
 
-func isWordCharacter(character rune) bool {
+// IsWordCharacter reports whether character is a letter, a number or a mark.
+func IsWordCharacter(character rune) bool {
 	return unicode.IsLetter(character) || unicode.IsNumber(character) ||
 		character >= utf8.RuneSelf && unicode.IsMark(character)
 }
@@ -135,7 +136,7 @@ func (t *Tokenizer) splitSegment(segment []byte) {
 	for start, character := range string(segment) {
 		rest := segment[start+utf8.RuneLen(character):]
 		switch {
-		case isWordCharacter(character):
+		case IsWordCharacter(character):
 			word = utf8.AppendRune(word, character)
 		case (character == '.' || character == ',') && isBetweenDigits(word, rest):
 			word = append(word, '.')

@@ -64,7 +64,7 @@ func computeImpact(frequency uint64) uint8 {
 }
 
 // ComputeTermWeight returns the positive weight of a term that documentFrequency of documentCount documents have.
-// Its logarithm may round differently on another architecture, so one node computes the weights for all.
+// A coordinator computes it, and sends it with the query.
 func ComputeTermWeight(documentFrequency, documentCount int) int {
 	frequency := float64(min(documentFrequency, documentCount))
 	idf := math.Log1p((float64(documentCount) - frequency + 0.5) / (frequency + 0.5))

@@ -1,0 +1,144 @@
+package expansion
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/lagbound/lagbound/internal/index/textindex/termstats"
+	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
+)
+
+const (
+	// MaxCompletions bounds the terms that a prefix matches.
+	MaxCompletions = 256
+	// A word that the statistics lack gets likelyCorrectionCount corrections at once. After an empty result, every
+	// word gets up to maxCorrectionCount.
+	likelyCorrectionCount, maxCorrectionCount = 3, 16
+)
+
+// Match says how many of the typed terms a record needs.
+type Match uint8
+
+// MatchAuto is MatchAll, and MatchAny if that finds nothing.
+const (
+	MatchAll Match = iota
+	MatchAny
+	MatchAuto
+)
+
+// Options holds the keys of a text query other than its text.
+type Options struct {
+	Match                        Match
+	CorrectsTypos, MatchesPrefix bool
+	// IndexedCompletions has the terms of the nodes' indexes that begin with ParsedQuery.GetPrefix, in any order, up
+	// to MaxCompletions+1 from each node. MatchesPrefix requires them, and so never waits for the statistics.
+	IndexedCompletions []string
+}
+
+// Attempt is one interpretation of a query.
+type Attempt struct {
+	Query textquery.Query
+	// Corrections maps a folded, typed word to the words that it also matches.
+	Corrections map[string][]string
+	// IsIncomplete means that a limit on expansions may have cut the matches.
+	IsIncomplete bool
+}
+
+// IterateAttempts yields ever wider interpretations, and computes each only when it is needed. A request uses the
+// first that matches a record which passes its filter, or else the last.
+func (q *ParsedQuery) IterateAttempts(statistics *termstats.Statistics, options Options) iter.Seq[Attempt] {
+	return func(yield func(Attempt) bool) {
+		builder := newAttemptBuilder(q, statistics, options.Match != MatchAny)
+		if options.MatchesPrefix && q.GetPrefix() != "" {
+			builder.addCompletions(options.IndexedCompletions)
+		}
+		builder.addEquivalents()
+		if options.CorrectsTypos {
+			builder.addLikelyCorrections()
+		}
+		if !yield(builder.copyAttempt()) {
+			return
+		}
+		if options.CorrectsTypos && builder.addAllCorrections() && !yield(builder.copyAttempt()) {
+			return
+		}
+		if options.Match == MatchAuto {
+			builder.attempt.Query.RequiresAll = false
+			yield(builder.copyAttempt())
+		}
+	}
+}
+
+// addCompletions gives all completions the weight of the most frequent one, so that rare words do not come first.
+func (b *attemptBuilder) addCompletions(indexedCompletions []string) {
+	terms, isIncomplete := b.listCompletions(slices.Compact(slices.Sorted(slices.Values(indexedCompletions))))
+	last := len(b.parsed.words) - 1
+	weight := b.weights[last]
+	for _, term := range terms {
+		weight = min(weight, b.statistics.ComputeWeight(term))
+	}
+	for _, term := range terms {
+		b.addAlternative(last, phrase{term}, weight)
+	}
+	b.hasCompletions, b.attempt.IsIncomplete = len(terms) > 0, isIncomplete
+}
+
+// listCompletions returns up to MaxCompletions distinct terms. The statistics supply the stems that lack a part of the
+// prefix, as "run" does for "runni", and the most frequent terms if indexedTerms are too many.
+func (b *attemptBuilder) listCompletions(indexedTerms []string) (terms []string, isIncomplete bool) {
+	prefix, hasAllIndexedTerms := b.parsed.GetPrefix(), len(indexedTerms) <= MaxCompletions
+	words := b.statistics.FindCompletions(prefix, MaxCompletions+1)
+	var stems []string
+	for _, word := range words {
+		stem := b.stemWord(word.Text)
+		if !hasAllIndexedTerms || !strings.HasPrefix(stem, prefix) {
+			stems = append(stems, stem)
+		}
+		isIncomplete = isIncomplete || len(words) > MaxCompletions && stem != word.Text
+	}
+	candidates := slices.Concat(stems, indexedTerms)
+	if hasAllIndexedTerms {
+		candidates = slices.Concat(indexedTerms, stems)
+	}
+	isListed := map[string]bool{}
+	for _, term := range candidates {
+		if !isListed[term] {
+			terms, isListed[term] = append(terms, term), true
+		}
+	}
+	return terms[:min(len(terms), MaxCompletions)], isIncomplete || len(terms) > MaxCompletions
+}
+
+func (b *attemptBuilder) addLikelyCorrections() {
+	for i, word := range b.parsed.words {
+		isExpanded := len(word.equivalents) > 0 || b.hasCompletions && i == len(b.parsed.words)-1
+		if !isExpanded && b.statistics.GetFrequency(word.term) == 0 {
+			b.addCorrections(i, b.statistics.FindCorrections(word.word, likelyCorrectionCount))
+		}
+	}
+}
+
+func (b *attemptBuilder) addAllCorrections() (hasAdded bool) {
+	previousTermCount := b.termCount
+	for i, word := range b.parsed.words {
+		corrections := b.statistics.FindCorrections(word.word, maxCorrectionCount+1)
+		if len(corrections) > maxCorrectionCount {
+			corrections, b.attempt.IsIncomplete = corrections[:maxCorrectionCount], true
+		}
+		b.addCorrections(i, corrections)
+	}
+	return b.termCount > previousTermCount
+}
+
+// addCorrections halves the lower of the two weights, so that a rare misspelling ranks below the typed word.
+func (b *attemptBuilder) addCorrections(wordIndex int, corrections []termstats.Word) {
+	typed := b.parsed.words[wordIndex].word
+	for _, correction := range corrections {
+		term := b.stemWord(correction.Text)
+		weight := min(b.weights[wordIndex], b.statistics.ComputeWeight(term)) / 2
+		if b.addAlternative(wordIndex, phrase{term}, weight) && !slices.Contains(b.attempt.Corrections[typed], correction.Text) {
+			b.attempt.Corrections[typed] = append(b.attempt.Corrections[typed], correction.Text)
+		}
+	}
+}

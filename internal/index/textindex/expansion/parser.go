@@ -1,0 +1,102 @@
+// Package expansion turns what a buyer typed into a textquery.Query, with synonyms, corrections and completions.
+// It does no I/O: its results depend only on the text, the schema and the term statistics.
+package expansion
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
+	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
+)
+
+// MaxQueryBytes bounds the text of a query, and the prefix of a suggestion.
+const MaxQueryBytes = 1024
+
+// Parser holds a schema's analyzer and synonyms. It is safe for concurrent use.
+type Parser struct {
+	analyzer *analyzer.Analyzer
+	synonyms synonymTable
+}
+
+// NewParser validates synonymGroups, each of which lists phrases that stand for each other.
+func NewParser(textAnalyzer *analyzer.Analyzer, synonymGroups [][]string) (*Parser, error) {
+	synonyms, err := newSynonymTable(textAnalyzer.NewTokenizer(), synonymGroups)
+	if err != nil {
+		return nil, err
+	}
+	return &Parser{textAnalyzer, synonyms}, nil
+}
+
+// phrase is a sequence of terms.
+type phrase []string
+
+// typedWord is a Primary token of the query.
+type typedWord struct {
+	word, term string
+	// equivalents has the synonyms and compounds that can replace a range of words which includes this one. Each word
+	// of the range lists them, so (louis OR lv) AND (vuitton OR lv) stands for (louis AND vuitton) OR lv.
+	equivalents []phrase
+}
+
+// ParsedQuery is the analyzed text of a query.
+type ParsedQuery struct {
+	analyzer *analyzer.Analyzer
+	words    []typedWord
+	// isTruncated means that words lacks the last word of the text.
+	isTruncated bool
+}
+
+// ParseQuery fails only if text exceeds MaxQueryBytes. It ignores the terms after the first textquery.MaxClauses.
+func (p *Parser) ParseQuery(text string) (*ParsedQuery, error) {
+	if err := checkLength("query", text); err != nil {
+		return nil, err
+	}
+	words := splitWords(p.analyzer.NewTokenizer(), text)
+	parsed := &ParsedQuery{p.analyzer, words[:min(len(words), textquery.MaxClauses)], len(words) > textquery.MaxClauses}
+	p.synonyms.addEquivalents(parsed.words)
+	return parsed, nil
+}
+
+func checkLength(name, text string) error {
+	if len(text) > MaxQueryBytes {
+		return fmt.Errorf("%s has %d bytes, but the limit is %d", name, len(text), MaxQueryBytes)
+	}
+	return nil
+}
+
+func splitWords(tokenizer *analyzer.Tokenizer, text string) (words []typedWord) {
+	tokenizer.VisitTokens([]byte(text), func(token analyzer.Token) {
+		switch token.Kind {
+		case analyzer.Primary:
+			words = append(words, typedWord{word: string(token.Word), term: string(token.Term)})
+		case analyzer.Compound:
+			addEquivalent(words[len(words)-2:], phrase{string(token.Term)})
+		case analyzer.Unigram:
+			// The bigrams of the run imply it.
+		}
+	})
+	return words
+}
+
+func addEquivalent(words []typedWord, equivalent phrase) {
+	for i := range words {
+		words[i].equivalents = append(words[i].equivalents, equivalent)
+	}
+}
+
+// GetPrefix returns the word that Options.MatchesPrefix completes, or "" if there is none.
+func (q *ParsedQuery) GetPrefix() string {
+	if len(q.words) == 0 || q.isTruncated {
+		return ""
+	}
+	return q.words[len(q.words)-1].word
+}
+
+func (p phrase) isPrefixOf(words []typedWord) bool {
+	return slices.EqualFunc(p, words[:min(len(p), len(words))], func(term string, word typedWord) bool { return term == word.term })
+}
+
+// joinTerms returns a map key. No term has a space.
+func (p phrase) joinTerms() string { return strings.Join(p, " ") }

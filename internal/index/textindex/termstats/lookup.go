@@ -1,0 +1,59 @@
+package termstats
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/blevesearch/vellum"
+)
+
+// Word is an unstemmed word, with the number of documents that have it.
+type Word struct {
+	Text      string
+	Frequency int
+}
+
+// fstIterator is what vellum's iterators have in common.
+type fstIterator interface {
+	Current() ([]byte, uint64)
+	Next() error
+}
+
+// iterateFST ends at the first error, which for an intact FST is vellum.ErrIteratorDone.
+func iterateFST(open func() (fstIterator, error)) Frequencies {
+	return func(yield func([]byte, int) bool) {
+		for iterator, err := open(); err == nil; err = iterator.Next() {
+			if text, frequency := iterator.Current(); !yield(text, int(frequency)) {
+				return
+			}
+		}
+	}
+}
+
+// findWords returns the limit most frequent words that have prefix, and that automaton accepts unless it is nil.
+func (s *Statistics) findWords(prefix string, automaton vellum.Automaton, limit int) (words []Word) {
+	truncateWords := func() {
+		slices.SortFunc(words, func(a, b Word) int { return cmp.Or(b.Frequency-a.Frequency, strings.Compare(a.Text, b.Text)) })
+		words = words[:min(len(words), limit)]
+	}
+	// The byte 0xff does not occur in UTF-8.
+	open := func() (fstIterator, error) { return s.words.Search(automaton, []byte(prefix), []byte(prefix+"\xff")) }
+	rejectedFrequency := 0
+	for text, frequency := range iterateFST(open) {
+		if frequency <= rejectedFrequency {
+			continue
+		}
+		if words = append(words, Word{string(text), frequency}); len(words) == 2*limit {
+			truncateWords()
+			rejectedFrequency = words[limit-1].Frequency
+		}
+	}
+	truncateWords()
+	return words
+}
+
+// FindCompletions returns up to limit words that begin with prefix, the most frequent first.
+func (s *Statistics) FindCompletions(prefix string, limit int) []Word {
+	return s.findWords(prefix, nil, limit)
+}

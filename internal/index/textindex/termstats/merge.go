@@ -1,0 +1,33 @@
+package termstats
+
+import (
+	"github.com/blevesearch/vellum"
+)
+
+// Merge adds up the statistics of nodes that together cover all shards. One node is a uniform sample, which is enough
+// for weights, but it lacks the rare words that a small cluster must still correct and suggest.
+func Merge(parts []*Statistics) (*Statistics, error) {
+	var terms, words []*vellum.FST
+	documentCount, hasWords := 0, false
+	for _, part := range parts {
+		terms, words = append(terms, part.terms), append(words, part.words)
+		documentCount += part.documentCount
+		hasWords = hasWords || part.words != part.terms
+	}
+	if !hasWords {
+		return Build(documentCount, sumFrequencies(terms), nil)
+	}
+	return Build(documentCount, sumFrequencies(terms), sumFrequencies(words))
+}
+
+func sumFrequencies(parts []*vellum.FST) Frequencies {
+	return iterateFST(func() (fstIterator, error) {
+		var iterators []vellum.Iterator
+		for _, part := range parts {
+			if iterator, err := part.Iterator(nil, nil); err == nil {
+				iterators = append(iterators, iterator)
+			}
+		}
+		return vellum.NewMergeIterator(iterators, vellum.MergeSum)
+	})
+}

@@ -1,0 +1,138 @@
+// Package termstats holds the document frequencies from which weights, corrections and suggestions come.
+// Statistics are immutable, so nodes that have the same encoding resolve a query in the same way.
+package termstats
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"iter"
+
+	"github.com/blevesearch/vellum"
+
+	"github.com/lagbound/lagbound/internal/base/minheap"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/index/textindex/bm25"
+)
+
+// MaxEntries is the number of terms, and of words, that statistics keep.
+const MaxEntries = 250_000
+
+// Frequencies yields strings in ascending order, each with the positive number of documents that have it.
+// It is iterated twice, and may reuse a string's memory for the next.
+type Frequencies = iter.Seq2[[]byte, int]
+
+// Statistics is safe for concurrent use. Its encoding is:
+//
+//	uvarint document count | FST of terms | FST of unstemmed words, or nothing if they are the terms | SHA-256
+//
+// Each FST is in vellum's format, after its uvarint length, and maps a string to its frequency.
+type Statistics struct {
+	encoding      []byte
+	documentCount int
+	terms, words  *vellum.FST
+}
+
+// Build keeps the MaxEntries most frequent terms and words. words is nil if the analyzer does not stem.
+func Build(documentCount int, terms, words Frequencies) (*Statistics, error) {
+	termBytes, err := buildFST(terms, MaxEntries)
+	var wordBytes []byte
+	if err == nil && words != nil {
+		wordBytes, err = buildFST(words, MaxEntries)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("build term statistics: %w", err)
+	}
+	encoding := wire.AppendBytes(wire.AppendBytes(binary.AppendUvarint(nil, uint64(documentCount)), termBytes), wordBytes)
+	digest := sha256.Sum256(encoding)
+	return Decode(append(encoding, digest[:]...))
+}
+
+// buildFST keeps the first strings among those that tie at the limit.
+func buildFST(frequencies Frequencies, maxEntries int) ([]byte, error) {
+	minFrequency, tieCount := findCutoff(frequencies, maxEntries)
+	var output bytes.Buffer
+	builder, err := vellum.New(&output, nil)
+	if err != nil {
+		return nil, err
+	}
+	for text, frequency := range frequencies {
+		if frequency == minFrequency {
+			tieCount--
+		}
+		if frequency > minFrequency || frequency == minFrequency && tieCount >= 0 {
+			if err := builder.Insert(text, uint64(frequency)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	err = builder.Close()
+	return output.Bytes(), err
+}
+
+// findCutoff returns the lowest of the maxEntries highest frequencies, and how many of those equal it.
+func findCutoff(frequencies Frequencies, maxEntries int) (minFrequency, tieCount int) {
+	var highest minheap.Heap[uint64]
+	for _, frequency := range frequencies {
+		if len(highest) == maxEntries && uint64(frequency) > highest[0] {
+			highest.Pop()
+		}
+		if len(highest) < maxEntries {
+			highest.Push(uint64(frequency))
+		}
+	}
+	for _, frequency := range highest {
+		if frequency == highest[0] {
+			minFrequency = int(frequency)
+			tieCount++
+		}
+	}
+	return minFrequency, tieCount
+}
+
+// Decode verifies the result of GetEncoding, and keeps a reference to it.
+func Decode(encoding []byte) (*Statistics, error) {
+	content := encoding[:max(0, len(encoding)-sha256.Size)]
+	if digest := sha256.Sum256(content); !bytes.Equal(digest[:], encoding[len(content):]) {
+		return nil, fmt.Errorf("%w: term statistics of %d bytes do not match their digest", safefile.ErrCorrupt, len(encoding))
+	}
+	decoder := wire.NewDecoder(content)
+	statistics := &Statistics{encoding: encoding, documentCount: int(decoder.ReadUvarint())}
+	termBytes, wordBytes := decoder.ReadBytes(), decoder.ReadBytes()
+	err := decoder.Finish()
+	if err == nil {
+		statistics.terms, err = vellum.Load(termBytes)
+	}
+	if statistics.words = statistics.terms; err == nil && len(wordBytes) > 0 {
+		statistics.words, err = vellum.Load(wordBytes)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode term statistics: %w", err)
+	}
+	return statistics, nil
+}
+
+// GetEncoding returns the input of Decode, read-only.
+func (s *Statistics) GetEncoding() []byte { return s.encoding }
+
+// GetDigest identifies the content.
+func (s *Statistics) GetDigest() [sha256.Size]byte {
+	return [sha256.Size]byte(s.encoding[len(s.encoding)-sha256.Size:])
+}
+
+// GetDocumentCount returns the number of documents that were counted.
+func (s *Statistics) GetDocumentCount() int { return s.documentCount }
+
+// GetFrequency returns the number of documents that have term, or 0 if it is absent or too rare.
+func (s *Statistics) GetFrequency(term string) int {
+	// An FST fails only if it is damaged, which Decode has ruled out.
+	frequency, _, _ := s.terms.Get([]byte(term))
+	return int(frequency)
+}
+
+// ComputeWeight returns the BM25 weight of term. An absent term has the highest.
+func (s *Statistics) ComputeWeight(term string) int {
+	return bm25.ComputeTermWeight(s.GetFrequency(term), s.documentCount)
+}
