@@ -16,28 +16,29 @@ import (
 )
 
 type nodeCommand struct {
-	Name                string        `required:"" help:"The node's name, unique in the cluster."`
-	DataDir             string        `required:"" placeholder:"DIR" help:"Data directory, created if absent."`
-	MemoryLimit         byteSize      `default:"512MiB" help:"Limit on the process's resident memory."`
-	HTTPAddr            string        `name:"http-addr" default:"127.0.0.1:7400" help:"Address for HTTP clients."`
-	GRPCAddr            string        `name:"grpc-addr" default:"${endpoint}" help:"Address for gRPC clients."`
-	PeerAddr            string        `default:"127.0.0.1:7402" help:"Address for other nodes."`
-	AdvertisePeerAddr   string        `placeholder:"HOST:PORT" help:"Address at which other nodes reach this one (default: --peer-addr)."`
-	Join                []string      `placeholder:"PEER_ADDR" help:"Peer addresses of some of the nodes, which may include this one."`
-	Zone                string        `help:"Failure domain. A shard's replicas are spread over zones."`
-	ReplaceAfter        time.Duration `default:"15m" help:"How long the changes that a down node misses are kept for it, before its replicas are re-created elsewhere."`
-	SnapshotRate        byteSize      `default:"256MiB" help:"Bytes per second that this node sends to new replicas."`
-	ShutdownDelay       time.Duration `default:"0s" help:"How long to keep serving after a signal while /readyz fails, so that load balancers notice."`
-	ChangeRetention     time.Duration `default:"10m" help:"How long the change feed keeps changes for consumers."`
-	ChangeRetentionSize byteSize      `default:"2GiB" help:"Limit on the disk space that retained changes keep in use. At most a quarter of the disk applies."`
-	TLSCA               string        `group:"Security" name:"tls-ca" placeholder:"FILE" help:"The cluster's CA certificates, which other nodes' certificates must chain to."`
-	TLSCert             string        `group:"Security" name:"tls-cert" placeholder:"FILE" help:"This node's certificate, for all three addresses."`
-	TLSKey              string        `group:"Security" name:"tls-key" placeholder:"FILE" help:"The key of --tls-cert."`
-	TokensFile          string        `group:"Security" placeholder:"FILE" help:"Clients' tokens, with one \"ROLE TOKEN\" pair on each line."`
-	Insecure            bool          `group:"Security" help:"Allow addresses other than loopback, without encryption or authentication."`
-	LogLevel            slog.Level    `default:"info" help:"debug, info, warn or error."`
-	LogFormat           string        `default:"text" enum:"text,json" help:"text or json."`
-	ExitOnStdinClose    bool          `hidden:"" help:"Shut down when the parent process closes standard input."`
+	Name                 string        `required:"" help:"The node's name, unique in the cluster."`
+	DataDir              string        `required:"" placeholder:"DIR" help:"Data directory, created if absent."`
+	MemoryLimit          byteSize      `default:"512MiB" help:"Limit on the process's resident memory."`
+	HTTPAddr             string        `name:"http-addr" default:"127.0.0.1:7400" help:"Address for HTTP clients."`
+	GRPCAddr             string        `name:"grpc-addr" default:"${endpoint}" help:"Address for gRPC clients."`
+	PeerAddr             string        `default:"127.0.0.1:7402" help:"Address for other nodes."`
+	AdvertisePeerAddr    string        `placeholder:"HOST:PORT" help:"Address at which other nodes reach this one (default: --peer-addr)."`
+	Join                 []string      `placeholder:"PEER_ADDR" help:"Peer addresses of some of the nodes, which may include this one."`
+	Zone                 string        `help:"Failure domain. A shard's replicas are spread over zones."`
+	ReplaceAfter         time.Duration `default:"15m" help:"How long the changes that a down node misses are kept for it, before its replicas are re-created elsewhere."`
+	PostponeFinalization bool          `help:"Keep a return to the previous release possible until lagbound finalize-upgrade."`
+	SnapshotRate         byteSize      `default:"256MiB" help:"Bytes per second that this node sends to new replicas."`
+	ShutdownDelay        time.Duration `default:"0s" help:"How long to keep serving after a signal while /readyz fails, so that load balancers notice."`
+	ChangeRetention      time.Duration `default:"10m" help:"How long the change feed keeps changes for consumers."`
+	ChangeRetentionSize  byteSize      `default:"2GiB" help:"Limit on the disk space that retained changes keep in use. At most a quarter of the disk applies."`
+	TLSCA                string        `group:"Security" name:"tls-ca" placeholder:"FILE" help:"The cluster's CA certificates, which other nodes' certificates must chain to."`
+	TLSCert              string        `group:"Security" name:"tls-cert" placeholder:"FILE" help:"This node's certificate, for all three addresses."`
+	TLSKey               string        `group:"Security" name:"tls-key" placeholder:"FILE" help:"The key of --tls-cert."`
+	TokensFile           string        `group:"Security" placeholder:"FILE" help:"Clients' tokens, with one \"ROLE TOKEN\" pair on each line."`
+	Insecure             bool          `group:"Security" help:"Allow addresses other than loopback, without encryption or authentication."`
+	LogLevel             slog.Level    `default:"info" help:"debug, info, warn or error."`
+	LogFormat            string        `default:"text" enum:"text,json" help:"text or json."`
+	ExitOnStdinClose     bool          `hidden:"" help:"Shut down when the parent process closes standard input."`
 }
 
 func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
@@ -71,7 +72,8 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 		SnapshotBytesPerSecond: int64(c.SnapshotRate),
 		HTTPAddress:            c.HTTPAddr, GRPCAddress: c.GRPCAddr,
 		PeerAddress: c.PeerAddr, AdvertisePeerAddress: c.AdvertisePeerAddr,
-		Join: c.Join, Insecure: c.Insecure, ReplaceAfter: c.ReplaceAfter, ShutdownDelay: c.ShutdownDelay, Version: version, Logger: logger,
+		PostponeFinalization: c.PostponeFinalization,
+		Join:                 c.Join, Insecure: c.Insecure, ReplaceAfter: c.ReplaceAfter, ShutdownDelay: c.ShutdownDelay, Version: version, Logger: logger,
 		TLS: certificates.Paths{Authority: c.TLSCA, Certificate: c.TLSCert, Key: c.TLSKey}, TokensPath: c.TokensFile,
 	})
 	if !errors.Is(err, node.ErrRestart) {

@@ -14,7 +14,6 @@ import (
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 const (
@@ -236,8 +235,6 @@ func (r *changeReader) scanShard(ctx context.Context, table *routing.Table, posi
 // addPage adds as many of page's changes as the limit allows, and advances position.
 func (r *changeReader) addPage(position *request.ChangePosition, page *peerpb.ScanChangesResponse) error {
 	state := r.coordinator.cluster.GetState()
-	// A node of an earlier release would store UnreadPayload if a consumer wrote it back.
-	marksPayload := !r.request.WithPayload && state.IsUpgraded(statemachine.Version4)
 	for _, logged := range page.Changes {
 		if len(r.changes) == r.limit {
 			return nil
@@ -247,7 +244,7 @@ func (r *changeReader) addPage(position *request.ChangePosition, page *peerpb.Sc
 		if err != nil {
 			return err
 		}
-		if marksPayload && !logged.Deleted {
+		if !r.request.WithPayload && !logged.Deleted {
 			message.Payload = lagboundv1.UnreadPayload
 		}
 		r.changes = append(r.changes, &lagboundv1.Change{

@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/control/cluster"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 func TestSearchPagesTellIDsWithOneHashApart(t *testing.T) {
@@ -25,13 +23,6 @@ func TestSearchPagesTellIDsWithOneHashApart(t *testing.T) {
 			require.Equal(t, []string{expectedID}, extractIDs(response.Records))
 			return response.NextCursor
 		}
-		cursorBeforeUpgrade := requirePage("", ids[0])
-		_, err := f.cluster.Update(t.Context(), func(state *cluster.State) error {
-			state.Nodes[0].EntryVersion = statemachine.Version4
-			return nil
-		})
-		require.NoError(t, err)
-		requirePage(cursorBeforeUpgrade, ids[1])
 		cursor := ""
 		for _, id := range ids {
 			cursor = requirePage(cursor, id)

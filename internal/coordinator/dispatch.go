@@ -9,7 +9,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 // dispatcher sends the operations of one request to shard leaders.
@@ -89,10 +88,10 @@ func groupByShard(table *routing.Table, operations []*operation) []shardBatch {
 }
 
 // encodeChunk sets chunkSize, and returns that chunk as a message.
-func (b *shardBatch) encodeChunk(idempotencyKey []byte, operationLimit int) *peerpb.ShardWrite {
+func (b *shardBatch) encodeChunk(idempotencyKey []byte) *peerpb.ShardWrite {
 	size, hasOrdinals := 0, false
 	for _, pending := range b.operations {
-		if b.chunkSize == operationLimit || b.chunkSize > 0 && size+len(pending.encoded) > peerpb.MaxShardWriteBytes {
+		if b.chunkSize > 0 && size+len(pending.encoded) > peerpb.MaxShardWriteBytes {
 			break
 		}
 		b.chunkSize++
@@ -143,7 +142,6 @@ func (d *dispatcher) sendBatches(ctx context.Context, batches []shardBatch, curr
 			batch.fail(routing.NewShardError(batch.shard.ID, routing.AddIsolationCause(ctx, cause)))
 			continue
 		}
-		batch.failUnsupported(d.router.GetTable().State)
 		remaining = append(remaining, batch.operations...)
 		hasRetry, mustWait = true, mustWait || !routeChanged
 	}
@@ -162,11 +160,8 @@ func (d *dispatcher) sendBatches(ctx context.Context, batches []shardBatch, curr
 func (d *dispatcher) callLeader(ctx context.Context, batches []shardBatch) (*peerpb.WriteResponse, *apierror.Error) {
 	message := &peerpb.WriteRequest{Writes: make([]*peerpb.ShardWrite, len(batches))}
 	call := routing.LeaderCall{Shards: make([]*routing.Shard, len(batches)), Repeatable: d.idempotencyKey != nil}
-	// A leader of release 0.3.0 does not divide a write itself.
-	state := d.router.GetTable().State
-	operationLimit := statemachine.ComputeOperationLimit(state.GetEntryVersionLimit(), state.Schema)
 	for i := range batches {
-		message.Writes[i], call.Shards[i] = batches[i].encodeChunk(d.idempotencyKey, operationLimit), batches[i].shard
+		message.Writes[i], call.Shards[i] = batches[i].encodeChunk(d.idempotencyKey), batches[i].shard
 		message.Writes[i].Elastic = d.isElastic
 	}
 	leader := batches[0].shard.Leader
@@ -179,11 +174,6 @@ func (d *dispatcher) callLeader(ctx context.Context, batches []shardBatch) (*pee
 		return err
 	})
 	d.leaderClocks.recordReading(leader, response.GetStartToken())
-	// The operations are valid, so only a leader of an earlier release fails to decode them.
-	if cause != nil && cause.Code == apierror.InvalidArgument {
-		cause = apierror.New(apierror.Unavailable,
-			"upsert and replace_fields require every replica to be upgraded: %s", cause.Message)
-	}
 	if cause == nil && len(response.Results) != len(batches) {
 		cause = apierror.New(apierror.OutcomeUnknown, "the leader returned %d results, expected %d", len(response.Results), len(batches))
 	}

@@ -131,7 +131,7 @@ func TestGroupedPagesWithManySparesNeedBoundedMemory(t *testing.T) {
 		const sellerCount, listingsPerSeller, deletedCount = 30, 300, 200
 		f := newFixture(t, 1)
 		f.loadSellers(sellerCount*listingsPerSeller, func(i int) string { return fmt.Sprint("s", i/listingsPerSeller) })
-		f.upgradeNodes()
+		f.buildRealIndex()
 		var expected []string
 		f.change(func(data *fakeData) {
 			for ids := range slices.Chunk(listIDs(0, sellerCount*listingsPerSeller), listingsPerSeller) {

@@ -38,9 +38,6 @@ func (c *Coordinator) Facets(ctx context.Context, message *lagboundv1.FacetsRequ
 	if err != nil {
 		return nil, err
 	}
-	if err := checkFacetSupport(session.router.GetTable().State); err != nil {
-		return nil, err
-	}
 	// As in a count, no base record is read.
 	selection.Strong = true
 	var response *lagboundv1.FacetsResponse

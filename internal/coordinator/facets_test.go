@@ -53,7 +53,7 @@ func TestFacetsAreExactAcrossNodes(t *testing.T) {
 						data.rows[key] = fakeRow{base: row.base}
 					}
 				})
-				f.upgradeNodes()
+				f.buildRealIndex()
 				response, err := f.Facets(t.Context(), newSellerFacet(10))
 				require.NoError(t, err)
 				require.EqualValues(t, test.recordCount, response.Count)
@@ -86,7 +86,7 @@ func TestFacetsAreExactAcrossNodes(t *testing.T) {
 func TestFacetIsCompleteIfItsTopValuesAreDeletedBetweenRounds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, isDeleted := newFixture(t, 7), false
-		f.upgradeNodes()
+		f.buildRealIndex()
 		countFacet := func(server *fakeServer, facet *peerpb.Facet) *peerpb.FacetCounts {
 			reply := &peerpb.FacetCounts{Counts: make([]uint32, len(facet.Values))}
 			if isDeleted = isDeleted || len(facet.Values) > 0; !isDeleted {
@@ -174,14 +174,12 @@ func TestFacetTallyClaimsOnlyWhatIsTrue(t *testing.T) {
 	require.InDelta(t, 2400, provenCount, 550)
 }
 
-func TestFacetsNeedUpgradedNodesAndSurviveRefusals(t *testing.T) {
+func TestFacetsSurviveRefusals(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 5)
 		f.loadSellers(500, func(int) string { return "s" })
-		_, err := f.Facets(t.Context(), newSellerFacet(1))
-		require.Contains(t, requireCode(t, apierror.InvalidArgument, err).Message, "no upgrade of n1")
-		f.upgradeNodes()
+		f.buildRealIndex()
 		var lostCount uint64
 		f.change(func(data *fakeData) {
 			lostCount = data.countRows(data.shards[1].keyRange)
@@ -218,7 +216,7 @@ func TestFacetsWithLongKeywordsFitInRequestMemory(t *testing.T) {
 					operations[i].Fields["category"] = operations[i].Fields["seller"]
 				}
 				f.mustWrite(operations...)
-				f.upgradeNodes()
+				f.buildRealIndex()
 				facet := &lagboundv1.Facet{Limit: new(uint32(limit))}
 				response, err := f.startCoordinatorWithBudget(1, test.budgetBytes).Facets(t.Context(),
 					&lagboundv1.FacetsRequest{Facets: map[string]*lagboundv1.Facet{"seller": facet, "category": facet}})

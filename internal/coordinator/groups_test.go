@@ -119,7 +119,7 @@ func TestGroupedPagesEqualTheReference(t *testing.T) {
 					return sellers[i]
 				})
 				if seed%3 > 0 {
-					f.upgradeNodes()
+					f.buildRealIndex()
 				}
 				deletedCount, limit := random.IntN(2)*150, uint32(1+random.IntN(3))
 				f.deleteUnindexed(deletedCount)
@@ -147,7 +147,7 @@ func TestGroupsCostFewReadsWhereOneSellerOwnsTheNeighborhood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1)
 		f.loadSellers(600, func(i int) string { return fmt.Sprint("s", max(i, 500)) })
-		f.upgradeNodes()
+		f.buildRealIndex()
 		f.mustWrite(newListing(502, "s501"))
 		response, err := f.Search(t.Context(), &lagboundv1.SearchRequest{
 			LikeId: "m0", K: new(uint32(3)), GroupBy: &lagboundv1.GroupBy{Field: "seller"},

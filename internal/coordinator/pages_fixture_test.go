@@ -13,7 +13,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 // newListing returns listing "m<number>", whose price and distance from the origin are number.
@@ -33,15 +32,9 @@ func (f *fixture) loadSellers(count int, getSeller func(number int) string) {
 	f.mustWrite(operations...)
 }
 
-// upgradeNodes makes the nodes count facets and limit groups, with a real index of the present rows.
-// Until then they behave like release 0.3.0.
-func (f *fixture) upgradeNodes() {
-	state := f.metadata.state.Load().Clone()
-	state.Version++
-	for i := range state.Nodes {
-		state.Nodes[i].EntryVersion = statemachine.EntryVersion
-	}
-	f.metadata.state.Store(state)
+// buildRealIndex makes the nodes count facets and limit groups, with a real index of the present rows.
+func (f *fixture) buildRealIndex() {
+	state := f.metadata.state.Load()
 	built, err := index.New(index.Config{Schema: state.Schema, Budget: memory.NewBudget("index", 64<<20), Workers: 1})
 	require.NoError(f.t, err)
 	f.t.Cleanup(built.Close)

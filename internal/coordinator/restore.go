@@ -14,7 +14,6 @@ import (
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 const (
@@ -126,9 +125,7 @@ func (c *Coordinator) FinishRestore(ctx context.Context, message *lagboundv1.Fin
 		if state.Restore != found.Restore {
 			return newConcurrentRestoreError(message.BackupId)
 		}
-		if state.IsUpgraded(statemachine.Version4) {
-			state.Restore.Compared, state.Restore.RecordCount = true, totals.RecordCount
-		}
+		state.Restore.Compared, state.Restore.RecordCount = true, totals.RecordCount
 		return checkRestoredCount(totals.RecordCount, message.RecordCount)
 	})
 	if err == nil {

@@ -9,7 +9,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/control/purge"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 const abortPollInterval = 100 * time.Millisecond
@@ -60,7 +59,7 @@ func (c *Coordinator) beginAbort(
 		}
 	}
 	state.Restore.Aborting = true
-	return true, state.CheckUpgraded("aborts of a restore", statemachine.Version4)
+	return true, nil
 }
 
 // advanceAbort ends the restore in state if the sealed shards are empty, and otherwise keeps a purge running.

@@ -14,12 +14,8 @@ import (
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
-const (
-	// minVersionEntryVersion is the log entry version of the first release that applies Restore.MinVersion.
-	minVersionEntryVersion = 3
-	// livenessTimeout is how long a node may take to confirm a state that it has already stored.
-	livenessTimeout = 500 * time.Millisecond
-)
+// livenessTimeout is how long a node may take to confirm a state that it has already stored.
+const livenessTimeout = 500 * time.Millisecond
 
 // BeginRestore reserves an empty cluster for one backup, or reports how far the
 // restore of that backup is. It succeeds only once every node refuses reads and writes.
@@ -144,11 +140,8 @@ func (c *Coordinator) reserveCluster(ctx context.Context, state *cluster.State, 
 		return err
 	}
 	state.Restore = cluster.Restore{BackupID: message.BackupId, VersionFloor: message.MaxVersion, Unconfirmed: true}
-	if !state.IsUpgraded(statemachine.Version4) {
-		// A node of an earlier release may confirm the reservation, and expects this to be done.
-		state.Expiry.MarkRestored()
-	}
-	return raiseRestoredVersions(state, totals.MaxVersion)
+	raiseRestoredVersions(state, totals.MaxVersion)
+	return nil
 }
 
 func newNotEmptyError(recordCount uint64) error {
@@ -177,7 +170,8 @@ func (c *Coordinator) confirmRestore(ctx context.Context, state *cluster.State, 
 	case restore.Unconfirmed:
 		restore.Unconfirmed = false
 		state.Expiry.MarkRestored()
-		return raiseRestoredVersions(state, totals.MaxVersion)
+		raiseRestoredVersions(state, totals.MaxVersion)
+		return nil
 	case restore.Compared && totals.RecordCount >= restore.RecordCount:
 		return nil
 	}
@@ -191,23 +185,15 @@ func (c *Coordinator) confirmRestore(ctx context.Context, state *cluster.State, 
 
 // raiseRestoredVersions makes the restore in state store only versions above those that were given out.
 // shardVersion is the highest version of any shard.
-func raiseRestoredVersions(state *cluster.State, shardVersion uint64) error {
+func raiseRestoredVersions(state *cluster.State, shardVersion uint64) {
 	if shardVersion == 0 {
-		return nil
-	}
-	for _, node := range state.Nodes {
-		if node.EntryVersion < minVersionEntryVersion {
-			return apierror.New(apierror.Unavailable,
-				"node %s has not reported release 0.4.0 or later, and could lower the versions of restored ids: "+
-					"upgrade it, or use a new cluster", node.Name)
-		}
+		return
 	}
 	state.Restore.MinVersion = shardVersion + 1
 	state.Restore.VersionFloor = max(state.Restore.VersionFloor, state.Restore.MinVersion)
 	if shardVersion == state.SkippedVersions.Last {
 		state.Restore.MinVersion = state.SkippedVersions.After + 1
 	}
-	return nil
 }
 
 // checkRestoredSchema accepts a cluster that has further fields.

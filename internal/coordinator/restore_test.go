@@ -15,7 +15,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 // fakeBackupServer keeps the version of each shard, and no records. Each shard reports shardRecordCount.
@@ -56,13 +55,8 @@ func (s *fakeBackupServer) raiseVersion(keyRange record.Range, floor uint64) uin
 const testVersionLimit = 100 + restoreVersionGap
 
 // newRestoreFixture returns three shards that have begun to restore backup b1.
-func newRestoreFixture(t *testing.T, entryVersion uint32) *fixture {
+func newRestoreFixture(t *testing.T) *fixture {
 	f := newFixture(t, 3)
-	state := f.metadata.state.Load().Clone()
-	for i := range state.Nodes {
-		state.Nodes[i].EntryVersion = entryVersion
-	}
-	f.metadata.state.Store(state)
 	f.requireBegin(false, false, "b1")
 	return f
 }
@@ -70,7 +64,7 @@ func newRestoreFixture(t *testing.T, entryVersion uint32) *fixture {
 func TestRestorePassesABrokenLinkToALeader(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := newRestoreFixture(t, statemachine.Version4)
+		f := newRestoreFixture(t)
 		f.transports[1].SetAddress(3, "unreachable:1")
 		_, err := f.FinishRestore(t.Context(), &lagboundv1.FinishRestoreRequest{BackupId: "b1"})
 		require.NoError(t, err)
@@ -103,7 +97,7 @@ func failSeal() error { return apierror.New(apierror.InvalidArgument, "injected"
 func TestBeginRestoreCompletesAnInterruptedFinish(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := newRestoreFixture(t, statemachine.Version4)
+		f := newRestoreFixture(t)
 		shards := f.metadata.state.Load().Shards
 		f.backups.raiseVersion(shards[1].Range, testVersionLimit-1)
 		f.requireBegin(false, false, "b1")
@@ -117,20 +111,10 @@ func TestBeginRestoreCompletesAnInterruptedFinish(t *testing.T) {
 	})
 }
 
-func TestInterruptedFinishLoadsAgainBeforeTheUpgrade(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := newRestoreFixture(t, minVersionEntryVersion)
-		require.ErrorContains(t, f.finishWithFault(failSeal), "injected")
-		f.requireBegin(false, false, "b1")
-		require.Equal(t, cluster.Restore{BackupID: "b1", VersionFloor: testVersionLimit}, f.metadata.state.Load().Restore)
-	})
-}
-
 func TestRestoreLoadsAgainIfRecordsAreLostAfterTheComparison(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := newRestoreFixture(t, statemachine.Version4)
+		f := newRestoreFixture(t)
 		loseRecords := func() error {
 			f.backups.shardRecordCount.Store(9)
 			return nil
@@ -160,10 +144,6 @@ func TestRestoredVersionsExceedWritesBeforeTheConfirmation(t *testing.T) {
 		request := &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: describeSchema(state.Schema), MaxVersion: 5}
 		require.NoError(t, f.reserveCluster(t.Context(), state, request))
 		f.backups.raiseVersion(state.Shards[1].Range, 9)
-		require.ErrorContains(t, f.confirmRestore(t.Context(), state.Clone(), "b1"), "upgrade it")
-		for i := range state.Nodes {
-			state.Nodes[i].EntryVersion = minVersionEntryVersion
-		}
 		require.NoError(t, f.confirmRestore(t.Context(), state, "b1"))
 		expected := cluster.Restore{BackupID: "b1", MinVersion: 10, VersionFloor: 10}
 		require.Equal(t, expected, state.Restore)
@@ -178,7 +158,7 @@ func TestRestoredVersionsExceedWritesBeforeTheConfirmation(t *testing.T) {
 func TestBeginRestoreCompletesAnInterruptedAbort(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := newRestoreFixture(t, statemachine.Version4)
+		f := newRestoreFixture(t)
 		f.backups.onSeal.Store(new(failSeal))
 		_, err := f.AbortRestore(t.Context(), &lagboundv1.AbortRestoreRequest{BackupId: "b1", IfEmpty: true})
 		require.ErrorContains(t, err, "injected")

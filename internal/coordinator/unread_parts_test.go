@@ -12,24 +12,16 @@ import (
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
-func TestFeedReturnsUnreadPayloadOnlyAfterTheUpgrade(t *testing.T) {
+func TestFeedMarksAnUnreadPayload(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1)
-		for entryVersion, expected := range map[uint32]string{
-			statemachine.ListsVersion: "", statemachine.Version4: lagboundv1.UnreadPayload,
-		} {
-			state := f.metadata.state.Load().Clone()
-			state.Nodes[0].EntryVersion = entryVersion
-			f.metadata.state.Store(state)
-			reader := changeReader{coordinator: f.Coordinator, request: &lagboundv1.ReadChangesRequest{}, limit: 1}
-			page := &peerpb.ScanChangesResponse{Changes: []*peerpb.LoggedChange{{Id: []byte("a")}}}
-			require.NoError(t, reader.addPage(&request.ChangePosition{}, page))
-			require.Equal(t, expected, reader.changes[0].Record.Payload, "entry version %d", entryVersion)
-		}
+		reader := changeReader{coordinator: f.Coordinator, request: &lagboundv1.ReadChangesRequest{}, limit: 1}
+		page := &peerpb.ScanChangesResponse{Changes: []*peerpb.LoggedChange{{Id: []byte("a")}}}
+		require.NoError(t, reader.addPage(&request.ChangePosition{}, page))
+		require.Equal(t, lagboundv1.UnreadPayload, reader.changes[0].Record.Payload)
 	})
 }
 

@@ -30,6 +30,8 @@ type Config struct {
 	// ReplaceAfter is how long a node stays down before its replicas are re-created.
 	// The Raft log is kept for it that long.
 	ReplaceAfter time.Duration
+	// PostponeFinalization keeps the cluster from finalizing an upgrade by itself.
+	PostponeFinalization bool
 	// SnapshotBytesPerSecond limits the snapshots that the node sends. Zero means 256 MiB.
 	SnapshotBytesPerSecond int64
 	// The change feed keeps changes for ChangeRetention, up to about ChangeRetentionBytes.

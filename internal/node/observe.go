@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/diskspace"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/frontend/metrics"
 	"github.com/lagbound/lagbound/internal/replication/membership"
@@ -16,6 +17,7 @@ const diskSampleLifetime = time.Second
 // completeReport adds what only the whole node knows.
 func (n *node) completeReport(report *peerpb.NodeReport) {
 	report.RefusalCounts = n.metrics.GetRefusalCounts()
+	report.BuildVersion, report.PostponesFinalization = uint32(version.Current), n.config.PostponeFinalization
 	report.SlowCause = n.getSlowCause()
 	report.DiskBytes += n.logAndCheckpointBytes.Get()
 	report.DiskCapacityBytes = uint64(n.disk.GetCapacity(int64(report.DiskBytes)))

@@ -6,22 +6,17 @@ import (
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
-// upgradeTimeout bounds how long a branch waits for statemachine.Version4. Copied metadata may
-// predate an upgrade, so it cannot tell a node that is starting from one of an earlier release.
-const upgradeTimeout = 10 * time.Second
-
 // Reports is the latest news from the members of a shard.
 type Reports struct {
 	Replicas   []admission.Report
 	VoterCount int
-	// EntryVersion is the newest version of log entries that every member applies. It is 0 if that is unknown.
-	EntryVersion uint8
 }
 
 // SetReports replaces the reports by which this replica admits writes while it leads.
@@ -29,12 +24,6 @@ func (r *Replica) SetReports(reports Reports) {
 	p := &r.proposer
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.entryVersion = reports.EntryVersion
-	if !r.beginsBranch() {
-		p.upgradeDeadline = time.Time{}
-	} else if p.upgradeDeadline.IsZero() {
-		p.upgradeDeadline = time.Now().Add(upgradeTimeout)
-	}
 	leader := r.getLeaderStateLocked()
 	leader.IsFollower = !r.GetRaftStatus().IsLeader
 	p.controller.Update(time.Now(), leader, reports.Replicas, reports.VoterCount)
@@ -174,21 +163,11 @@ func (r *Replica) checkPreconditionsLocked(command statemachine.Command) *apierr
 			return apierror.From(err, apierror.Unavailable)
 		}
 	}
-	if required := statemachine.GetRequiredVersion(command); required > max(r.proposer.entryVersion, 1) {
-		return apierror.New(apierror.Unavailable, "shard %d: the request needs log entry version %d, which not every replica "+
-			"is known to support: finish upgrading the nodes", r.id, required)
-	}
-	// An entry of an earlier version would not record the branch.
-	if deadline := r.proposer.upgradeDeadline; r.proposer.entryVersion < statemachine.Version4 && r.beginsBranch() &&
-		(deadline.IsZero() || time.Now().Before(deadline)) {
-		return apierror.New(apierror.Unavailable, "shard %d continues from copies or a recovery, and waits up to %s "+
-			"for every node to record log entry version %d", r.id, upgradeTimeout, statemachine.Version4)
+	// The coordinator has learned of the finalization before this node.
+	if version.Version(statemachine.GetRequiredVersion(command)) > r.set.config.VersionGate.GetVersion() {
+		return apierror.New(apierror.Unavailable, "shard %d: the leader has yet to learn that the upgrade is finalized", r.id)
 	}
 	return nil
-}
-
-func (r *Replica) beginsBranch() bool {
-	return statemachine.BeginsBranch(r.GetState(), r.GetRaftStatus().Term)
 }
 
 func (r *Replica) getLeaderStateLocked() admission.LeaderState {

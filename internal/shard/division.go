@@ -18,5 +18,5 @@ func (r *Replica) TakeFittingOperations(write *statemachine.Write) *statemachine
 	if !policy.ShouldDivide(whole) {
 		return write
 	}
-	return write.TakeNextPart(&statemachine.Result{}, policy.CountFirstPart(write.ListOperationCosts(index.GetValueCost)))
+	return write.TakeFirstOperations(policy.CountFirstPart(write.ListOperationCosts(index.GetValueCost)))
 }

@@ -27,7 +27,8 @@ const (
 	Current Version = 5
 )
 
-var releases = map[Version]string{2: "0.3.0", 3: "0.4.0", 4: "0.5.0", 5: "0.6.0"}
+// Release 0.3.0 reports no version.
+var releases = map[Version]string{0: "0.3.0", 3: "0.4.0", 4: "0.5.0", 5: "0.6.0"}
 
 // GetRelease returns the name of the release that has version v, such as "0.5.0".
 func (v Version) GetRelease() string {

@@ -17,11 +17,9 @@ var errMissingStamp = errors.New("it has seen a part of this node's log that the
 // inspection describes the node at an address.
 type inspection struct {
 	node Node
-	// clusterID is 0 if the node is in no cluster. state is nil then, and for a node of release 0.3.0.
+	// clusterID is 0 if the node is in no cluster. state is nil then.
 	clusterID uint64
 	state     *encodedState
-	// incarnationID is 0 if the node is in no cluster, or runs release 0.3.0 or 0.4.0.
-	incarnationID uint64
 	// address is where the node was reached, and seeds are the addresses of its --join.
 	address string
 	seeds   []string
@@ -36,17 +34,12 @@ func (i inspection) isAtRecordedAddress() bool {
 
 // inspectAddress reaches a node of any cluster, which does not learn this one's address.
 func (m *Manager) inspectAddress(ctx context.Context, address string) (inspection, error) {
-	return m.inspectAddressSince(ctx, address, 0)
-}
-
-// inspectAddressSince also gets the state of a node of release 0.3.0, if it is newer than a stateVersion above 0.
-func (m *Manager) inspectAddressSince(ctx context.Context, address string, stateVersion uint64) (inspection, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	response, err := m.getAnonymousClient(address).Discover(ctx, &peerpb.DiscoverRequest{StateVersion: stateVersion})
+	response, err := m.getAnonymousClient(address).Discover(ctx, &peerpb.DiscoverRequest{})
 	result := inspection{
 		node: newNode(response.GetNode()), clusterID: response.GetClusterId(), address: address, seeds: response.GetPeerAddresses(),
-		silentIDs: convertIDs[transport.NodeID](response.GetSilentNodes()), incarnationID: response.GetIncarnationId(),
+		silentIDs: convertIDs[transport.NodeID](response.GetSilentNodes()),
 	}
 	if len(response.GetState()) > 0 {
 		result.state, err = decodeState(response.State)

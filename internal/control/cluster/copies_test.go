@@ -11,7 +11,6 @@ import (
 
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 // adoptModifiedState makes a modified copy of base the local state of n.
@@ -27,7 +26,7 @@ func TestEmptyNodeWaitsForALostNodeThatTheSurvivorSeeksByHostName(t *testing.T) 
 	t.Parallel()
 	for seed, isRefused := range map[string]bool{"n2.example:1": false, "other.example:1": true} {
 		synctest.Test(t, func(t *testing.T) {
-			c := startClusterOfVersion(t, statemachine.Version4)
+			c := newTestCluster(t, 3).initialize()
 			c.crashAll()
 			c.lookupHost = func(_ context.Context, name string) ([]string, error) {
 				return []string{strings.TrimSuffix(name, ".example")}, nil

@@ -37,6 +37,9 @@ type fakeData struct {
 	shards map[uint64]*fakeShard
 	// frozenReport, if set, is the result of GetReport.
 	frozenReport atomic.Pointer[peerpb.NodeReport]
+
+	buildVersion          uint32
+	postponesFinalization bool
 }
 
 // fakeContent is a shard's durable state, and its snapshot.
@@ -175,7 +178,7 @@ func (d *fakeData) GetReport(context.Context, *peerpb.GetReportRequest) (*peerpb
 	if report := d.frozenReport.Load(); report != nil {
 		return report, nil
 	}
-	report := &peerpb.NodeReport{RecordCapacity: fakeRecordCapacity}
+	report := &peerpb.NodeReport{BuildVersion: d.buildVersion, PostponesFinalization: d.postponesFinalization, RecordCapacity: fakeRecordCapacity}
 	for _, content := range d.listContents() {
 		if group := d.host.GetGroup(membership.GroupID(content.ID)); group != nil {
 			report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{

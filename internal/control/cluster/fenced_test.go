@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -44,7 +45,7 @@ func TestEmptyNodeDoesNotRelyOnAFencedReplica(t *testing.T) {
 	state, reports := newReportedShard()
 	delete(reports, 3)
 	reports[2].FencedGroups = []uint64{1}
-	err := state.admitNode(Node{ID: 13, Name: state.Nodes[2].Name}, 3, state.listUnavailablePeers(3, reports))
+	err := state.admitNode(newJoiningNode(13, state.Nodes[2].Name), 3, state.listUnavailablePeers(3, reports))
 	require.ErrorContains(t, err, "1 live replicas of 3")
 }
 
@@ -52,9 +53,13 @@ func TestEmptyNodeDoesNotRelyOnAnUnconfirmedCopy(t *testing.T) {
 	state, reports := newReportedShard()
 	delete(reports, 3)
 	admitEmptyNode := func() error {
-		return state.Clone().admitNode(Node{ID: 13, Name: state.Nodes[2].Name}, 3, state.listUnavailablePeers(3, reports))
+		return state.Clone().admitNode(newJoiningNode(13, state.Nodes[2].Name), 3, state.listUnavailablePeers(3, reports))
 	}
 	require.NoError(t, admitEmptyNode())
 	reports[2].AwaitedVoters = []uint64{3}
 	require.ErrorContains(t, admitEmptyNode(), "1 live replicas of 3")
+}
+
+func newJoiningNode(id transport.NodeID, name string) Node {
+	return Node{ID: id, Name: name, BuildVersion: version.Current}
 }

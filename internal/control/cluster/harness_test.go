@@ -22,6 +22,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/safefile/crashtest"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -56,6 +57,11 @@ type testNode struct {
 	self    Node
 	join    []string
 	fs      *vfs.MemFS
+
+	postponesFinalization bool
+	// requiresCurrentRelease is set by the first step of a finalization, unless that fails with preparationError.
+	requiresCurrentRelease atomic.Bool
+	preparationError       atomic.Pointer[error]
 
 	// The remaining fields belong to one run of the node.
 	*Manager
@@ -96,7 +102,7 @@ func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 // addNode returns a stopped node whose only seed is the first node.
 func (c *testCluster) addNode() *testNode {
 	name := fmt.Sprintf("n%d", len(c.nodes)+1)
-	self := Node{Name: name, PeerAddress: name + ":1", MemoryLimit: 512 << 20, EntryVersion: safeSplitEntryVersion}
+	self := Node{Name: name, PeerAddress: name + ":1", MemoryLimit: 512 << 20, BuildVersion: version.Current}
 	node := &testNode{cluster: c, self: self, join: []string{"n1:1"}}
 	node.wipe()
 	c.nodes = append(c.nodes, node)
@@ -214,6 +220,7 @@ func (n *testNode) start() *testNode {
 		},
 	})
 	data, failures := &fakeData{fs: n.fs, shards: map[uint64]*fakeShard{}}, make(chan error, 2)
+	data.buildVersion, data.postponesFinalization = uint32(n.self.BuildVersion), n.postponesFinalization
 	peers.RegisterService(&peerpb.Data_ServiceDesc, data)
 	var deliveredVersion atomic.Uint64
 	var fileSystem vfs.FS = n.fs
@@ -229,6 +236,13 @@ func (n *testNode) start() *testNode {
 		BootstrapShard: data.createShard, OnFailure: func(err error) { failures <- err },
 		ReplaceAfter: n.cluster.replaceAfter, PollInterval: n.cluster.pollInterval, LookupHost: n.cluster.lookupHost,
 		WasMemberOf: n.wasMemberOf,
+		RequireCurrentRelease: func() error {
+			if err := n.preparationError.Load(); err != nil {
+				return *err
+			}
+			n.requiresCurrentRelease.Store(true)
+			return nil
+		},
 	})
 	require.NoError(t, err)
 	data.host, err = host.Open(host.Config{

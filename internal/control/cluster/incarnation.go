@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 // Incarnation identifies a cluster since its nodes formed a majority at new addresses, without any
@@ -38,7 +37,7 @@ func (s *State) descendsFrom(ancestor *State) bool {
 func (m *Manager) GetPublicID() string {
 	state := m.GetState()
 	// A metadata leader begins the incarnation before its first poll.
-	if state == nil || m.lastLeaderContact.Load() == nil && m.needsIncarnation(state) {
+	if state == nil || m.lastLeaderContact.Load() == nil && m.isDetached() {
 		return ""
 	}
 	if state.Version < m.minPublicVersion.Load() {
@@ -47,18 +46,14 @@ func (m *Manager) GetPublicID() string {
 	return fmt.Sprintf("%016x-%016x", state.ClusterID, state.getIncarnationID())
 }
 
-func (m *Manager) needsIncarnation(state *State) bool {
-	return m.isDetached() && state.IsUpgraded(statemachine.Version4)
-}
-
 // ensureIncarnation makes a detached metadata leader begin an incarnation, and reports whether none is due any more.
 // The new one has no recorded addresses, so it never dials the originals. Each member then records its own.
 func (m *Manager) ensureIncarnation() bool {
-	if !m.needsIncarnation(m.GetState()) {
+	if !m.isDetached() {
 		return true
 	}
 	m.updateInBackground("begin a new incarnation of the cluster", func(state *State) error {
-		if m.reviewFormerAddresses(); m.needsIncarnation(state) {
+		if m.reviewFormerAddresses(); m.isDetached() {
 			state.Incarnations = append(state.Incarnations, Incarnation{ID: rand.Uint64() | 1, FirstVersion: state.Version + 1})
 			for i := range state.Nodes {
 				state.Nodes[i].clearAddresses()
@@ -73,7 +68,7 @@ func (m *Manager) ensureIncarnation() bool {
 			m.loops.Go(func() { m.publishState(m.getAnonymousClient(address), current) })
 		}
 	}
-	return !m.needsIncarnation(current.State)
+	return !m.isDetached()
 }
 
 func (n *Node) clearAddresses() { n.PeerAddress, n.GRPCAddress, n.HTTPAddress = "", "", "" }

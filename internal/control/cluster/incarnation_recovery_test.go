@@ -8,13 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/replication/transport"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 func TestMemberFollowsANodeThatHasMovedAgain(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterOfVersion(t, statemachine.Version4)
+		c := newTestCluster(t, 3).initialize()
 		c.crashAll()
 		for _, node := range c.nodes[:2] {
 			node.self.PeerAddress, node.join = node.self.Name+":2", []string{"n1:2"}
@@ -38,7 +37,7 @@ func TestMemberFollowsANodeThatHasMovedAgain(t *testing.T) {
 func TestOriginalIgnoresARecoveredCopyInItsJoin(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterOfVersion(t, statemachine.Version4)
+		c := newTestCluster(t, 3).initialize()
 		staging, original := c.startCopy(2), c.nodes[2]
 		// With n2 down, the read makes n3 a witness of the log of n1.
 		c.nodes[1].crash()
@@ -59,7 +58,7 @@ func TestOriginalIgnoresARecoveredCopyInItsJoin(t *testing.T) {
 func TestRecoveredCopyInvitesNoOriginalAtALearnedAddress(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterOfVersion(t, statemachine.Version4)
+		c := newTestCluster(t, 3).initialize()
 		copied, original := c.startCopy(2).nodes[0], c.nodes[2]
 		recovered := copied.GetState().Clone()
 		recovered.Nodes = []Node{*recovered.FindNode(copied.self.ID)}
@@ -101,7 +100,7 @@ func TestEmptyNodeWaitsForALostNodeOnlyIfTheRecoveredClusterSeeksIt(t *testing.T
 func TestNodeThatEntersAnIncarnationNeverListsItsFormerAddresses(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterOfVersion(t, statemachine.Version4)
+		c := newTestCluster(t, 3).initialize()
 		c.crashAll()
 		node, isEntering, checkCount := c.nodes[0], false, 0
 		node.beforeFileOperation = func() {
@@ -142,7 +141,7 @@ func TestFetchingAStampDoesNotCountAsAnAcceptedStream(t *testing.T) {
 func TestOriginalIgnoresAPeerThatIsSettingItsDataAside(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterOfVersion(t, statemachine.Version4)
+		c := newTestCluster(t, 3).initialize()
 		c.crashAll()
 		retired, original := c.nodes[1].start(), c.nodes[2]
 		recovered := retired.newIncarnationState().Clone()

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 
@@ -12,16 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
-
-func startClusterOfVersion(t *testing.T, entryVersion uint32) *testCluster {
-	c := newTestCluster(t, 3)
-	for _, node := range c.nodes {
-		node.self.EntryVersion = entryVersion
-	}
-	return c.initialize()
-}
 
 func (c *testCluster) crashAll() {
 	for _, node := range c.nodes {
@@ -59,25 +49,19 @@ func (c *testCluster) startCopy(nodeCount int) *testCluster {
 	return staging
 }
 
-// runWithAndWithoutIncarnations also covers a cluster that is not upgraded yet, whose copy keeps its incarnation.
-func runWithAndWithoutIncarnations(t *testing.T, test func(t *testing.T, original, staging *testCluster)) {
-	for _, entryVersion := range []uint32{statemachine.Version4 - 1, statemachine.Version4} {
-		t.Run(fmt.Sprint("entry version ", entryVersion), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				original := startClusterOfVersion(t, entryVersion)
-				test(t, original, original.startCopy(2))
-			})
-		})
-	}
+// runWithCopy also covers a cluster that is not upgraded yet, whose copy keeps its incarnation.
+func runWithCopy(t *testing.T, test func(t *testing.T, original, staging *testCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		original := newTestCluster(t, 3).initialize()
+		test(t, original, original.startCopy(2))
+	})
 }
 
 func TestNodeThatJoinsACopyNeverDialsTheOriginals(t *testing.T) {
 	t.Parallel()
-	runWithAndWithoutIncarnations(t, func(t *testing.T, original, staging *testCluster) {
+	runWithCopy(t, func(t *testing.T, original, staging *testCluster) {
 		added := staging.addNode()
 		added.self.Name, added.self.PeerAddress, added.join = "added", "added:2", []string{"n1:2"}
-		added.self.EntryVersion = statemachine.Version4
 		staging.start().waitUntilRecorded()
 		require.Empty(t, added.config.Transport.GetAddress(original.nodes[2].self.ID))
 	})
@@ -85,7 +69,7 @@ func TestNodeThatJoinsACopyNeverDialsTheOriginals(t *testing.T) {
 
 func TestRecoveredCopyNeverDialsTheOriginals(t *testing.T) {
 	t.Parallel()
-	runWithAndWithoutIncarnations(t, func(t *testing.T, original, staging *testCluster) {
+	runWithCopy(t, func(t *testing.T, original, staging *testCluster) {
 		survivor, lost := staging.nodes[0], original.nodes[2].self
 		state := survivor.recordLoss(lost)
 		require.Empty(t, survivor.config.Transport.GetAddress(state.FindNodeByName(lost.Name).ID))
@@ -96,7 +80,7 @@ func TestRecoveredCopyNeverDialsTheOriginals(t *testing.T) {
 func TestClusterAndItsCopyRefuseEachOtherWhileTheCounterpartsAreDown(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterOfVersion(t, statemachine.Version4)
+		c := newTestCluster(t, 3).initialize()
 		staging := c.startCopy(3)
 		c.nodes[2].crash()
 		staging.nodes[0].crash()
@@ -111,7 +95,7 @@ func TestClusterAndItsCopyRefuseEachOtherWhileTheCounterpartsAreDown(t *testing.
 		require.NotEqual(t, original.GetPublicID(), copied.GetPublicID())
 
 		added := c.addNode()
-		added.self.EntryVersion, added.join = statemachine.Version4, []string{"n1:1", "n3:2"}
+		added.join = []string{"n1:1", "n3:2"}
 		require.ErrorContains(t, added.start().waitForFailure(), "--join names both a cluster and a copy of it")
 	})
 }
@@ -129,7 +113,7 @@ func (n *testNode) recordLoss(lost Node) *State {
 func TestOriginalThatWasNotCopiedStaysOutOfTheCopy(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterOfVersion(t, statemachine.Version4)
+		c := newTestCluster(t, 3).initialize()
 		staging := c.startCopy(2)
 		// With n2 down, the read makes n3 a witness of the log of n1.
 		c.nodes[1].crash()
@@ -150,7 +134,7 @@ func TestOriginalThatWasNotCopiedStaysOutOfTheCopy(t *testing.T) {
 func TestLostNodeLearnsOfARecoveryAfterAMove(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterOfVersion(t, statemachine.Version4)
+		c := newTestCluster(t, 3).initialize()
 		c.crashAll()
 		for _, node := range c.nodes[:2] {
 			node.self.PeerAddress, node.join = node.self.Name+":2", []string{"n1:2"}
@@ -177,7 +161,7 @@ func TestMemberFollowsAMoveThatItMissed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				c := startClusterOfVersion(t, statemachine.Version4)
+				c := newTestCluster(t, 3).initialize()
 				firstID := c.nodes[0].GetPublicID()
 				c.crashAll()
 				for _, node := range c.nodes[:2] {
@@ -196,7 +180,7 @@ func TestMemberFollowsAMoveThatItMissed(t *testing.T) {
 func TestMovesOfSingleNodesKeepTheIncarnation(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterOfVersion(t, statemachine.Version4)
+		c := newTestCluster(t, 3).initialize()
 		firstID := c.nodes[0].GetPublicID()
 		for i, node := range c.nodes {
 			node.crash()
@@ -210,7 +194,7 @@ func TestMovesOfSingleNodesKeepTheIncarnation(t *testing.T) {
 func TestOlderCopyNeverDialsAnOriginalThatJoinedLater(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterOfVersion(t, statemachine.Version4)
+		c := newTestCluster(t, 3).initialize()
 		c.crashAll()
 		older := c.nodes[0]
 		older.self.PeerAddress, older.join = "n1:2", nil
@@ -249,7 +233,7 @@ func TestEnteringAnIncarnationIsAtomic(t *testing.T) {
 	t.Parallel()
 	for _, address := range []string{"n1:1", "n1:2"} {
 		synctest.Test(t, func(t *testing.T) {
-			c := startClusterOfVersion(t, statemachine.Version4)
+			c := newTestCluster(t, 3).initialize()
 			c.crashAll()
 			node := c.nodes[0]
 			var crashedDisks []*vfs.MemFS
@@ -279,7 +263,7 @@ func TestEnteringAnIncarnationIsAtomic(t *testing.T) {
 // This test is not parallel, because the failpoint hook is global.
 func TestRestartBeforeAnIncarnationRecordsTheAddressIsNoMove(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterOfVersion(t, statemachine.Version4)
+		c := newTestCluster(t, 3).initialize()
 		c.crashAll()
 		node := c.nodes[0]
 		node.self.PeerAddress, node.join = "n1:2", nil

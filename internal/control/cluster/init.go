@@ -163,7 +163,7 @@ func newInitialState(clusterID uint64, nodes []Node, options *initOptions) *Stat
 		Version: 1, ClusterID: clusterID, Schema: options.schema, LagBound: options.lagBound, ReplicaCount: options.replicaCount,
 		Nodes: nodes, InitialNodeCount: len(nodes), NextShardID: 1, NextPurgeID: 1,
 	}
-	if len(state.ListOutdatedNodes(uint32(version.Current))) == 0 {
+	if len(state.ListNodesBelow(version.Current)) == 0 {
 		state.ClusterVersion = version.Current
 	}
 	for _, keyRange := range record.FullRange.Divide(cmp.Or(options.shardCount, len(nodes))) {

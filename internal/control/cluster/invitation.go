@@ -49,9 +49,6 @@ func (m *Manager) acceptsInvitation(inviter string) bool {
 	// An address that does not answer may be another node's.
 	inspections, _ := callInParallel(m.lifetime, callTimeout, append([]string{inviter}, seeds...), m.inspectAddress)
 	member := inspections[inviter]
-	if member.clusterID != 0 && member.state == nil {
-		member, _ = m.inspectAddressSince(m.lifetime, inviter, 1) // The next invitation asks again.
-	}
 	state := member.state
 	// A copy of the cluster has the same node IDs, but not this node's address.
 	// A survivor that has moved has no address for a lost node, and invites those of its --join.

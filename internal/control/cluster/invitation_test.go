@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 func TestNewNodeAtAMembersAddressFollowsItsOwnJoin(t *testing.T) {
@@ -59,7 +58,7 @@ func TestReplacementsThatJoinOnlyEachOtherAreInvited(t *testing.T) {
 func TestEmptiedNodeAcceptsNoInvitationFromACopy(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterOfVersion(t, statemachine.Version4)
+		c := newTestCluster(t, 3).initialize()
 		c.startCopy(2)
 		emptied := c.nodes[2]
 		emptied.crash()

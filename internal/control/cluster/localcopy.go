@@ -258,6 +258,7 @@ func (m *Manager) bootstrapReplicasLocked(state *encodedState) error {
 // because the transport may have learned newer ones from the nodes themselves.
 func (m *Manager) updateTransport(previous, state *State) {
 	m.config.Transport.SetClusterID(state.getIncarnationID())
+	m.config.Transport.AllowPreviousRelease(state.AllowsPreviousRelease())
 	previousAddresses := map[transport.NodeID]string{}
 	if previous != nil {
 		for _, node := range previous.Nodes {

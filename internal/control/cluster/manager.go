@@ -81,6 +81,8 @@ type Config struct {
 	// OnFailure is called at most once, and must not wait for Close. The error
 	// matches ErrRetired, ErrDecommissioned or ErrJoinRefused. Any other error is an I/O error or a callback's.
 	OnFailure func(error)
+	// RequireCurrentRelease durably makes the previous release refuse this node's data directory.
+	RequireCurrentRelease func() error
 	// ReplaceAfter is how long a node stays down before its replicas are
 	// re-created. 0 means 15 minutes.
 	ReplaceAfter time.Duration
@@ -175,7 +177,7 @@ func (m *Manager) Start(host *host.Host) error {
 	m.isStarted.Store(true)
 	for _, loop := range []func(){
 		m.runRegisterLoop, m.runTargetLoop, m.runDiscoveryLoop, m.runDescriptorLoop, m.runPublishLoop, m.runControlLoop,
-		m.runReservationLoop, m.runOutdatedLostNodeLoop,
+		m.runReservationLoop, m.runFinalizationLoop,
 	} {
 		m.loops.Go(loop)
 	}

@@ -178,21 +178,21 @@ func TestLiveNodeKeepsItsName(t *testing.T) {
 
 func TestReplacementKeepsEveryMajority(t *testing.T) {
 	state := newTestState(t, 3)
-	require.NoError(t, state.admitNode(Node{ID: 11, Name: "n1"}, 1, nil))
-	requireCode(t, state.Clone().admitNode(Node{ID: 12, Name: "n2"}, 2, nil), apierror.Unavailable, "start n2 on its previous data directory")
-	requireCode(t, state.Clone().admitNode(Node{ID: 21, Name: "n1"}, 1, nil), apierror.Unavailable, "has just joined")
+	require.NoError(t, state.admitNode(newJoiningNode(11, "n1"), 1, nil))
+	requireCode(t, state.Clone().admitNode(newJoiningNode(12, "n2"), 2, nil), apierror.Unavailable, "start n2 on its previous data directory")
+	requireCode(t, state.Clone().admitNode(newJoiningNode(21, "n1"), 1, nil), apierror.Unavailable, "has just joined")
 	for _, shard := range state.listGroups() {
 		require.ElementsMatch(t, []transport.NodeID{11, 2, 3}, shard.Target)
 		shard.Members = shard.Target
 	}
-	require.NoError(t, state.admitNode(Node{ID: 12, Name: "n2"}, 2, nil))
+	require.NoError(t, state.admitNode(newJoiningNode(12, "n2"), 2, nil))
 }
 
 // An empty directory may be a wrong mount, and the node that is down may never return.
 func TestReplacementWaitsForALiveMajority(t *testing.T) {
 	state := newTestState(t, 3)
-	requireCode(t, state.Clone().admitNode(Node{ID: 11, Name: "n1"}, 1, []transport.NodeID{1, 2}), apierror.Unavailable, "1 live replicas of 3")
-	require.NoError(t, state.admitNode(Node{ID: 11, Name: "n1"}, 1, []transport.NodeID{1}))
+	requireCode(t, state.Clone().admitNode(newJoiningNode(11, "n1"), 1, []transport.NodeID{1, 2}), apierror.Unavailable, "1 live replicas of 3")
+	require.NoError(t, state.admitNode(newJoiningNode(11, "n1"), 1, []transport.NodeID{1}))
 }
 
 func (c *testCluster) waitForCopysets(copysetCount int) {
@@ -228,28 +228,6 @@ func TestClusterGrowsBySplitsAndMoves(t *testing.T) {
 		}
 		c.waitForCopysets(2)
 		require.Len(t, c.nodes[0].GetState().Metadata.Members, 5)
-	})
-}
-
-func TestGrownClusterSplitsOnceNoNodeMayDiscardASplit(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, 3)
-		outdated := c.nodes[2]
-		outdated.self.EntryVersion = 0
-		c.initialize()
-		for range 3 {
-			c.addNode().start()
-		}
-		time.Sleep(10 * time.Second)
-		state := c.waitUntilSettled()
-		require.Len(t, state.Nodes, 6)
-		require.Len(t, state.Shards, 3)
-
-		outdated.crash()
-		outdated.self.EntryVersion = safeSplitEntryVersion
-		outdated.start()
-		c.waitUntil(func(t *assert.CollectT) { assert.Len(t, c.nodes[0].GetState().Shards, 6) })
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -26,7 +27,7 @@ func newDescriptor(node Node) *peerpb.NodeDescriptor {
 	return &peerpb.NodeDescriptor{
 		Id: uint64(node.ID), Name: node.Name, Zone: node.Zone, MemoryLimit: node.MemoryLimit,
 		PeerAddress: node.PeerAddress, GrpcAddress: node.GRPCAddress, HttpAddress: node.HTTPAddress,
-		EntryVersion: node.EntryVersion,
+		BuildVersion: uint32(node.BuildVersion),
 	}
 }
 
@@ -34,7 +35,7 @@ func newNode(descriptor *peerpb.NodeDescriptor) Node {
 	return Node{
 		ID: transport.NodeID(descriptor.GetId()), Name: descriptor.GetName(), Zone: descriptor.GetZone(), MemoryLimit: descriptor.GetMemoryLimit(),
 		PeerAddress: descriptor.GetPeerAddress(), GRPCAddress: descriptor.GetGrpcAddress(), HTTPAddress: descriptor.GetHttpAddress(),
-		EntryVersion: descriptor.GetEntryVersion(),
+		BuildVersion: version.Version(descriptor.GetBuildVersion()),
 	}
 }
 
@@ -55,7 +56,7 @@ func validateNode(node Node) error {
 	case max(len(node.PeerAddress), len(node.GRPCAddress), len(node.HTTPAddress)) > maxAddressBytes:
 		return apierror.New(apierror.InvalidArgument, "an address of node %s exceeds the limit of %d bytes", node.Name, maxAddressBytes)
 	}
-	return nil
+	return checkBuildVersion(node, version.Previous)
 }
 
 // joinCluster asks the member at address to admit this node.
@@ -158,7 +159,7 @@ func (s *State) admitNode(node Node, deadID transport.NodeID, downIDs []transpor
 	if s.FindNode(node.ID) != nil || s.HasDeparted(node.ID) {
 		return nil
 	}
-	if err := s.checkNotOutdated(node); err != nil {
+	if err := checkBuildVersion(node, s.GetClusterVersion()); err != nil {
 		return err
 	}
 	namesake := s.FindNodeByName(node.Name)
@@ -211,7 +212,7 @@ func (s *State) countLiveNodes(ids, downIDs []transport.NodeID) (liveCount int) 
 }
 
 // runDescriptorLoop records this node's addresses, name, zone, memory limit and
-// entry version if they changed in a restart.
+// build version if they changed in a restart.
 func (m *Manager) runDescriptorLoop() {
 	self := m.config.Self
 	isOutdated := func(state *State) bool {

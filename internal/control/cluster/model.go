@@ -30,8 +30,6 @@ func newModel(state *State, reports map[transport.NodeID]*peerpb.NodeReport, get
 			Weight: uint64(memory.ComputeRecordBytes(node.MemoryLimit)), Capacity: getCapacity(state, reports, node, sample),
 			Full: report.GetDiskFull() || report.GetKeywordsFull(), Decommissioning: node.Decommissioning, Copyset: node.Copyset,
 			SpareDiskBytes: report.GetSpareDiskBytes(), HasDiskReport: report != nil && report.SpareDiskBytes != nil,
-			MayDiscardSplit:     node.GetEntryVersion() < safeSplitEntryVersion,
-			IgnoresSlowLearners: node.GetEntryVersion() < slowLearnerEntryVersion, IsSlow: report.GetSlowCause() != "",
 		}
 		if report == nil && getDowntime != nil {
 			modelNode.Downtime = max(1, getDowntime(node.ID))

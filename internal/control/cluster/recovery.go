@@ -129,9 +129,6 @@ func (r *recovery) inspectSurvivors(ctx context.Context) (*recoveryPlan, error) 
 	if err != nil && !slices.Equal(r.state.RetiredNodes, r.manager.GetState().RetiredNodes) {
 		return nil, apierror.New(apierror.Unavailable, "nodes were retired during the request, so repeat it")
 	}
-	if err == nil && plan.isMetadataLost {
-		err = r.checkFieldSupport()
-	}
 	return plan, err
 }
 
@@ -144,10 +141,7 @@ func (r *recovery) recoverGroups(ctx context.Context, response *lagboundv1.Recov
 	if _, err := callInParallel(ctx, inspectionTimeout, r.survivors, ban); err != nil {
 		return err
 	}
-	header := statemachine.Header{Version: statemachine.RecoveryVersion}
-	if r.state.IsUpgraded(statemachine.Version4) {
-		header.Version = statemachine.Version4
-	}
+	header := statemachine.Header{Version: uint8(r.state.GetClusterVersion())}
 	command := statemachine.EncodeEntry(header, []statemachine.Command{&statemachine.Recovery{}})
 	splitDeadline := time.Now().Add(forceTimeout)
 	// A recovered log may hold a split, whose new shard needs another round.

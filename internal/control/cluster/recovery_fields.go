@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -17,17 +15,6 @@ import (
 
 // fieldScanTimeout bounds a read of all of a node's records, if the request has no earlier deadline.
 const fieldScanTimeout = 6 * time.Hour
-
-// checkFieldSupport returns an error if a survivor cannot take part in collectFieldTypes.
-func (r *recovery) checkFieldSupport() error {
-	outdated := slices.DeleteFunc(slices.Clone(r.survivors), func(id transport.NodeID) bool { return r.inspections[id].ListsFields })
-	if len(outdated) == 0 {
-		return nil
-	}
-	return apierror.New(apierror.InvalidArgument,
-		"a recovery of the metadata needs a release after 0.4.0 on every surviving node; upgrade %s",
-		strings.Join(r.state.listNames(outdated), ", "))
-}
 
 // collectFieldTypes returns the record.FieldType of each record.FieldID in the survivors' logs and records.
 // The logs were inspected first, so an entry that is applied meanwhile is not missed.

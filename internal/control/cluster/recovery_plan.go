@@ -9,7 +9,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 // survivingReplica is a replica on a node that is not lost.
@@ -68,7 +67,7 @@ func newRecoveryPlan(
 			plan.shardIDs = append(plan.shardIDs, id)
 		}
 	}
-	plan.missedSplits = plan.findMissedSplits(responses)
+	plan.missedSplits = plan.findMissedSplits()
 	return plan, cmp.Or(plan.checkCoverage(), plan.checkLogSources())
 }
 
@@ -221,8 +220,7 @@ func (s *State) recordRecovery(lost []transport.NodeID, replicas map[uint64][]su
 	for _, id := range lost {
 		if node := s.FindNode(id); node != nil {
 			vacant := *node
-			// Its successor must know LostNodes, and the entry that the recovery has written.
-			vacant.ID, vacant.EntryVersion = computeVacantID(id), statemachine.EntryVersion
+			vacant.ID = computeVacantID(id)
 			s.replaceNode(node, vacant)
 		}
 	}

@@ -73,7 +73,6 @@ func TestRecoveryRepeatsMissedSplitsFromTheWidestRange(t *testing.T) {
 	plan, err := planRecovery(t, shards, []*peerpb.SurvivingReplica{metadata, unsplit})
 	require.NoError(t, err)
 	require.Equal(t, []missedSplit{{1, 2, record.FullRange}}, plan.missedSplits)
-	require.Empty(t, plan.findMissedSplits(map[transport.NodeID]*peerpb.InspectSurvivorResponse{1: {}}), "on release 0.4.0")
 
 	plan, err = planRecovery(t, shards,
 		[]*peerpb.SurvivingReplica{metadata, newSurvivingReplica(1, lower), newSurvivingReplica(2, upper)})

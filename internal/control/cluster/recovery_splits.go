@@ -21,9 +21,7 @@ type missedSplit struct {
 
 // findMissedSplits omits a parent whose range overlaps that of another surviving replica, because
 // two shards would accept writes for the same keys between the parent's recovery and its split.
-// It also omits one on a node of release 0.4.0, which destroys a new child that the metadata places elsewhere.
-func (p *recoveryPlan) findMissedSplits(responses map[transport.NodeID]*peerpb.InspectSurvivorResponse) (splits []missedSplit) {
-	isOutdated := func(replica survivingReplica) bool { return !responses[replica.node].ListsFields }
+func (p *recoveryPlan) findMissedSplits() (splits []missedSplit) {
 	for _, parent := range p.state.Shards {
 		// A parent has a majority if an interrupted recovery has continued it, possibly with fewer lost nodes.
 		replicas := p.replicas[parent.ID]
@@ -31,7 +29,7 @@ func (p *recoveryPlan) findMissedSplits(responses map[transport.NodeID]*peerpb.I
 			continue
 		}
 		keyRange := p.logSources[parent.ID].Shard.GetRange().ToRange()
-		if keyRange.Last <= parent.Range.Last || p.hasOtherReplicaIn(keyRange, parent.ID) || slices.ContainsFunc(replicas, isOutdated) {
+		if keyRange.Last <= parent.Range.Last || p.hasOtherReplicaIn(keyRange, parent.ID) {
 			continue
 		}
 		childFirst := keyRange.Divide(2)[1].First

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 const (
@@ -88,7 +87,7 @@ func (s *State) mutateOnce(ctx context.Context, mutate func(*State) error) error
 	}
 	isRecorded := func(id uint64) bool { return slices.Contains(history, id) }
 	switch {
-	case !hasID || !s.IsUpgraded(statemachine.Version4):
+	case !hasID:
 		return mutate(s)
 	case isRecorded(attempt.id):
 		return nil

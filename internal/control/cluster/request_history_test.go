@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 func TestRequestTakesEffectOnceAlsoBeyondTheHistory(t *testing.T) {
@@ -19,12 +17,6 @@ func TestRequestTakesEffectOnceAlsoBeyondTheHistory(t *testing.T) {
 			return nil
 		})
 	}
-	require.NoError(t, apply(WithRequestID(t.Context(), 1, state)))
-	require.Empty(t, state.RequestIDs, "an earlier release cannot read them")
-	for i := range state.Nodes {
-		state.Nodes[i].EntryVersion = statemachine.Version4
-	}
-
 	abandoned := WithRequestID(t.Context(), 2, state)
 	require.NoError(t, apply(WithRequestID(t.Context(), 2, state)))
 	for id := range uint64(requestHistoryLength) {
@@ -32,15 +24,12 @@ func TestRequestTakesEffectOnceAlsoBeyondTheHistory(t *testing.T) {
 		require.NoError(t, apply(WithRequestID(t.Context(), 3+id, state)))
 	}
 	require.ErrorContains(t, apply(abandoned), "may be outdated")
-	require.Equal(t, 2+requestHistoryLength, mutationCount)
+	require.Equal(t, 1+requestHistoryLength, mutationCount)
 	require.Len(t, state.RequestIDs, requestHistoryLength)
 }
 
 func TestOvertakenRequestIsRefusedOnlyIfItChangesTheSameSubject(t *testing.T) {
 	state, manager := newTestState(t, 3), &Manager{}
-	for i := range state.Nodes {
-		state.Nodes[i].EntryVersion = statemachine.Version4
-	}
 	newRequest := func(subject string, hash uint64) context.Context {
 		return WithRequestID(t.Context(), NewRequestID(subject, hash), state)
 	}
@@ -62,9 +51,6 @@ func TestOvertakenRequestIsRefusedOnlyIfItChangesTheSameSubject(t *testing.T) {
 
 func TestPurgesEvictNoOtherRequest(t *testing.T) {
 	state := newTestState(t, 3)
-	for i := range state.Nodes {
-		state.Nodes[i].EntryVersion = statemachine.Version4
-	}
 	newRequest := func(subject string, hash uint64) context.Context {
 		return WithRequestID(t.Context(), NewRequestID(subject, hash), state)
 	}

@@ -47,3 +47,9 @@ func (s *service) Poll(ctx context.Context, request *peerpb.PollRequest) (*peerp
 func (s *service) Exchange(ctx context.Context, request *peerpb.ExchangeRequest) (*peerpb.ExchangeResponse, error) {
 	return serveIfRunning(ctx, s.manager, request, s.manager.serveExchange)
 }
+
+func (s *service) PrepareFinalization(
+	ctx context.Context, request *peerpb.PrepareFinalizationRequest,
+) (*peerpb.PrepareFinalizationResponse, error) {
+	return serveIfRunning(ctx, s.manager, request, s.manager.servePrepareFinalization)
+}

@@ -86,9 +86,8 @@ type Node struct {
 	HTTPAddress     string           `json:"http_address"`
 	MemoryLimit     int64            `json:"memory_limit"`
 	Decommissioning bool             `json:"decommissioning,omitempty"`
-	// EntryVersion is the newest version of shard log entries that the node applies.
-	// An update by a release before 0.4.0 drops it, and the node then records it again.
-	EntryVersion uint32 `json:"entry_version,omitempty"`
+	// BuildVersion is the version.Current of the binary that the node last ran.
+	BuildVersion version.Version `json:"entry_version,omitempty"`
 	// Copyset labels the nodes that hold the same shards. 0 means none.
 	Copyset int `json:"copyset,omitempty"`
 }
@@ -248,7 +247,7 @@ func (s *State) validate() error {
 		}
 		first = shard.Range.Last + 1
 	}
-	return s.CheckSchemaSupport()
+	return nil
 }
 
 // encodedState is a State with the bytes that nodes store and exchange.

@@ -21,7 +21,7 @@ func (m *Manager) CheckUnlistedPeer(ctx context.Context, id transport.NodeID) er
 	if address == "" {
 		return fmt.Errorf("unlisted node %s has no known address", id)
 	}
-	peer, err := m.inspectAddressSince(ctx, address, 1)
+	peer, err := m.inspectAddress(ctx, address)
 	switch {
 	case err != nil:
 		return fmt.Errorf("inspect unlisted node %s at %s: %w", id, address, err)

@@ -242,12 +242,6 @@ func (m *Manager) proposeState(ctx context.Context, group *host.Group, request *
 	if proposal.Version != request.StateVersion+1 {
 		return fmt.Errorf("the proposed state has version %d, expected %d", proposal.Version, request.StateVersion+1)
 	}
-	// A departed node of an earlier release may still run, and its updates drop the fields that it does not know.
-	if current := m.GetState(); current != nil && current.Version <= request.StateVersion {
-		if err := current.checkNotOutdated(proposal.Nodes...); err != nil {
-			return err
-		}
-	}
 	done := make(chan error, 1)
 	group.Propose(request.State, func(_ any, err error) { done <- err })
 	select {

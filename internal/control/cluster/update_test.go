@@ -10,13 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 func TestUpdatesWaitForASilentNodeConcurrently(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterOfVersion(t, statemachine.Version4)
+		c := newTestCluster(t, 3).initialize()
 		silent := c.nodes[2]
 		silent.crash()
 		c.listeners.Store(silent.self.PeerAddress, startSilentListener(t))

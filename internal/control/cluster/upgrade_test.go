@@ -1,51 +1,122 @@
 package cluster
 
 import (
+	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
+	"github.com/lagbound/lagbound/internal/base/version"
 )
 
-func TestOneOutdatedNodeLimitsTheEntryVersion(t *testing.T) {
-	state := State{Nodes: []Node{{EntryVersion: 3}, {}, {EntryVersion: 4}}}
-	require.EqualValues(t, 2, state.GetEntryVersionLimit())
-	state.Nodes[1].EntryVersion = 3
-	require.EqualValues(t, 3, state.GetEntryVersionLimit())
-}
-
-func TestVersion4NeedsEveryNodeAndKeepsTheFeaturesOfVersion3(t *testing.T) {
-	state := State{Nodes: []Node{{Name: "new", EntryVersion: 4}, {Name: "old", EntryVersion: 3}}}
-	require.False(t, state.IsUpgraded(statemachine.Version4))
-	require.ErrorContains(t, state.CheckUpgraded("tests", statemachine.Version4),
-		"a release after 0.4.0: the cluster has recorded no upgrade of old")
-	require.NoError(t, state.CheckFilterSupport(record.Filter{{Field: record.KeyField}}))
-	require.NoError(t, state.checkNotOutdated(Node{EntryVersion: 3}))
-
-	state.Nodes[1].EntryVersion = 4
-	require.True(t, state.IsUpgraded(statemachine.Version4))
-	require.NoError(t, state.CheckUpgraded("tests", statemachine.Version4))
-	require.ErrorContains(t, state.checkNotOutdated(Node{EntryVersion: 3}), "runs an earlier release")
-}
-
-func TestListsAndNewFiltersNeedEveryNodeUpgraded(t *testing.T) {
-	state, filter := newTestState(t, 3), record.Filter{{Field: record.KeyField}}
-	for i := range state.Nodes {
-		state.Nodes[i].EntryVersion = uint32(3 * min(i, 1))
+func startClusterOfVersion(t *testing.T, buildVersion version.Version) *testCluster {
+	c := newTestCluster(t, 3)
+	for _, node := range c.nodes {
+		node.self.BuildVersion = buildVersion
 	}
-	require.NoError(t, state.CheckFilterSupport(record.Filter{{HasIn: true}}))
-	require.ErrorContains(t, state.CheckFilterSupport(filter), "no upgrade of "+state.Nodes[0].Name)
-	require.NoError(t, state.Schema.AddField("sizes", "keyword_list"))
-	_, err := encodeState(state)
-	require.ErrorContains(t, err, "keyword_list fields need every node")
+	return c.initialize()
+}
 
-	state.Nodes[0].EntryVersion = 3
-	require.NoError(t, state.CheckFilterSupport(filter))
-	encoded, err := encodeState(state)
-	require.NoError(t, err)
-	decoded, err := decodeState(encoded.data)
-	require.NoError(t, err)
-	require.Equal(t, state.Schema, decoded.Schema)
+func (n *testNode) restartWithBuild(buildVersion version.Version) {
+	n.crash()
+	n.self.BuildVersion = buildVersion
+	n.start()
+}
+
+// requireRollbackPossible gives the leader time to finalize, and requires that it has not begun to.
+func (c *testCluster) requireRollbackPossible() {
+	c.t.Helper()
+	time.Sleep(10 * time.Second)
+	for _, node := range c.listRunningNodes() {
+		require.False(c.t, node.requiresCurrentRelease.Load(), node.self.Name)
+		require.EqualValues(c.t, previousStateFormatVersion, node.localCopy.current.Load().data[0])
+	}
+}
+
+func (c *testCluster) waitUntilFinalized() {
+	c.t.Helper()
+	c.waitUntil(func(t *assert.CollectT) { assert.True(t, c.nodes[0].GetState().IsFinalized()) })
+	for _, node := range c.listRunningNodes() {
+		require.True(c.t, node.requiresCurrentRelease.Load(), node.self.Name)
+	}
+}
+
+func TestNewClusterStartsFinalizedAndRefusesThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, version.Current)
+		require.True(t, c.nodes[0].GetState().IsFinalized())
+		outdated := c.addNode()
+		outdated.restartWithBuild(version.Previous)
+		require.ErrorContains(t, outdated.waitForFailure(), "runs release 0.5.0, expected at least 0.6.0")
+	})
+}
+
+func TestFinalizationWaitsForEveryNode(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, version.Previous)
+		c.nodes[0].restartWithBuild(version.Current)
+		c.nodes[1].restartWithBuild(version.Current)
+		c.requireRollbackPossible()
+		_, err := c.nodes[0].FinalizeUpgrade(c.newContext())
+		require.ErrorContains(t, err, "upgrade n3")
+
+		// The metadata still records n2's upgrade, although it may return on either release.
+		c.nodes[1].crash()
+		c.nodes[2].restartWithBuild(version.Current)
+		c.requireRollbackPossible()
+		_, err = c.nodes[0].FinalizeUpgrade(c.newContext())
+		require.ErrorContains(t, err, "decommission n2")
+		c.requireRollbackPossible()
+
+		c.nodes[1].start()
+		c.waitUntilFinalized()
+	})
+}
+
+func TestOneNodePostponesFinalizationUntilTheCommand(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, version.Previous)
+		c.nodes[1].postponesFinalization = true
+		for _, node := range c.nodes {
+			node.restartWithBuild(version.Current)
+		}
+		c.requireRollbackPossible()
+		for _, expectedIsRaised := range []bool{true, false} {
+			isRaised, err := c.nodes[2].FinalizeUpgrade(c.newContext())
+			require.NoError(t, err)
+			require.Equal(t, expectedIsRaised, isRaised)
+		}
+		c.waitUntilFinalized()
+	})
+}
+
+func TestVersionIsNotActivatedUntilEveryNodeHasRecordedIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, version.Previous)
+		c.nodes[2].preparationError.Store(new(errors.New("the disk is full")))
+		for _, node := range c.nodes {
+			node.restartWithBuild(version.Current)
+		}
+		time.Sleep(10 * time.Second)
+		require.True(t, c.nodes[0].requiresCurrentRelease.Load())
+		require.False(t, c.nodes[0].GetState().IsFinalized())
+		c.nodes[2].preparationError.Store(nil)
+		c.waitUntilFinalized()
+	})
+}
+
+func TestPreviousReleaseIsAllowedOnlyBetweenTwoUpgrades(t *testing.T) {
+	state := State{Nodes: []Node{{BuildVersion: version.Current}, {BuildVersion: version.Previous - 1}}}
+	require.False(t, state.AllowsPreviousRelease())
+	state.Nodes[1].BuildVersion = version.Previous
+	require.True(t, state.AllowsPreviousRelease())
+	state.ClusterVersion = version.Current
+	require.False(t, state.AllowsPreviousRelease())
 }

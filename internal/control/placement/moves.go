@@ -95,11 +95,7 @@ func (p *planner) balanceLeaders() {
 	ledFractions := map[NodeID]float64{}
 	for i := range p.Shards {
 		shard := &p.Shards[i]
-		allowed := p.listPromotingVoters(shard)
-		if len(allowed) == 0 {
-			allowed = shard.Target
-		}
-		if p.isEligible(shard.PreferredLeader) && slices.Contains(allowed, shard.PreferredLeader) {
+		if p.isEligible(shard.PreferredLeader) && slices.Contains(shard.Target, shard.PreferredLeader) {
 			ledFractions[shard.PreferredLeader] += shard.Fraction
 		} else {
 			shard.PreferredLeader = 0
@@ -124,27 +120,9 @@ func (p *planner) balanceLeaders() {
 	}
 }
 
-// listPromotingVoters returns the serving voters that can promote shard's slow learner.
-// It returns nil if there is no such learner, or if every voter can promote it.
-func (p *planner) listPromotingVoters(shard *Shard) []NodeID {
-	isSlow := func(id NodeID) bool { return p.nodesByID[id].isLive() && p.nodesByID[id].IsSlow }
-	isOutdated := func(id NodeID) bool { return p.nodesByID[id].isLive() && p.nodesByID[id].IgnoresSlowLearners }
-	if !slices.ContainsFunc(shard.Learners, isSlow) || !slices.ContainsFunc(shard.Voters, isOutdated) {
-		return nil
-	}
-	return listMatches(shard.Target, func(id NodeID) bool {
-		node := p.nodesByID[id]
-		return p.isEligible(id) && node.isLive() && !node.IsSlow && !node.IgnoresSlowLearners &&
-			slices.Contains(shard.Voters, id) && slices.Contains(shard.Serving, id)
-	})
-}
-
 // listLeaderCandidates omits the nodes that do not serve shard, unless none does. The
 // leaders send the snapshots, so this also spreads a repair over its sources.
 func (p *planner) listLeaderCandidates(shard *Shard) []NodeID {
-	if voters := p.listPromotingVoters(shard); len(voters) > 0 {
-		return voters
-	}
 	live := listMatches(shard.Target, func(id NodeID) bool { return p.isEligible(id) && p.nodesByID[id].isLive() })
 	if serving := listMatches(live, func(id NodeID) bool { return slices.Contains(shard.Serving, id) }); len(serving) > 0 {
 		return serving

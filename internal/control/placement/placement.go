@@ -54,10 +54,6 @@ type Node struct {
 	// Full nodes receive no replica, whatever their record count.
 	Full            bool
 	Decommissioning bool
-	// MayDiscardSplit means that the node's release can discard a split that it has acknowledged.
-	MayDiscardSplit bool
-	// IgnoresSlowLearners means that under writes, a leader of the node's release promotes no learner that IsSlow.
-	IgnoresSlowLearners, IsSlow bool
 	// Copyset is assigned by Plan. 0 means none.
 	Copyset int
 	// IsUnready is set by Plan if one of the node's replicas does not vote or serve.

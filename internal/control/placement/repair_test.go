@@ -194,33 +194,6 @@ func TestBlockedReplicasDoNotStopGrowth(t *testing.T) {
 	}
 }
 
-func TestSplitsWaitForANodeThatMayDiscardThem(t *testing.T) {
-	oversized := newSimulation(t, 1, nil, 6, 3).initialize(2, 1_400_000)
-	grown := newSimulation(t, 1, nil, 3, 3).initialize(2, 1000)
-	grown.addNodes(3, nil)
-	for _, s := range []*simulation{oversized, grown} {
-		s.Nodes[0].MayDiscardSplit = true
-		s.converge()
-		require.Len(t, s.Shards, 2)
-		s.Nodes[0].MayDiscardSplit = false
-		s.converge()
-		require.Greater(t, len(s.Shards), 2)
-	}
-}
-
-func TestNodeThatMayDiscardASplitBlocksNoRepair(t *testing.T) {
-	repairAndCountSplits := func(s *simulation) int {
-		shardCount := len(s.Shards)
-		s.Nodes[0].Downtime, s.Nodes[1].MayDiscardSplit = time.Hour, true
-		s.converge()
-		require.Empty(t, s.listShardsOn(s.Nodes[0].ID))
-		return len(s.Shards) - shardCount
-	}
-	require.Zero(t, repairAndCountSplits(newLargeSimulation(t, nil, 60)), "splits of shards that fit on another node")
-	full := newSimulation(t, 1, nil, 30, 3).initialize(30, 9_000_000)
-	require.Positive(t, repairAndCountSplits(full), "splits of shards that fit on no node")
-}
-
 func (s *simulation) countReadyNodes() int {
 	return countMatches(s.Nodes, func(node Node) bool {
 		return node.isLive() && !slices.ContainsFunc(s.Shards, func(shard Shard) bool {

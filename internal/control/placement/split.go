@@ -31,17 +31,9 @@ func (p *planner) startSplit(shard *Shard) {
 	}
 }
 
-// isSplitSafe reports whether no holder of shard may discard its split. Any other such node counts
-// while it is live, because it could lead the metadata group, and drop the record of the incomplete split.
-func (p *planner) isSplitSafe(shard *Shard) bool {
-	return !slices.ContainsFunc(p.Nodes, func(node Node) bool {
-		return node.MayDiscardSplit && (node.isLive() || shard.hasReplica(node.ID))
-	})
-}
-
 // splitOversizedShards splits the shards that would be hard to re-create, and
 // the blocked ones whose parts would fit. Neither helps while every node holds
-// every shard. Only a blocked shard splits without isSplitSafe, because it cannot move otherwise.
+// every shard.
 func (p *planner) splitOversizedShards(blocked []*Shard) {
 	smallestCapacity := float64(slices.MinFunc(p.eligible, func(a, b *Node) int { return cmp.Compare(a.Capacity, b.Capacity) }).Capacity)
 	for _, shard := range blocked {
@@ -55,7 +47,7 @@ func (p *planner) splitOversizedShards(blocked []*Shard) {
 	}
 	maxRecordCount := failpoint.Vary(int64(shardSizeLimit*smallestCapacity), 200)
 	for i := range p.Shards {
-		if shard := &p.Shards[i]; int64(shard.RecordCount) > maxRecordCount && shard.isSettled() && p.isSplitSafe(shard) {
+		if shard := &p.Shards[i]; int64(shard.RecordCount) > maxRecordCount && shard.isSettled() {
 			p.startSplit(shard)
 		}
 	}
@@ -78,7 +70,7 @@ func (p *planner) sumRoom(shard *Shard, isExcluded func(NodeID) bool) (freeRecor
 func (p *planner) splitForGrowth() bool {
 	if len(p.eligible) > p.InitialNodeCount {
 		for _, shard := range p.findGrowthSplits() {
-			if shard.isSettled() && p.isSplitSafe(shard) {
+			if shard.isSettled() {
 				p.startSplit(shard)
 			}
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 const (
@@ -90,7 +89,7 @@ func replaceExpiry(state *cluster.State, expiry cluster.Expiry, now, upperTime t
 	previous := state.Expiry
 	isSameField := expiry.Field == previous.Field
 	expiry.Restored = state.GetRestoringBackupID() != ""
-	if expiry.Restored && previous.Field == "" && state.IsUpgraded(statemachine.Version4) {
+	if expiry.Restored && previous.Field == "" {
 		state.Restore.CreatedExpiry = true
 	}
 	if isSameField && expiry.CheckedAt == 0 {

@@ -114,7 +114,7 @@ func (m *Manager) CreateJob(ctx context.Context, filter record.Filter) (uint64, 
 // addJob appends a running job to state, and returns its ID.
 func addJob(state *cluster.State, filter record.Filter) (uint64, error) {
 	job := newJob(state, filter)
-	if err := cmp.Or(state.CheckWritable(), state.CheckFilterSupport(filter), checkCapacity(state, job)); err != nil {
+	if err := cmp.Or(state.CheckWritable(), checkCapacity(state, job)); err != nil {
 		return 0, err
 	}
 	unindexed := filter.GetFieldSet() & (state.Schema.Building | state.Schema.Dropped)

@@ -78,9 +78,6 @@ func (m *Manager) AddIndex(ctx context.Context, name, typeName string) error {
 			if err := schema.AddField(name, typeName); err != nil {
 				return apierror.New(apierror.InvalidArgument, "%.300s", err)
 			}
-			if err := state.CheckSchemaSupport(); err != nil {
-				return err
-			}
 			field = schema.Fields[len(schema.Fields)-1]
 		case field.Type.String() != typeName:
 			return apierror.New(apierror.InvalidArgument, "type is %.16q, but field %q is declared as %s, which cannot change", typeName, name, field.Type)

@@ -30,8 +30,8 @@ type NodeDescriptor struct {
 	GrpcAddress string                 `protobuf:"bytes,5,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
 	HttpAddress string                 `protobuf:"bytes,6,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	MemoryLimit int64                  `protobuf:"varint,7,opt,name=memory_limit,json=memoryLimit,proto3" json:"memory_limit,omitempty"`
-	// The newest version of shard log entries that the node applies.
-	EntryVersion  uint32 `protobuf:"varint,8,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
+	// The newest cluster version that the node's binary supports.
+	BuildVersion  uint32 `protobuf:"varint,8,opt,name=build_version,json=buildVersion,proto3" json:"build_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,9 +115,9 @@ func (x *NodeDescriptor) GetMemoryLimit() int64 {
 	return 0
 }
 
-func (x *NodeDescriptor) GetEntryVersion() uint32 {
+func (x *NodeDescriptor) GetBuildVersion() uint32 {
 	if x != nil {
-		return x.EntryVersion
+		return x.BuildVersion
 	}
 	return 0
 }
@@ -982,6 +982,86 @@ func (x *ExchangeResponse) GetState() []byte {
 	return nil
 }
 
+type PrepareFinalizationRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PrepareFinalizationRequest) Reset() {
+	*x = PrepareFinalizationRequest{}
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareFinalizationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareFinalizationRequest) ProtoMessage() {}
+
+func (x *PrepareFinalizationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareFinalizationRequest.ProtoReflect.Descriptor instead.
+func (*PrepareFinalizationRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PrepareFinalizationRequest) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+type PrepareFinalizationResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareFinalizationResponse) Reset() {
+	*x = PrepareFinalizationResponse{}
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareFinalizationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareFinalizationResponse) ProtoMessage() {}
+
+func (x *PrepareFinalizationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareFinalizationResponse.ProtoReflect.Descriptor instead.
+func (*PrepareFinalizationResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{17}
+}
+
 var File_lagbound_peer_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_lagbound_peer_v1_cluster_proto_rawDesc = "" +
@@ -995,7 +1075,7 @@ const file_lagbound_peer_v1_cluster_proto_rawDesc = "" +
 	"\fgrpc_address\x18\x05 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x06 \x01(\tR\vhttpAddress\x12!\n" +
 	"\fmemory_limit\x18\a \x01(\x03R\vmemoryLimit\x12#\n" +
-	"\rentry_version\x18\b \x01(\rR\fentryVersion\"\x8c\x02\n" +
+	"\rbuild_version\x18\b \x01(\rR\fbuildVersion\"\x8c\x02\n" +
 	"\x0fDiscoverRequest\x124\n" +
 	"\x04node\x18\x01 \x01(\v2 .lagbound.peer.v1.NodeDescriptorR\x04node\x12#\n" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12!\n" +
@@ -1048,14 +1128,18 @@ const file_lagbound_peer_v1_cluster_proto_rawDesc = "" +
 	"\x10ExchangeResponse\x12\x16\n" +
 	"\x06served\x18\x01 \x01(\bR\x06served\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x14\n" +
-	"\x05state\x18\x03 \x01(\fR\x05state2\xd4\x03\n" +
+	"\x05state\x18\x03 \x01(\fR\x05state\"E\n" +
+	"\x1aPrepareFinalizationRequest\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"\x1d\n" +
+	"\x1bPrepareFinalizationResponse2\xc8\x04\n" +
 	"\aCluster\x12Q\n" +
 	"\bDiscover\x12!.lagbound.peer.v1.DiscoverRequest\x1a\".lagbound.peer.v1.DiscoverResponse\x12E\n" +
 	"\x04Vote\x12\x1d.lagbound.peer.v1.VoteRequest\x1a\x1e.lagbound.peer.v1.VoteResponse\x12E\n" +
 	"\x04Join\x12\x1d.lagbound.peer.v1.JoinRequest\x1a\x1e.lagbound.peer.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .lagbound.peer.v1.PublishRequest\x1a!.lagbound.peer.v1.PublishResponse\x12E\n" +
 	"\x04Poll\x12\x1d.lagbound.peer.v1.PollRequest\x1a\x1e.lagbound.peer.v1.PollResponse\x12Q\n" +
-	"\bExchange\x12!.lagbound.peer.v1.ExchangeRequest\x1a\".lagbound.peer.v1.ExchangeResponseB:Z8github.com/lagbound/lagbound/internal/replication/peerpbb\x06proto3"
+	"\bExchange\x12!.lagbound.peer.v1.ExchangeRequest\x1a\".lagbound.peer.v1.ExchangeResponse\x12r\n" +
+	"\x13PrepareFinalization\x12,.lagbound.peer.v1.PrepareFinalizationRequest\x1a-.lagbound.peer.v1.PrepareFinalizationResponseB:Z8github.com/lagbound/lagbound/internal/replication/peerpbb\x06proto3"
 
 var (
 	file_lagbound_peer_v1_cluster_proto_rawDescOnce sync.Once
@@ -1069,26 +1153,28 @@ func file_lagbound_peer_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_lagbound_peer_v1_cluster_proto_rawDescData
 }
 
-var file_lagbound_peer_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_lagbound_peer_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_lagbound_peer_v1_cluster_proto_goTypes = []any{
-	(*NodeDescriptor)(nil),   // 0: lagbound.peer.v1.NodeDescriptor
-	(*DiscoverRequest)(nil),  // 1: lagbound.peer.v1.DiscoverRequest
-	(*DiscoverResponse)(nil), // 2: lagbound.peer.v1.DiscoverResponse
-	(*Ballot)(nil),           // 3: lagbound.peer.v1.Ballot
-	(*VoteRequest)(nil),      // 4: lagbound.peer.v1.VoteRequest
-	(*Acceptor)(nil),         // 5: lagbound.peer.v1.Acceptor
-	(*VoteResponse)(nil),     // 6: lagbound.peer.v1.VoteResponse
-	(*LocalCopy)(nil),        // 7: lagbound.peer.v1.LocalCopy
-	(*JoinRequest)(nil),      // 8: lagbound.peer.v1.JoinRequest
-	(*JoinResponse)(nil),     // 9: lagbound.peer.v1.JoinResponse
-	(*PublishRequest)(nil),   // 10: lagbound.peer.v1.PublishRequest
-	(*PublishResponse)(nil),  // 11: lagbound.peer.v1.PublishResponse
-	(*PollRequest)(nil),      // 12: lagbound.peer.v1.PollRequest
-	(*PollResponse)(nil),     // 13: lagbound.peer.v1.PollResponse
-	(*ExchangeRequest)(nil),  // 14: lagbound.peer.v1.ExchangeRequest
-	(*ExchangeResponse)(nil), // 15: lagbound.peer.v1.ExchangeResponse
-	(*NodeReport)(nil),       // 16: lagbound.peer.v1.NodeReport
-	(*ShardInfo)(nil),        // 17: lagbound.peer.v1.ShardInfo
+	(*NodeDescriptor)(nil),              // 0: lagbound.peer.v1.NodeDescriptor
+	(*DiscoverRequest)(nil),             // 1: lagbound.peer.v1.DiscoverRequest
+	(*DiscoverResponse)(nil),            // 2: lagbound.peer.v1.DiscoverResponse
+	(*Ballot)(nil),                      // 3: lagbound.peer.v1.Ballot
+	(*VoteRequest)(nil),                 // 4: lagbound.peer.v1.VoteRequest
+	(*Acceptor)(nil),                    // 5: lagbound.peer.v1.Acceptor
+	(*VoteResponse)(nil),                // 6: lagbound.peer.v1.VoteResponse
+	(*LocalCopy)(nil),                   // 7: lagbound.peer.v1.LocalCopy
+	(*JoinRequest)(nil),                 // 8: lagbound.peer.v1.JoinRequest
+	(*JoinResponse)(nil),                // 9: lagbound.peer.v1.JoinResponse
+	(*PublishRequest)(nil),              // 10: lagbound.peer.v1.PublishRequest
+	(*PublishResponse)(nil),             // 11: lagbound.peer.v1.PublishResponse
+	(*PollRequest)(nil),                 // 12: lagbound.peer.v1.PollRequest
+	(*PollResponse)(nil),                // 13: lagbound.peer.v1.PollResponse
+	(*ExchangeRequest)(nil),             // 14: lagbound.peer.v1.ExchangeRequest
+	(*ExchangeResponse)(nil),            // 15: lagbound.peer.v1.ExchangeResponse
+	(*PrepareFinalizationRequest)(nil),  // 16: lagbound.peer.v1.PrepareFinalizationRequest
+	(*PrepareFinalizationResponse)(nil), // 17: lagbound.peer.v1.PrepareFinalizationResponse
+	(*NodeReport)(nil),                  // 18: lagbound.peer.v1.NodeReport
+	(*ShardInfo)(nil),                   // 19: lagbound.peer.v1.ShardInfo
 }
 var file_lagbound_peer_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: lagbound.peer.v1.DiscoverRequest.node:type_name -> lagbound.peer.v1.NodeDescriptor
@@ -1099,22 +1185,24 @@ var file_lagbound_peer_v1_cluster_proto_depIdxs = []int32{
 	5,  // 5: lagbound.peer.v1.VoteResponse.acceptor:type_name -> lagbound.peer.v1.Acceptor
 	5,  // 6: lagbound.peer.v1.LocalCopy.acceptor:type_name -> lagbound.peer.v1.Acceptor
 	0,  // 7: lagbound.peer.v1.JoinRequest.node:type_name -> lagbound.peer.v1.NodeDescriptor
-	16, // 8: lagbound.peer.v1.PollResponse.report:type_name -> lagbound.peer.v1.NodeReport
-	17, // 9: lagbound.peer.v1.PollResponse.metadata_group:type_name -> lagbound.peer.v1.ShardInfo
+	18, // 8: lagbound.peer.v1.PollResponse.report:type_name -> lagbound.peer.v1.NodeReport
+	19, // 9: lagbound.peer.v1.PollResponse.metadata_group:type_name -> lagbound.peer.v1.ShardInfo
 	1,  // 10: lagbound.peer.v1.Cluster.Discover:input_type -> lagbound.peer.v1.DiscoverRequest
 	4,  // 11: lagbound.peer.v1.Cluster.Vote:input_type -> lagbound.peer.v1.VoteRequest
 	8,  // 12: lagbound.peer.v1.Cluster.Join:input_type -> lagbound.peer.v1.JoinRequest
 	10, // 13: lagbound.peer.v1.Cluster.Publish:input_type -> lagbound.peer.v1.PublishRequest
 	12, // 14: lagbound.peer.v1.Cluster.Poll:input_type -> lagbound.peer.v1.PollRequest
 	14, // 15: lagbound.peer.v1.Cluster.Exchange:input_type -> lagbound.peer.v1.ExchangeRequest
-	2,  // 16: lagbound.peer.v1.Cluster.Discover:output_type -> lagbound.peer.v1.DiscoverResponse
-	6,  // 17: lagbound.peer.v1.Cluster.Vote:output_type -> lagbound.peer.v1.VoteResponse
-	9,  // 18: lagbound.peer.v1.Cluster.Join:output_type -> lagbound.peer.v1.JoinResponse
-	11, // 19: lagbound.peer.v1.Cluster.Publish:output_type -> lagbound.peer.v1.PublishResponse
-	13, // 20: lagbound.peer.v1.Cluster.Poll:output_type -> lagbound.peer.v1.PollResponse
-	15, // 21: lagbound.peer.v1.Cluster.Exchange:output_type -> lagbound.peer.v1.ExchangeResponse
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
+	16, // 16: lagbound.peer.v1.Cluster.PrepareFinalization:input_type -> lagbound.peer.v1.PrepareFinalizationRequest
+	2,  // 17: lagbound.peer.v1.Cluster.Discover:output_type -> lagbound.peer.v1.DiscoverResponse
+	6,  // 18: lagbound.peer.v1.Cluster.Vote:output_type -> lagbound.peer.v1.VoteResponse
+	9,  // 19: lagbound.peer.v1.Cluster.Join:output_type -> lagbound.peer.v1.JoinResponse
+	11, // 20: lagbound.peer.v1.Cluster.Publish:output_type -> lagbound.peer.v1.PublishResponse
+	13, // 21: lagbound.peer.v1.Cluster.Poll:output_type -> lagbound.peer.v1.PollResponse
+	15, // 22: lagbound.peer.v1.Cluster.Exchange:output_type -> lagbound.peer.v1.ExchangeResponse
+	17, // 23: lagbound.peer.v1.Cluster.PrepareFinalization:output_type -> lagbound.peer.v1.PrepareFinalizationResponse
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1132,7 +1220,7 @@ func file_lagbound_peer_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_peer_v1_cluster_proto_rawDesc), len(file_lagbound_peer_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,12 +19,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Cluster_Discover_FullMethodName = "/lagbound.peer.v1.Cluster/Discover"
-	Cluster_Vote_FullMethodName     = "/lagbound.peer.v1.Cluster/Vote"
-	Cluster_Join_FullMethodName     = "/lagbound.peer.v1.Cluster/Join"
-	Cluster_Publish_FullMethodName  = "/lagbound.peer.v1.Cluster/Publish"
-	Cluster_Poll_FullMethodName     = "/lagbound.peer.v1.Cluster/Poll"
-	Cluster_Exchange_FullMethodName = "/lagbound.peer.v1.Cluster/Exchange"
+	Cluster_Discover_FullMethodName            = "/lagbound.peer.v1.Cluster/Discover"
+	Cluster_Vote_FullMethodName                = "/lagbound.peer.v1.Cluster/Vote"
+	Cluster_Join_FullMethodName                = "/lagbound.peer.v1.Cluster/Join"
+	Cluster_Publish_FullMethodName             = "/lagbound.peer.v1.Cluster/Publish"
+	Cluster_Poll_FullMethodName                = "/lagbound.peer.v1.Cluster/Poll"
+	Cluster_Exchange_FullMethodName            = "/lagbound.peer.v1.Cluster/Exchange"
+	Cluster_PrepareFinalization_FullMethodName = "/lagbound.peer.v1.Cluster/PrepareFinalization"
 )
 
 // ClusterClient is the client API for Cluster service.
@@ -46,6 +47,8 @@ type ClusterClient interface {
 	Poll(ctx context.Context, in *PollRequest, opts ...grpc.CallOption) (*PollResponse, error)
 	// Exchange reads, or swaps and then reads, the state at the metadata leader.
 	Exchange(ctx context.Context, in *ExchangeRequest, opts ...grpc.CallOption) (*ExchangeResponse, error)
+	// PrepareFinalization durably makes the previous release refuse the node's data directory.
+	PrepareFinalization(ctx context.Context, in *PrepareFinalizationRequest, opts ...grpc.CallOption) (*PrepareFinalizationResponse, error)
 }
 
 type clusterClient struct {
@@ -116,6 +119,16 @@ func (c *clusterClient) Exchange(ctx context.Context, in *ExchangeRequest, opts 
 	return out, nil
 }
 
+func (c *clusterClient) PrepareFinalization(ctx context.Context, in *PrepareFinalizationRequest, opts ...grpc.CallOption) (*PrepareFinalizationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PrepareFinalizationResponse)
+	err := c.cc.Invoke(ctx, Cluster_PrepareFinalization_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServer is the server API for Cluster service.
 // All implementations must embed UnimplementedClusterServer
 // for forward compatibility.
@@ -135,6 +148,8 @@ type ClusterServer interface {
 	Poll(context.Context, *PollRequest) (*PollResponse, error)
 	// Exchange reads, or swaps and then reads, the state at the metadata leader.
 	Exchange(context.Context, *ExchangeRequest) (*ExchangeResponse, error)
+	// PrepareFinalization durably makes the previous release refuse the node's data directory.
+	PrepareFinalization(context.Context, *PrepareFinalizationRequest) (*PrepareFinalizationResponse, error)
 	mustEmbedUnimplementedClusterServer()
 }
 
@@ -162,6 +177,9 @@ func (UnimplementedClusterServer) Poll(context.Context, *PollRequest) (*PollResp
 }
 func (UnimplementedClusterServer) Exchange(context.Context, *ExchangeRequest) (*ExchangeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Exchange not implemented")
+}
+func (UnimplementedClusterServer) PrepareFinalization(context.Context, *PrepareFinalizationRequest) (*PrepareFinalizationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PrepareFinalization not implemented")
 }
 func (UnimplementedClusterServer) mustEmbedUnimplementedClusterServer() {}
 func (UnimplementedClusterServer) testEmbeddedByValue()                 {}
@@ -292,6 +310,24 @@ func _Cluster_Exchange_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_PrepareFinalization_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PrepareFinalizationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).PrepareFinalization(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_PrepareFinalization_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).PrepareFinalization(ctx, req.(*PrepareFinalizationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cluster_ServiceDesc is the grpc.ServiceDesc for Cluster service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -322,6 +358,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Exchange",
 			Handler:    _Cluster_Exchange_Handler,
+		},
+		{
+			MethodName: "PrepareFinalization",
+			Handler:    _Cluster_PrepareFinalization_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -76,7 +76,7 @@ type InspectSurvivorResponse struct {
 	HasBanned bool `protobuf:"varint,4,opt,name=has_banned,json=hasBanned,proto3" json:"has_banned,omitempty"`
 	// The record.FieldType of each record.FieldID that an unapplied entry of a shard sets.
 	LoggedFieldTypes map[uint32]uint32 `protobuf:"bytes,10,rep,name=logged_field_types,json=loggedFieldTypes,proto3" json:"logged_field_types,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The node sets logged_field_types, and serves ListStoredFields. Release 0.4.0 does neither.
+	// Always set, because release 0.5.0 requires it.
 	ListsFields   bool `protobuf:"varint,11,opt,name=lists_fields,json=listsFields,proto3" json:"lists_fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -135,7 +135,7 @@ func (t *Transport) serveStream(base *socket, timeout *time.Timer) error {
 	}); err != nil {
 		return err
 	}
-	sender, refusal := t.checkIdentity(header)
+	sender, refusal := t.checkHandshake(header)
 	handler := t.streamHandlers[name]
 	if refusal == nil && handler == nil {
 		refusal = fmt.Errorf("%s has no stream handler %q", t.config.AdvertiseAddress, name)

@@ -188,7 +188,7 @@ func (t *Transport) OpenAnonymousStream(ctx context.Context, node NodeID, addres
 	return t.dialStream(ctx, address, identity{sender: t.config.NodeID, recipient: node}.encode(), name)
 }
 
-func (t *Transport) dialStream(ctx context.Context, address, header, name string) (*Stream, error) {
+func (t *Transport) dialWithHeader(ctx context.Context, address, header, name string) (*Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	connection, err := t.config.Dial(ctx, address)

@@ -77,6 +77,8 @@ type Transport struct {
 	clusterID atomic.Uint64
 	frames    frameClock
 	backlogs  *backlogBudgets
+	// refusesPreviousRelease is set by AllowPreviousRelease.
+	refusesPreviousRelease atomic.Bool
 	// encodingMutex is held while the encoding of a request above largeRequestBytes exists.
 	encodingMutex sync.Mutex
 	// methods and streamHandlers are immutable after Serve.

@@ -3,7 +3,6 @@ package dataservice
 import (
 	"context"
 
-	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
@@ -44,48 +43,20 @@ func (s *Service) execute(
 	return refusal
 }
 
-// writeProposal is a write that its replica may divide into parts.
-type writeProposal struct {
-	replica   *shard.Replica
-	isElastic bool
-	// fitting holds the first operations of the write. The others are deferred, so that the
-	// coordinator sends them again, and no call waits for a series of reports.
-	fitting   *statemachine.Write
-	firstPart *shard.Proposal
-}
-
-func (s *Service) proposeWrite(replica *shard.Replica, write *statemachine.Write, isElastic bool) *writeProposal {
+// proposeWrite proposes the first operations of write that fit. The others are deferred, so that the
+// coordinator sends them again, and no call waits for a series of reports.
+func (s *Service) proposeWrite(replica *shard.Replica, write *statemachine.Write, isElastic bool) *shard.Proposal {
 	s.refreshPolicy(replica)
-	if statemachine.SupportsDeferral(s.data.Load().GetEntryVersionLimit()) {
-		write = replica.TakeFittingOperations(write)
-	}
-	part := write.TakeNextPart(&statemachine.Result{}, replica.GetOperationLimit())
-	return &writeProposal{replica, isElastic, write, replica.Propose(part, isElastic)}
+	return replica.Propose(replica.TakeFittingOperations(write), isElastic)
 }
 
-// waitForWrite proposes each later part once its predecessor is applied, so that a refusal cannot reorder operations.
+// waitForWrite returns a result for each operation of write, including those that proposal omits.
 func (s *Service) waitForWrite(
-	ctx context.Context, write *statemachine.Write, proposal *writeProposal,
+	ctx context.Context, write *statemachine.Write, proposal *shard.Proposal,
 ) (statemachine.Result, *peerpb.Refusal) {
-	keyRange := write.GetRange()
-	result, refusal := s.waitForResult(ctx, keyRange, proposal.firstPart)
-	if refusal != nil {
-		return result, refusal
+	result, refusal := s.waitForResult(ctx, write.GetRange(), proposal)
+	if refusal == nil {
+		result.DeferRemaining(statemachine.CountOperations(write))
 	}
-	operationCount := statemachine.CountOperations(proposal.fitting)
-	for len(result.Versions) < operationCount && !result.IsTruncated() && ctx.Err() == nil {
-		part := proposal.fitting.TakeNextPart(&result, proposal.replica.GetOperationLimit())
-		if part == nil {
-			break
-		}
-		next, refusal := s.waitForResult(ctx, keyRange, s.propose(proposal.replica, part, proposal.isElastic))
-		if refusal.GetError().GetCode() == apierror.OutcomeUnknown {
-			return statemachine.Result{}, refusal
-		} else if refusal != nil {
-			break // Any other refusal would say that the earlier parts had no effect.
-		}
-		result.Append(next)
-	}
-	result.DeferRemaining(statemachine.CountOperations(write))
-	return result, nil
+	return result, refusal
 }

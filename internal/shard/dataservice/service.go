@@ -47,10 +47,6 @@ type Data struct {
 	Builder  *builder.Builder
 	Metric   vector.Metric
 	LagBound time.Duration
-	// GetRecordedEntryVersion returns a node's log entry version in the cluster's metadata, or 0.
-	GetRecordedEntryVersion func(transport.NodeID) uint32
-	// GetEntryVersionLimit returns the newest log entry version that the cluster's metadata allows.
-	GetEntryVersionLimit func() uint32
 	// GetAssignment returns a node's memory limit, and its replicas' part of the key space and number, by the metadata.
 	GetAssignment func(transport.NodeID) (memoryLimit int64, keyFraction float64, replicaCount int)
 }

@@ -72,7 +72,6 @@ func openFixture(t *testing.T, lagBound time.Duration, raftState membership.Appl
 		FS: filesystem, CheckpointPath: "/checkpoint", Store: base, Logger: logger,
 		Index: index.Config{Schema: schema, Budget: memory.NewBudget("index", 32<<20), Workers: 1},
 	})}
-	data.GetEntryVersionLimit = func() uint32 { return statemachine.EntryVersion }
 	disk := &reportingDisk{FS: vfs.NewMem()}
 	data.Replicas, err = shard.Open(shard.Config{
 		CheckWritable: func() error { return nil }, Disk: diskspace.Open(disk, "", logger),

@@ -15,9 +15,6 @@ import (
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
-// logOrderEntryVersion is the log entry version of the first release with VerifyRequest.InLogOrder.
-const logOrderEntryVersion = 3
-
 // StartChecksum implements peerpb.DataServer.
 func (s *Service) StartChecksum(ctx context.Context, request *peerpb.StartChecksumRequest) (*peerpb.StartChecksumResponse, error) {
 	keyRange := request.GetRange().ToRange()
@@ -32,8 +29,7 @@ func (s *Service) StartChecksum(ctx context.Context, request *peerpb.StartChecks
 	if info.GetRange().ToRange() != keyRange {
 		return &peerpb.StartChecksumResponse{Refusal: s.refuseRange(keyRange)}, nil
 	}
-	allowsLogOrder := s.data.Load().GetEntryVersionLimit() >= logOrderEntryVersion
-	return &peerpb.StartChecksumResponse{Shard: info, AllowsLogOrder: allowsLogOrder}, nil
+	return &peerpb.StartChecksumResponse{Shard: info, AllowsLogOrder: true}, nil
 }
 
 // Verify implements peerpb.DataServer.

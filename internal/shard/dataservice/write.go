@@ -21,14 +21,13 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 		if err != nil {
 			return nil, newMalformedError("operations", err)
 		}
-		data := s.data.Load()
-		if len(write.GetIdempotencyKey()) > 0 && data != nil && data.GetEntryVersionLimit() >= statemachine.Version4 {
+		if len(write.GetIdempotencyKey()) > 0 {
 			writes[i].EnableFullResults(write.GetHasSuccessors())
 		}
 	}
 	s.refreshRecordLimits(ctx, writes)
 	response := &peerpb.WriteResponse{Results: make([]*peerpb.ShardWriteResult, len(writes))}
-	proposals := make([]*writeProposal, len(writes))
+	proposals := make([]*shard.Proposal, len(writes))
 	deadline, isExpired := request.GetDeadline().ToTime()
 	for i, write := range writes {
 		replica, refusal := s.findReplica(write.GetRange())

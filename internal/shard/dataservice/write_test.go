@@ -20,12 +20,8 @@ import (
 func startWritableFixture(t *testing.T) *splitFixture { return allowWrites(startSplitFixture(t)) }
 
 func allowWrites(f *splitFixture) *splitFixture {
-	return allowEntries(f, statemachine.EntryVersion)
-}
-
-func allowEntries(f *splitFixture, entryVersion uint8) *splitFixture {
 	const unlimited = 1 << 30
-	f.replica.SetReports(shard.Reports{VoterCount: 1, EntryVersion: entryVersion, Replicas: []admission.Report{
+	f.replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{
 		{Serving: true, Window: unlimited, KeywordWindow: unlimited, DiskWindow: unlimited, RecordLimit: unlimited},
 	}})
 	return f

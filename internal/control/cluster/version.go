@@ -1,0 +1,47 @@
+package cluster
+
+import (
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/version"
+)
+
+// GetClusterVersion returns the version whose formats the nodes write.
+func (s *State) GetClusterVersion() version.Version { return max(s.ClusterVersion, version.Previous) }
+
+// IsFinalized reports whether the cluster has the version of this build.
+func (s *State) IsFinalized() bool { return s.GetClusterVersion() == version.Current }
+
+// IsActive reports whether the cluster may use feature.
+func (s *State) IsActive(feature version.Feature) bool {
+	return s.GetClusterVersion().IsActive(feature)
+}
+
+// CheckActive returns an error for the client unless the cluster may use feature.
+func (s *State) CheckActive(feature version.Feature) error {
+	return s.GetClusterVersion().CheckActive(feature)
+}
+
+// ListNodesBelow returns the names of the members whose recorded build is older than buildVersion.
+func (s *State) ListNodesBelow(buildVersion version.Version) (names []string) {
+	for _, node := range s.ListNonVacantNodes() {
+		if node.BuildVersion < buildVersion {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// AllowsPreviousRelease reports whether a node of this build may exchange messages with the previous release.
+// The handshake cannot tell that release from older ones, so a member that may still run one excludes them all.
+func (s *State) AllowsPreviousRelease() bool {
+	return !s.IsFinalized() && len(s.ListNodesBelow(version.Previous)) == 0
+}
+
+// checkBuildVersion returns an error if node cannot be a member of a cluster that has clusterVersion.
+func checkBuildVersion(node Node, clusterVersion version.Version) error {
+	if node.BuildVersion >= clusterVersion {
+		return nil
+	}
+	return apierror.New(apierror.InvalidArgument, "node %s runs release %s, expected at least %s; upgrade it",
+		node.Name, node.BuildVersion.GetRelease(), clusterVersion.GetRelease())
+}

@@ -1,0 +1,63 @@
+package dataservice
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/shard"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
+	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
+)
+
+// startKeywordFixture starts a shard that has room for keywordBytes of new keywords.
+func startKeywordFixture(t *testing.T, keywordBytes uint64) (*splitFixture, record.Operation) {
+	const unlimited = 1 << 30
+	f, put := startSplitFixture(t), machinetest.NewOperation(record.Put, "a")
+	f.replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{{
+		Serving: true, Window: unlimited, DiskWindow: unlimited, RecordLimit: unlimited,
+		IndexedWeight: unlimited, KeywordBytes: keywordBytes,
+	}}})
+	put.Fields = record.Fields{}.Append(0, record.NewKeyword(strings.Repeat("k", record.MaxKeywordBytes)))
+	return f, put
+}
+
+func TestLeaderDefersAllButTheFirstPartOfAWriteWithManyKeywords(t *testing.T) {
+	f, put := startKeywordFixture(t, 10<<10)
+	f.completeUpgrade()
+	write := &peerpb.ShardWrite{Operations: slices.Repeat(put.Append(nil), record.MaxBatchSize)}
+	initial := f.replica.GetState()
+	response, err := f.service.Write(t.Context(), &peerpb.WriteRequest{Writes: []*peerpb.ShardWrite{write}})
+	require.NoError(t, err)
+	require.Equal(t, initial.AppliedIndex+1, f.replica.GetState().AppliedIndex)
+	appliedCount := int(f.replica.GetState().Version - initial.Version)
+	require.Positive(t, appliedCount)
+	require.Less(t, appliedCount, record.MaxBatchSize/32)
+	require.Len(t, response.Results[0].Errors, record.MaxBatchSize-appliedCount)
+	for i, failure := range response.Results[0].Errors {
+		require.EqualValues(t, appliedCount+i, failure.Index)
+		require.Equal(t, apierror.Overloaded, failure.Error.Code)
+	}
+}
+
+func TestOneRestoredRecordMayExceedTheKeywordShareOfItsShard(t *testing.T) {
+	for _, test := range []struct {
+		keywordBytes uint64
+		recordCount  int
+		isAccepted   bool
+	}{{1, 1, true}, {1, 2, false}, {0, 1, false}} {
+		f, put := startKeywordFixture(t, test.keywordBytes)
+		put.HasIfVersion, put.IfVersion = true, 1000
+		restore, err := statemachine.NewRestore(slices.Repeat(put.Append(nil), test.recordCount), 0, 2000)
+		require.NoError(t, err)
+		result, failure := f.replica.Propose(restore, false).Wait(t.Context())
+		require.Nil(t, failure)
+		require.Equal(t, test.isAccepted, len(result.Errors) == 0, "%+v", test)
+	}
+}
