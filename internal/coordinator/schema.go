@@ -84,7 +84,4 @@ func (c *Coordinator) addSchemaStatus(ctx context.Context, state *cluster.State,
 	// The nodes' reports give the same warnings, except those of releases before 0.5.0.
 	warnings = slices.DeleteFunc(warnings, func(warning string) bool { return slices.Contains(response.Warnings, warning) })
 	response.Indexes, response.Expiry, response.Warnings = indexes, describeExpiry(state.Expiry), append(response.Warnings, warnings...)
-	if reason := state.Expiry.SuspensionReason; reason != "" {
-		response.Warnings = append(response.Warnings, "scheduled expiry is suspended: "+reason)
-	}
 }

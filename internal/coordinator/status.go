@@ -10,6 +10,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/purge"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -67,6 +68,7 @@ func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequ
 		RestoringBackupId: table.State.GetRestoringBackupID(), Linearizable: message.GetLinearizable(),
 	}
 	c.addSchemaStatus(ctx, table.State, response)
+	response.Warnings = append(response.Warnings, purge.ListExpiryWarnings(table.State, reports)...)
 	replicaCounts, lacksMajority := map[string]uint32{}, map[uint64]bool{}
 	for i := range table.Shards {
 		shard := describeShard(table, &table.Shards[i], reports)

@@ -2,7 +2,6 @@ package purge
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,9 +12,10 @@ import (
 )
 
 const (
-	expiryPollInterval = 200 * time.Millisecond
-	maxExpiryInterval  = 366 * 24 * 60 * 60
-	secondsPerDay      = 24 * 60 * 60
+	expiryPollInterval  = 200 * time.Millisecond
+	expiryRetryInterval = 2 * time.Second
+	maxExpiryInterval   = 366 * 24 * 60 * 60
+	secondsPerDay       = 24 * 60 * 60
 	// defaultExpiryField holds expiry times by the definition of the default schema.
 	defaultExpiryField = "expires_at"
 )
@@ -44,17 +44,21 @@ func NewExpiry(field string, intervalSeconds uint64, dailyAt string) (cluster.Ex
 // removes it. A purge that is running continues.
 func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster.Expiry, error) {
 	// A removal needs no clocks, so that it works before a recovered cluster has the nodes to start a purge.
-	var now, upperTime time.Time
+	var now clusterTime
 	if expiry.Field != "" {
 		current, err := m.refreshState(ctx, cluster.RefreshTimeout)
 		if err != nil {
 			return cluster.Expiry{}, err
 		}
-		if now, upperTime, err = m.readMajorityTime(ctx, current); err != nil {
-			return cluster.Expiry{}, err
+		if now, err = m.readClusterTime(ctx); err != nil {
+			if current.GetRestoringBackupID() == "" {
+				return cluster.Expiry{}, err
+			}
+			// A restore checks no field, and needs a time only for NextRunAt, so it does not wait for clocks.
+			now = clusterTime{lower: time.Now().Unix(), upper: time.Now().Unix()}
 		}
 		if !expiry.AllowExpiredMajority {
-			check, err := m.checkNewField(ctx, current, expiry.Field, upperTime)
+			check, err := m.checkNewField(ctx, current, expiry.Field, now)
 			if err != nil {
 				return cluster.Expiry{}, err
 			}
@@ -62,7 +66,7 @@ func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster
 		}
 	}
 	state, err := m.updateState(ctx, func(state *cluster.State) error {
-		return replaceExpiry(state, expiry, now, upperTime)
+		return replaceExpiry(state, expiry, now)
 	})
 	if err != nil {
 		return cluster.Expiry{}, apierror.From(err, apierror.OutcomeUnknown)
@@ -78,7 +82,7 @@ func (m *Manager) updateState(ctx context.Context, mutate func(*cluster.State) e
 }
 
 // replaceExpiry keeps the results of earlier checks if the field stays the same.
-func replaceExpiry(state *cluster.State, expiry cluster.Expiry, now, upperTime time.Time) error {
+func replaceExpiry(state *cluster.State, expiry cluster.Expiry, now clusterTime) error {
 	if expiry.Field == "" {
 		state.Expiry = cluster.Expiry{}
 		return nil
@@ -98,10 +102,9 @@ func replaceExpiry(state *cluster.State, expiry cluster.Expiry, now, upperTime t
 	}
 	// Setting the same schedule again must not skip a purge that is due.
 	expiry.LastPurgeID, expiry.NextRunAt = previous.LastPurgeID, previous.NextRunAt
-	if !isSameField || expiry.IntervalSeconds != previous.IntervalSeconds || expiry.OffsetSeconds != previous.OffsetSeconds {
-		expiry.ScheduleAfter(now)
-	} else if isScheduleAhead(&previous, upperTime.Unix()) && previous.SuspensionReason != "" {
-		expiry.ScheduleAfter(upperTime)
+	hasSameTimes := expiry.IntervalSeconds == previous.IntervalSeconds && expiry.OffsetSeconds == previous.OffsetSeconds
+	if !isSameField || !hasSameTimes || isScheduleAhead(&previous, now.upper) {
+		expiry.ScheduleAfter(time.Unix(now.lower, 0))
 	}
 	state.Expiry = expiry
 	return nil
@@ -122,14 +125,14 @@ func (m *Manager) superviseExpiry(ctx context.Context) {
 		if state == nil || !m.cluster.IsLeader() {
 			continue
 		}
-		if !isExpiryDue(state, time.Now()) && !isScheduleAhead(&state.Expiry, time.Now().Unix()) {
+		if !isExpiryDue(state, time.Now().Unix()) && !isScheduleAhead(&state.Expiry, time.Now().Unix()) {
 			continue
 		}
 		if err := m.startDueExpiry(ctx); err != nil && ctx.Err() == nil {
 			m.logger.Warn("could not start the scheduled purge", "error", err)
-			concurrent.Sleep(ctx, progressInterval)
-		} else if isScheduleAhead(&state.Expiry, time.Now().Unix()) {
-			concurrent.Sleep(ctx, progressInterval) // This node's clock may be the only one that is behind.
+			concurrent.Sleep(ctx, expiryRetryInterval)
+		} else if isScheduleAhead(&m.cluster.GetState().Expiry, time.Now().Unix()) {
+			concurrent.Sleep(ctx, expiryRetryInterval) // This node's clock may be the only one that is behind.
 		}
 	}
 }
@@ -137,20 +140,24 @@ func (m *Manager) superviseExpiry(ctx context.Context) {
 func (m *Manager) startDueExpiry(ctx context.Context) error {
 	// The state precedes the clock readings, so that a delay cannot make its schedule seem ahead of them.
 	checked := m.cluster.GetState()
-	now, upperTime, err := m.readMajorityTimes(ctx, checked.Nodes)
-	if err == nil && isScheduleAhead(&checked.Expiry, upperTime.Unix()) {
-		return m.rewindExpiry(ctx, checked.Expiry, upperTime)
-	}
-	if err != nil || !isExpiryDue(checked, now) {
+	now, err := m.readClusterTime(ctx)
+	isAhead := isScheduleAhead(&checked.Expiry, now.upper)
+	if err != nil || !canStartExpiry(checked) || (!isAhead && !isExpiryDue(checked, now.lower)) {
 		return err
 	}
-	check, err := m.checkDuePurge(ctx, checked, upperTime)
-	if err != nil {
-		return err
+	var check expiryCheck
+	if !isAhead || needsConfirmation(&checked.Expiry) {
+		if check, err = m.checkDuePurge(ctx, checked, now); err != nil {
+			return err
+		}
 	}
 	_, err = m.updateState(ctx, func(state *cluster.State) error {
-		if state.Expiry != checked.Expiry || state.Restore != checked.Restore {
+		switch {
+		case state.Expiry != checked.Expiry || state.Restore != checked.Restore:
 			return nil // The next poll checks the new schedule or records.
+		case isAhead:
+			rewindExpiry(&state.Expiry, check, now)
+			return nil
 		}
 		return startExpiry(state, check, now)
 	})
@@ -166,84 +173,44 @@ func isScheduleAhead(expiry *cluster.Expiry, unixSeconds int64) bool {
 	return expiry.Field != "" && unixSeconds < expiry.NextRunAt-2*expiry.IntervalSeconds
 }
 
-// rewindExpiry replaces the NextRunAt that clocks which were ahead have left, unless the schedule differs from expected.
-// It suspends the schedule of an unconfirmed field instead: if now is too low, past times would confirm that field.
-func (m *Manager) rewindExpiry(ctx context.Context, expected cluster.Expiry, now time.Time) error {
-	updated := expected
-	switch {
-	case !needsConfirmation(&expected):
-		updated.ScheduleAfter(now)
-	case expected.SuspensionReason != "":
-		return nil
-	default:
-		updated.SuspensionReason = fmt.Sprintf("the clocks stepped back to the Unix time %d before %q had passed a check; "+
-			"correct the clocks, or set the schedule again if they are correct", now.Unix(), expected.Field)
+// rewindExpiry continues a schedule that is ahead of now. Until its field is confirmed, the
+// schedule keeps NextRunAt, which computeCutoff needs.
+func rewindExpiry(expiry *cluster.Expiry, check expiryCheck, now clusterTime) {
+	if needsConfirmation(expiry) {
+		check.saveResult(expiry, now)
 	}
-	_, err := m.updateState(ctx, func(state *cluster.State) error {
-		if state.Expiry == expected {
-			state.Expiry = updated
-		}
-		return nil
-	})
-	return err
+	if !needsConfirmation(expiry) {
+		expiry.ScheduleAfter(time.Unix(now.lower, 0))
+	}
 }
 
-// readMajorityTime returns the readMajorityTimes of a new schedule. During a restore, they confirm no
-// field and only set the first due time, so the restore does not wait for the nodes that a recovery has left vacant.
-func (m *Manager) readMajorityTime(ctx context.Context, state *cluster.State) (lower, upper time.Time, err error) {
-	nodes := state.Nodes
-	if state.GetRestoringBackupID() != "" {
-		nodes = state.ListNonVacantNodes()
-	}
-	return m.readMajorityTimes(ctx, nodes)
+func isExpiryDue(state *cluster.State, unixSeconds int64) bool {
+	return unixSeconds >= state.Expiry.NextRunAt && canStartExpiry(state)
 }
 
-// readMajorityTimes returns the latest time that the clocks of a majority of nodes have reached, and the
-// earliest that a majority has not passed. A purge cannot be undone, so no minority of clocks decides it.
-func (m *Manager) readMajorityTimes(ctx context.Context, nodes []cluster.Node) (lower, upper time.Time, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	reports := m.cluster.CollectReports(ctx)
-	var times []int64
-	for _, node := range nodes {
-		if report := reports[node.ID]; report != nil {
-			times = append(times, report.GetUnixSeconds())
-		}
-	}
-	majorityCount := len(nodes)/2 + 1
-	if len(times) < majorityCount {
-		return lower, upper, apierror.New(apierror.Unavailable,
-			"%d of the %d nodes reported their clocks, expected a majority", len(times), len(nodes))
-	}
-	slices.Sort(times)
-	return time.Unix(times[len(times)-majorityCount], 0), time.Unix(times[majorityCount-1], 0), nil
-}
-
-// isExpiryDue postpones a purge until the previous one has ended, the field's
+// canStartExpiry postpones a purge until the previous one has ended, the field's
 // index is ready and no restore is in progress.
-func isExpiryDue(state *cluster.State, now time.Time) bool {
+func canStartExpiry(state *cluster.State) bool {
 	expiry := &state.Expiry
-	if expiry.Field == "" || now.Unix() < expiry.NextRunAt {
-		return false
-	}
 	field, _ := state.Schema.FindField(expiry.Field)
 	previous := state.FindPurge(expiry.LastPurgeID)
-	return (previous == nil || !isActive(previous)) && !state.Schema.Building.Contains(field.ID) && state.CheckWritable() == nil
+	return expiry.Field != "" && (previous == nil || !isActive(previous)) &&
+		!state.Schema.Building.Contains(field.ID) && state.CheckWritable() == nil
 }
 
 // startExpiry adds the purge that is due at now, if one is and check permits it.
 // Several missed due times give one purge.
-func startExpiry(state *cluster.State, check expiryCheck, now time.Time) (err error) {
-	if !isExpiryDue(state, now) {
+func startExpiry(state *cluster.State, check expiryCheck, now clusterTime) (err error) {
+	if !isExpiryDue(state, now.lower) {
 		return nil
 	}
-	state.Expiry.ScheduleAfter(now)
+	state.Expiry.ScheduleAfter(time.Unix(now.lower, 0))
 	check.saveResult(&state.Expiry, now)
 	if check.refusal != "" {
 		return nil
 	}
 	field, _ := state.Schema.FindField(state.Expiry.Field)
-	state.Expiry.LastPurgeID, err = addJob(state, newIntervalFilter(field, min(check.purgeAbove, now.Unix()), now.Unix()))
+	state.Expiry.LastPurgeID, err = addJob(state, newIntervalFilter(field, min(check.purgeAbove, now.lower), now.lower))
 	return err
 }
 

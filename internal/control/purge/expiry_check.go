@@ -15,24 +15,21 @@ import (
 // indexBuildTimeout lets a schedule directly follow the AddIndex call that declares its field.
 const indexBuildTimeout = 3 * time.Second
 
-// maxClockSpreadSeconds bounds the difference between the readMajorityTimes of a check that confirms a field.
-const maxClockSpreadSeconds = 5
-
 // expiryCheck is the result of checkValues. Its zero value, for a check that was
 // skipped, permits a purge of every positive value that has passed.
 type expiryCheck struct {
 	// refusal is why no purge may start, or empty.
 	refusal string
-	// confirmedAt is a Unix time at which the field held mostly future times, or 0 if none is known.
-	confirmedAt int64
+	// isConfirmed means that the field holds expiry times.
+	isConfirmed bool
 	// purgeAbove is the exclusive lower bound of the values that the purge may delete.
 	purgeAbove int64
 }
 
-func (c expiryCheck) saveResult(expiry *cluster.Expiry, now time.Time) {
+func (c expiryCheck) saveResult(expiry *cluster.Expiry, now clusterTime) {
 	expiry.SuspensionReason = c.refusal
-	if c.confirmedAt != 0 {
-		expiry.CheckedAt, expiry.Restored = max(expiry.CheckedAt, c.confirmedAt, now.Unix()), false
+	if c.isConfirmed {
+		expiry.CheckedAt, expiry.Restored = max(expiry.CheckedAt, now.lower), false
 	}
 }
 
@@ -54,13 +51,9 @@ func checkValues(
 		return expiryCheck{}, err
 	case passedCount == 0:
 		// Values up to cutoff that are written during the purge wait for the next check.
-		check := expiryCheck{purgeAbove: cutoff}
-		if wasConfirmed || laterCount > 0 {
-			check.confirmedAt = cutoff
-		}
-		return check, nil
+		return expiryCheck{purgeAbove: cutoff, isConfirmed: wasConfirmed || laterCount > 0}, nil
 	case passedCount <= laterCount:
-		return expiryCheck{confirmedAt: cutoff}, nil
+		return expiryCheck{isConfirmed: true}, nil
 	}
 	return expiryCheck{refusal: fmt.Sprintf(
 		"a purge would delete %d of the %d records with a positive %q, "+
@@ -74,38 +67,34 @@ func checkValues(
 // which excludes creation times written meanwhile. If the clocks have passed the lower bound
 // of that count, it repeats the check with a bound that allows for its duration.
 func (m *Manager) checkUnconfirmedField(
-	ctx context.Context, count CountFunc, field record.Field, cutoff int64,
+	ctx context.Context, count CountFunc, field record.Field, expiry *cluster.Expiry, now clusterTime,
 ) (expiryCheck, error) {
-	var marginSeconds int64
+	cutoff, marginSeconds := computeCutoff(expiry, now), int64(0)
 	for {
 		start := time.Now()
 		check, err := checkValues(ctx, count, field, cutoff, marginSeconds, false)
-		if err != nil || check.confirmedAt == 0 {
+		if check.refusal != "" && cutoff > now.upper {
+			check.refusal += "; the clocks have stepped back from that time: " +
+				"correct them, or clear the schedule first if they are correct"
+		}
+		if err != nil || !check.isConfirmed {
 			return check, err
 		}
-		lowerTime, upperTime, err := m.readMajorityTimes(ctx, m.cluster.GetState().Nodes)
-		if err != nil {
-			return expiryCheck{}, err
+		now, err = m.readClusterTime(ctx)
+		if err != nil || now.upper <= cutoff+marginSeconds {
+			return check, err
 		}
-		if upperTime.Unix() <= cutoff+marginSeconds {
-			check.confirmedAt = min(cutoff, lowerTime.Unix())
-			if upperTime.Unix()-lowerTime.Unix() > maxClockSpreadSeconds {
-				check.confirmedAt = 0 // Either time may be wrong, and would mislead later checks.
-			}
-			return check, nil
-		}
-		cutoff, marginSeconds = upperTime.Unix(), max(marginSeconds, int64(2*time.Since(start)/time.Second))+1
+		cutoff, marginSeconds = now.upper, max(marginSeconds, int64(2*time.Since(start)/time.Second))+1
 	}
 }
 
-// computeCutoff returns the time up to which values may have passed. That is upperTime, which slow clocks on a
-// minority cannot lower, unless expiry shows that the clocks have been at a later time.
-func computeCutoff(expiry *cluster.Expiry, upperTime time.Time) int64 {
-	cutoff := upperTime.Unix()
-	if cutoff < expiry.NextRunAt-expiry.IntervalSeconds {
-		cutoff = expiry.NextRunAt
+// computeCutoff returns the highest time that the cluster may have reached under expiry. A value
+// that has passed therefore does not become a future time when the clocks step back.
+func computeCutoff(expiry *cluster.Expiry, now clusterTime) int64 {
+	if now.upper < expiry.NextRunAt-expiry.IntervalSeconds {
+		return max(expiry.NextRunAt, expiry.CheckedAt)
 	}
-	return max(cutoff, expiry.CheckedAt)
+	return max(now.upper, expiry.CheckedAt)
 }
 
 // isCheckRequired reports whether the values are checked at each due time of expiry.
@@ -119,9 +108,7 @@ func needsConfirmation(expiry *cluster.Expiry) bool {
 }
 
 // checkDuePurge checks the scheduled field, whose records may have been loaded after the schedule was set.
-func (m *Manager) checkDuePurge(
-	ctx context.Context, state *cluster.State, upperTime time.Time,
-) (expiryCheck, error) {
+func (m *Manager) checkDuePurge(ctx context.Context, state *cluster.State, now clusterTime) (expiryCheck, error) {
 	expiry := state.Expiry
 	if !isCheckRequired(&expiry) {
 		return expiryCheck{}, nil
@@ -129,9 +116,9 @@ func (m *Manager) checkDuePurge(
 	field, _ := state.Schema.FindField(expiry.Field)
 	checkedAt := expiry.CheckedAt
 	if checkedAt == 0 {
-		return m.checkUnconfirmedField(ctx, m.countWithStoreFallback, field, upperTime.Unix())
+		return m.checkUnconfirmedField(ctx, m.countWithStoreFallback, field, &expiry, now)
 	}
-	if checkedAt > upperTime.Unix() && expiry.SuspensionReason == "" {
+	if checkedAt > now.upper && expiry.SuspensionReason == "" {
 		// The clocks have stepped back, so the previous due time stands for the last check.
 		checkedAt = max(expiry.NextRunAt-expiry.IntervalSeconds, 0)
 	}
@@ -139,35 +126,25 @@ func (m *Manager) checkDuePurge(
 }
 
 // checkNewField returns a refusal as an error. It leaves two cases to checkDuePurge: any field during a restore,
-// and the field of a schedule that is not suspended, unless the clocks stepped back before it was confirmed.
+// and the confirmed field of a schedule that is not suspended.
 func (m *Manager) checkNewField(
-	ctx context.Context, state *cluster.State, name string, upperTime time.Time,
+	ctx context.Context, state *cluster.State, name string, now clusterTime,
 ) (expiryCheck, error) {
 	field, err := findExpiryField(state.Schema, name)
 	if err != nil || state.GetRestoringBackupID() != "" {
 		return expiryCheck{}, err
 	}
-	cutoff := upperTime.Unix()
-	if previous := &state.Expiry; name == previous.Field {
-		cutoff = computeCutoff(previous, upperTime)
-		if previous.SuspensionReason == "" && !needsConfirmation(previous) {
+	var previous cluster.Expiry
+	if name == state.Expiry.Field {
+		if previous = state.Expiry; previous.SuspensionReason == "" && !needsConfirmation(&previous) {
 			return expiryCheck{}, nil
-		}
-		if previous.SuspensionReason == "" && cutoff == upperTime.Unix() {
-			// This may confirm the field. After a refusal or an error, the next due time repeats it.
-			check, _ := m.checkUnconfirmedField(ctx, m.countByFilter, field, cutoff)
-			return expiryCheck{confirmedAt: check.confirmedAt}, nil
 		}
 	}
 	if err := m.waitForIndex(ctx, field); err != nil {
 		return expiryCheck{}, err
 	}
-	check, err := m.checkUnconfirmedField(ctx, m.countByFilter, field, cutoff)
+	check, err := m.checkUnconfirmedField(ctx, m.countByFilter, field, &previous, now)
 	if check.refusal != "" {
-		if cutoff > upperTime.Unix() {
-			check.refusal += fmt.Sprintf("; the clocks have stepped back to %d: "+
-				"correct them, or clear the schedule first if they are correct", upperTime.Unix())
-		}
 		return check, apierror.New(apierror.InvalidArgument, "%s", check.refusal)
 	}
 	return check, err

@@ -98,20 +98,18 @@ func (c *clockCluster) runExpiryAt(t *testing.T, manager *Manager, unixTimes ...
 }
 
 func TestOneSlowClockConfirmsNoField(t *testing.T) {
-	const start, slowTime, interval = 1_800_000_000, 1_800_000_000 - 3600, 100
+	const start, slowTime, interval = 1_800_000_000, 1_800_000_000 - maxClockSpreadSeconds, 100
 	schedule := cluster.Expiry{Field: "price", IntervalSeconds: interval}
 	t.Run("new field", func(t *testing.T) {
 		manager, c := newClockCluster(start, slowTime, start)
 		delete(c.reports, 3)
-		c.values = []int64{start - 60}
+		c.values = []int64{start - 30}
 		_, err := manager.SetExpiry(t.Context(), schedule)
 		require.ErrorContains(t, err, "would delete 1 of the 1 records")
 
-		// The first check with agreeing clocks confirms the field.
 		c.values = []int64{start + 60}
 		_, err = manager.SetExpiry(t.Context(), schedule)
 		require.NoError(t, err)
-		require.Zero(t, c.state.Expiry.CheckedAt)
 		c.runExpiryAt(t, manager, start, start+interval)
 		require.Empty(t, c.values)
 	})
@@ -120,7 +118,7 @@ func TestOneSlowClockConfirmsNoField(t *testing.T) {
 		delete(c.reports, 3)
 		_, err := manager.SetExpiry(t.Context(), schedule)
 		require.NoError(t, err)
-		c.values = []int64{start - 60}
+		c.values = []int64{start - 30}
 		c.reports[2].UnixSeconds += interval
 		require.NoError(t, manager.startDueExpiry(t.Context()))
 		c.finishPurge(t)
@@ -137,19 +135,16 @@ func TestOneFastClockDoesNotSuspendAConfirmedField(t *testing.T) {
 	_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
 	require.NoError(t, err)
 	c.values = []int64{start + 50, start + 150, start + 250}
-	c.reports[2].UnixSeconds += secondsPerDay
+	c.reports[2].UnixSeconds += maxClockSpreadSeconds
 	for range 2 {
-		c.reports[1].UnixSeconds += interval
-		require.NoError(t, manager.startDueExpiry(t.Context()))
-		c.finishPurge(t)
+		require.NoError(t, c.advanceClocks(t, manager, interval))
 	}
 	require.Equal(t, []int64{start + 250}, c.values)
 }
 
-// Until the third node reports, these clock readings are also those of TestOneSlowClockDoesNotBackdateTheCheck.
 func TestOneFastClockDoesNotPostdateTheCheck(t *testing.T) {
 	const start, interval = 1_800_000_050, 100
-	manager, c := newClockCluster(start, start+secondsPerDay, start)
+	manager, c := newClockCluster(start, start+maxClockSpreadSeconds, start)
 	delete(c.reports, 3)
 	c.values = []int64{2 * start}
 	_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
@@ -170,14 +165,12 @@ func TestOneFastClockDoesNotPostdateTheCheck(t *testing.T) {
 func TestSettingAScheduleAgainConfirmsItsField(t *testing.T) {
 	const start, interval = 1_800_000_000, 100
 	schedule := cluster.Expiry{Field: "price", IntervalSeconds: interval}
-	manager, c := newClockCluster(start, start+6, start)
-	delete(c.reports, 3)
-	c.values = []int64{start + 60}
+	manager, c := newClockCluster(start)
 	stored, err := manager.SetExpiry(t.Context(), schedule)
 	require.NoError(t, err)
 	require.Zero(t, stored.CheckedAt)
 
-	c.reports[3] = c.reports[1]
+	c.values = []int64{start + 60}
 	_, err = manager.SetExpiry(t.Context(), schedule)
 	require.NoError(t, err)
 	c.runExpiryAt(t, manager, start+interval)
@@ -191,33 +184,16 @@ func TestOneSlowClockDoesNotBackdateAConfirmedField(t *testing.T) {
 	_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: 200})
 	require.NoError(t, err)
 	delete(c.reports, 3)
-	c.reports[2].UnixSeconds -= 1000
+	c.reports[2].UnixSeconds -= maxClockSpreadSeconds
 	_, err = manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: 100})
 	require.NoError(t, err)
 
-	c.values = append(c.values, start-950, start-950)
+	c.values = append(c.values, start-50, start-50)
 	c.reports[2].UnixSeconds += 100
 	require.NoError(t, manager.startDueExpiry(t.Context()))
 	c.finishPurge(t)
 	require.Len(t, c.values, 3)
 	require.NotEmpty(t, c.state.Expiry.SuspensionReason)
-}
-
-func TestPurgesRunWhileClocksDisagree(t *testing.T) {
-	const start, interval = 1_800_000_000, 100
-	for _, skew := range []int64{maxClockSpreadSeconds, secondsPerDay} {
-		manager, c := newClockCluster(start, start+skew, start)
-		delete(c.reports, 3)
-		c.values = []int64{start + 50, 2 * start}
-		_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
-		require.NoError(t, err)
-		require.Equal(t, skew == maxClockSpreadSeconds, c.state.Expiry.CheckedAt == start)
-		c.reports[1].UnixSeconds += interval
-		c.reports[2].UnixSeconds += interval
-		require.NoError(t, manager.startDueExpiry(t.Context()))
-		c.finishPurge(t)
-		require.Equal(t, []int64{2 * start}, c.values)
-	}
 }
 
 func TestClocksThatStepBackConfirmNoField(t *testing.T) {
@@ -245,7 +221,7 @@ func TestUnconfirmedScheduleFromFastClocksResumesWhenSetAgain(t *testing.T) {
 	_, err := manager.SetExpiry(t.Context(), schedule)
 	require.NoError(t, err)
 	c.runExpiryAt(t, manager, start)
-	require.Contains(t, c.state.Expiry.SuspensionReason, "set the schedule again")
+	require.Greater(t, c.state.Expiry.NextRunAt, int64(start+secondsPerDay))
 
 	_, err = manager.SetExpiry(t.Context(), schedule)
 	require.NoError(t, err)
@@ -288,28 +264,6 @@ func TestTimesWrittenDuringTheCheckConfirmNoField(t *testing.T) {
 			require.NoError(t, manager.startDueExpiry(t.Context()))
 			require.Equal(t, lifetime > 0, c.state.Expiry.CheckedAt != 0, "lifetime %d", lifetime)
 		})
-	}
-}
-
-func TestOneSlowClockDoesNotBackdateTheCheck(t *testing.T) {
-	const start, interval = 1_800_000_000, 100
-	// After 35 due times, the slow clock has passed the loaded values.
-	for _, dueCount := range []int{0, 35, 40} {
-		manager, c := newClockCluster(start, start-3600, start)
-		delete(c.reports, 3)
-		c.values = []int64{2 * start}
-		_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
-		require.NoError(t, err)
-		c.values = append(c.values, start-600, start-600)
-		for range dueCount {
-			c.reports[1].UnixSeconds += interval
-			c.reports[2].UnixSeconds += interval
-			require.NoError(t, manager.startDueExpiry(t.Context()))
-			c.finishPurge(t)
-		}
-		c.runExpiryAt(t, manager, c.reports[1].UnixSeconds+interval)
-		require.Len(t, c.values, 3, "%d due times", dueCount)
-		require.NotEmpty(t, c.state.Expiry.SuspensionReason)
 	}
 }
 

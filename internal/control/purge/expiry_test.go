@@ -3,9 +3,11 @@ package purge
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -31,7 +33,7 @@ func TestEachDueTimeStartsAtMostOnePurge(t *testing.T) {
 	}
 	requirePurgeCount := func(now time.Time, expectedCount int) {
 		t.Helper()
-		require.NoError(t, startExpiry(state, expiryCheck{}, now))
+		require.NoError(t, startExpiry(state, expiryCheck{}, clusterTime{lower: now.Unix(), upper: now.Unix()}))
 		require.Len(t, state.Purges, expectedCount)
 	}
 	requirePurgeCount(due.Add(-time.Second), 0)
@@ -61,7 +63,8 @@ func newClockCluster(unixTimes ...int64) (*Manager, *clockCluster) {
 	}
 	for i, unixTime := range unixTimes {
 		id := transport.NodeID(i + 1)
-		c.state.Nodes, c.reports[id] = append(c.state.Nodes, cluster.Node{ID: id}), &peerpb.NodeReport{UnixSeconds: unixTime}
+		c.state.Nodes = append(c.state.Nodes, cluster.Node{ID: id, Name: fmt.Sprint("n", i+1)})
+		c.reports[id] = &peerpb.NodeReport{UnixSeconds: unixTime}
 		if i < 5 {
 			c.state.Metadata.Members = append(c.state.Metadata.Members, id)
 		}
@@ -123,6 +126,9 @@ func TestClockOfAMinorityExpiresNoRecordEarly(t *testing.T) {
 	require.ErrorContains(t, manager.startDueExpiry(t.Context()), "1 of the 3")
 
 	metadata.reports[2] = &peerpb.NodeReport{UnixSeconds: trueTime + 5}
+	require.ErrorContains(t, manager.startDueExpiry(t.Context()), "to agree within 60 s")
+
+	metadata.reports[3] = metadata.reports[2]
 	require.NoError(t, manager.startDueExpiry(t.Context()))
 	require.Len(t, metadata.state.Purges, 1)
 	filter, err := record.DecodeFilter(metadata.state.Purges[0].Filter)
@@ -175,9 +181,10 @@ func TestNoMinorityOfClocksAndOutagesAdvancesTheTime(t *testing.T) {
 		for downMask := range 1 << nodeCount {
 			manager, c := newClockCluster(times...)
 			maps.DeleteFunc(c.reports, func(id transport.NodeID, _ *peerpb.NodeReport) bool { return downMask>>(id-1)&1 != 0 })
-			now, _, err := manager.readMajorityTime(t.Context(), c.state)
-			require.Equal(t, len(c.reports) > nodeCount/2, err == nil, "%d nodes, down mask %b", nodeCount, downMask)
-			require.True(t, err != nil || now.Unix() == trueTime, "%d nodes, down mask %b", nodeCount, downMask)
+			now, err := manager.readClusterTime(t.Context())
+			correctCount := nodeCount - nodeCount/2 - bits.OnesCount(uint(downMask>>(nodeCount/2)))
+			require.Equal(t, correctCount > nodeCount/2, err == nil, "%d nodes, down mask %b", nodeCount, downMask)
+			require.True(t, err != nil || now == clusterTime{trueTime, trueTime}, "%d nodes, down mask %b", nodeCount, downMask)
 		}
 	}
 }

@@ -1,0 +1,74 @@
+package purge
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// maxClockSpreadSeconds is the largest difference between clocks that agree.
+const maxClockSpreadSeconds = 60
+
+type nodeReports = map[transport.NodeID]*peerpb.NodeReport
+
+// clusterTime is the only time source of expiry, in Unix seconds. It exists while the clocks of a majority of
+// the nodes agree, so its bounds differ by at most maxClockSpreadSeconds. See journal/expiry-time-source.md.
+type clusterTime struct {
+	// lower is the latest time that a majority has reached. Values up to it have expired.
+	lower int64
+	// upper is the earliest time that a majority has not passed. Values above it are future times.
+	upper int64
+}
+
+func (m *Manager) readClusterTime(ctx context.Context) (clusterTime, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return computeClusterTime(m.cluster.GetState().Nodes, m.cluster.CollectReports(ctx))
+}
+
+func computeClusterTime(nodes []cluster.Node, reports nodeReports) (clusterTime, error) {
+	getTime := func(node cluster.Node) int64 { return reports[node.ID].GetUnixSeconds() }
+	live := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool { return reports[node.ID] == nil })
+	majorityCount := len(nodes)/2 + 1
+	if len(live) < majorityCount {
+		return clusterTime{}, apierror.New(apierror.Unavailable,
+			"%d of the %d nodes reported their clocks, expected a majority", len(live), len(nodes))
+	}
+	slices.SortStableFunc(live, func(a, b cluster.Node) int { return cmp.Compare(getTime(a), getTime(b)) })
+	for i, last := range live[majorityCount-1:] {
+		if getTime(last)-getTime(live[i]) <= maxClockSpreadSeconds {
+			return clusterTime{lower: getTime(live[len(live)-majorityCount]), upper: getTime(live[majorityCount-1])}, nil
+		}
+	}
+	var readings []string
+	for _, node := range live {
+		readings = append(readings, fmt.Sprintf("%s has %s", node.Name, FormatTime(getTime(node))))
+	}
+	return clusterTime{}, apierror.New(apierror.Unavailable,
+		"expiry waits for the clocks of %d of the %d nodes to agree within %d s: %s; synchronize them with NTP",
+		majorityCount, len(nodes), maxClockSpreadSeconds, strings.Join(readings, ", "))
+}
+
+// FormatTime returns unixSeconds in RFC 3339 form, in UTC.
+func FormatTime(unixSeconds int64) string {
+	return time.Unix(unixSeconds, 0).UTC().Format(time.RFC3339)
+}
+
+// ListExpiryWarnings returns the conditions that stop expiry. Nodes that are down have their own warning.
+func ListExpiryWarnings(state *cluster.State, reports nodeReports) (warnings []string) {
+	if reason := state.Expiry.SuspensionReason; reason != "" {
+		warnings = append(warnings, "scheduled expiry is suspended: "+reason)
+	}
+	if _, err := computeClusterTime(state.Nodes, reports); err != nil && len(reports) > len(state.Nodes)/2 {
+		warnings = append(warnings, apierror.From(err, apierror.Unavailable).Message)
+	}
+	return warnings
+}
