@@ -63,6 +63,10 @@ func guardPurge(request *lagboundv1.CreatePurgeRequest) *lagboundv1.CreatePurgeR
 		filter = request.GetLegacyFilter()
 	}
 	guarded := &lagboundv1.CreatePurgeRequest{LegacyFilter: filter, DryRun: request.GetDryRun()}
+	if request != nil && request.MaxCount != nil && !request.GetDryRun() {
+		// Release 0.5.0 would ignore the limit, but refuses a request that has both filters.
+		guarded.Filter, guarded.MaxCount = filter, request.MaxCount
+	}
 	if hasDroppableParts(&lagboundv1.CreatePurgeRequest{Filter: filter}) {
 		guarded.ProtoReflect().SetUnknown(encodeReleaseEntry(guarded, "legacy_filter"))
 	}

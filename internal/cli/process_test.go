@@ -105,7 +105,8 @@ func TestDevSampleServesCommandsAndSurvivesNodeLoss(t *testing.T) {
 	require.Contains(t, requireSuccess(t, `search --like-id m1 -k 1`), "shoes")
 	require.Contains(t, requireSuccess(t, `query --order-by price --limit 2`), "Next page: --cursor")
 	require.Contains(t, requireSuccess(t, `purge --filter {"category":"bikes"} --dry-run`), "Matching records: 625.")
-	require.JSONEq(t, `{"state":"done","deleted_count":625}`, requireSuccess(t, `purge --filter {"category":"bikes"} --wait --json`))
+	require.Contains(t, requireSuccess(t, `purge --filter {"category":"bikes"} --wait --json`),
+		`{"state":"done","deleted_count":625,"filter":{"category":"bikes"},"created_at":"2`)
 	require.Equal(t, "4375\n", requireSuccess(t, `count --consistency strong`))
 	require.Regexp(t, `Consistent +true`, requireSuccess(t, `verify`))
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -26,14 +27,15 @@ func (*purgeCommand) Help() string {
 	return `Examples:
 
     lagbound purge --filter '{"seller": "s9"}' --dry-run
-    lagbound purge --filter '{"seller": "s9"}' --wait`
+    lagbound purge --filter '{"seller": "s9"}' --max-count 5000 --wait`
 }
 
 type purgeStartCommand struct {
 	Body string `arg:"" optional:"" help:"The request in the JSON form of the HTTP API, or @FILE, or - for standard input. Flags take precedence."`
 	filterFlag
-	DryRun *bool `help:"Only count the matching records."`
-	Wait   bool  `help:"Return when the purge has ended."`
+	DryRun   *bool   `help:"Only count the matching records."`
+	MaxCount *uint64 `placeholder:"N" help:"Delete nothing if more than N records match."`
+	Wait     bool    `help:"Return when the purge has ended."`
 }
 
 func (c *purgeStartCommand) Run(ctx context.Context, streams *streams, parent *purgeCommand) error {
@@ -45,6 +47,7 @@ func (c *purgeStartCommand) Run(ctx context.Context, streams *streams, parent *p
 		return newInvalidArgument("LAGBOUND_DRY_RUN is set and dry_run is true in the body, expected only one of them")
 	}
 	request.DryRun = getOrDefault(c.DryRun, request.DryRun)
+	request.MaxCount = cmp.Or(c.MaxCount, request.MaxCount)
 	hasBodyFilter := len(request.Filter) > 0
 	if err := c.overrideFilter(streams, &request.Filter); err != nil {
 		return err
@@ -88,7 +91,7 @@ func (c *purgeCancelCommand) Run(ctx context.Context, streams *streams, parent *
 	if err != nil {
 		return err
 	}
-	return parent.printResponse(streams, response, formatPurge(c.PurgeID, response.GetState(), response.GetDeletedCount()))
+	return parent.printResponse(streams, response, formatPurge(c.PurgeID, response))
 }
 
 // printProgress prints the state of a purge. With shouldWait, it first waits for
@@ -105,7 +108,7 @@ func (c *purgeCommand) printProgress(ctx context.Context, streams *streams, purg
 			return fmt.Errorf("get the state of purge %s: %w", purgeID, err)
 		}
 		if !shouldWait || response.GetState() != lagboundv1.PurgeState_PURGE_STATE_RUNNING {
-			err := c.printResponse(streams, response, formatPurge(purgeID, response.GetState(), response.GetDeletedCount()))
+			err := c.printResponse(streams, response, formatPurge(purgeID, response))
 			if err == nil && shouldWait && response.GetState() != lagboundv1.PurgeState_PURGE_STATE_DONE {
 				return fmt.Errorf("purge %s was canceled before it finished", purgeID)
 			}
@@ -117,6 +120,22 @@ func (c *purgeCommand) printProgress(ctx context.Context, streams *streams, purg
 	}
 }
 
-func formatPurge(purgeID string, state lagboundv1.PurgeState, deletedCount uint64) string {
-	return fmt.Sprintf("Purge %s is %s. Deleted records: %d.\n", escapeText(purgeID), formatState(state), deletedCount)
+// purgeStatus is the common part of the messages that describe a purge.
+type purgeStatus interface {
+	GetState() lagboundv1.PurgeState
+	GetDeletedCount() uint64
+	GetFilter() string
+	GetCreatedAt() string
+}
+
+func formatPurge(purgeID string, status purgeStatus) string {
+	text := fmt.Sprintf("Purge %s is %s. Deleted records: %d.\n",
+		escapeText(purgeID), formatState(status.GetState()), status.GetDeletedCount())
+	if status.GetCreatedAt() != "" {
+		text += "Created at: " + escapeText(status.GetCreatedAt()) + "\n"
+	}
+	if status.GetFilter() != "" {
+		text += "Filter: " + escapeText(status.GetFilter()) + "\n"
+	}
+	return text
 }

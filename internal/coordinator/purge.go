@@ -29,7 +29,7 @@ func (c *Coordinator) CreatePurge(ctx context.Context, message *lagboundv1.Creat
 	conditions := message.Filter
 	if len(conditions) == 0 {
 		conditions = message.LegacyFilter
-	} else if len(message.LegacyFilter) > 0 {
+	} else if len(message.LegacyFilter) > 0 && message.MaxCount == nil {
 		return nil, apierror.New(apierror.InvalidArgument, "filter and legacy_filter are both set, expected one")
 	}
 	filter, err := request.ParsePurgeFilter(table.State.Schema, conditions)
@@ -61,7 +61,11 @@ func (c *Coordinator) CreatePurge(ctx context.Context, message *lagboundv1.Creat
 	if err != nil {
 		return nil, err
 	}
-	id, err := c.purges.CreateJob(ctx, filter)
+	filterJSON, err := formatFilter(conditions)
+	if err != nil {
+		return nil, err
+	}
+	id, err := c.purges.CreateJob(ctx, purge.JobRequest{Filter: filter, FilterJSON: filterJSON, MaxCount: message.MaxCount})
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +93,10 @@ func (c *Coordinator) GetPurge(ctx context.Context, message *lagboundv1.GetPurge
 	if err != nil {
 		return nil, err
 	}
-	return &lagboundv1.GetPurgeResponse{State: purgeStates[job.State], DeletedCount: job.DeletedCount}, nil
+	return &lagboundv1.GetPurgeResponse{
+		State: purgeStates[job.State], DeletedCount: job.DeletedCount,
+		Filter: job.FilterJSON, CreatedAt: purge.FormatCreationTime(&job),
+	}, nil
 }
 
 // CancelPurge returns once the purge can delete no further record.
@@ -102,5 +109,8 @@ func (c *Coordinator) CancelPurge(ctx context.Context, message *lagboundv1.Cance
 	if err != nil {
 		return nil, err
 	}
-	return &lagboundv1.CancelPurgeResponse{State: purgeStates[job.State], DeletedCount: job.DeletedCount}, nil
+	return &lagboundv1.CancelPurgeResponse{
+		State: purgeStates[job.State], DeletedCount: job.DeletedCount,
+		Filter: job.FilterJSON, CreatedAt: purge.FormatCreationTime(&job),
+	}, nil
 }

@@ -108,7 +108,10 @@ func describePurges(jobs []cluster.Purge) (purges []*lagboundv1.PurgeStatus) {
 				continue
 			}
 		}
-		purges = append(purges, &lagboundv1.PurgeStatus{PurgeId: strconv.FormatUint(job.ID, 10), State: state, DeletedCount: job.DeletedCount})
+		purges = append(purges, &lagboundv1.PurgeStatus{
+			PurgeId: strconv.FormatUint(job.ID, 10), State: state, DeletedCount: job.DeletedCount,
+			Filter: job.FilterJSON, CreatedAt: purge.FormatCreationTime(&job),
+		})
 	}
 	return purges
 }

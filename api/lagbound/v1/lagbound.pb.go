@@ -2825,7 +2825,11 @@ type CreatePurgeRequest struct {
 	Filter map[string]*Condition `protobuf:"bytes,3,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	DryRun bool                  `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Replaces filter, and is read by every release. Stubs generated before release 0.5.0 send this field.
-	LegacyFilter  map[string]*Condition `protobuf:"bytes,1,rep,name=legacy_filter,json=legacyFilter,proto3" json:"legacy_filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	LegacyFilter map[string]*Condition `protobuf:"bytes,1,rep,name=legacy_filter,json=legacyFilter,proto3" json:"legacy_filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The purge is INVALID_ARGUMENT if a strong count of its matches exceeds this. Without it, so is a range on an
+	// expiry field from before the current time to 10^11 or more, which is in milliseconds. A dry run has no limits.
+	// A node of release 0.5.0 ignores it, unless legacy_filter is set beside filter, which only that node refuses.
+	MaxCount      *uint64 `protobuf:"varint,4,opt,name=max_count,json=maxCount,proto3,oneof" json:"max_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2879,6 +2883,13 @@ func (x *CreatePurgeRequest) GetLegacyFilter() map[string]*Condition {
 		return x.LegacyFilter
 	}
 	return nil
+}
+
+func (x *CreatePurgeRequest) GetMaxCount() uint64 {
+	if x != nil && x.MaxCount != nil {
+		return *x.MaxCount
+	}
+	return 0
 }
 
 type CreatePurgeResponse struct {
@@ -2979,9 +2990,13 @@ func (x *GetPurgeRequest) GetPurgeId() string {
 }
 
 type GetPurgeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         PurgeState             `protobuf:"varint,1,opt,name=state,proto3,enum=lagbound.v1.PurgeState" json:"state,omitempty"`
-	DeletedCount  uint64                 `protobuf:"varint,2,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	State        PurgeState             `protobuf:"varint,1,opt,name=state,proto3,enum=lagbound.v1.PurgeState" json:"state,omitempty"`
+	DeletedCount uint64                 `protobuf:"varint,2,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	// The filter as JSON text of the HTTP API. Empty if that is above 4 KiB, or release 0.5.0 stored the purge.
+	Filter string `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
+	// An RFC 3339 time. Empty if release 0.5.0 stored the purge.
+	CreatedAt     string `protobuf:"bytes,4,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3030,6 +3045,20 @@ func (x *GetPurgeResponse) GetDeletedCount() uint64 {
 	return 0
 }
 
+func (x *GetPurgeResponse) GetFilter() string {
+	if x != nil {
+		return x.Filter
+	}
+	return ""
+}
+
+func (x *GetPurgeResponse) GetCreatedAt() string {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return ""
+}
+
 type CancelPurgeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PurgeId       string                 `protobuf:"bytes,1,opt,name=purge_id,json=purgeId,proto3" json:"purge_id,omitempty"`
@@ -3075,9 +3104,12 @@ func (x *CancelPurgeRequest) GetPurgeId() string {
 }
 
 type CancelPurgeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         PurgeState             `protobuf:"varint,1,opt,name=state,proto3,enum=lagbound.v1.PurgeState" json:"state,omitempty"`
-	DeletedCount  uint64                 `protobuf:"varint,2,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	State        PurgeState             `protobuf:"varint,1,opt,name=state,proto3,enum=lagbound.v1.PurgeState" json:"state,omitempty"`
+	DeletedCount uint64                 `protobuf:"varint,2,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	// As in GetPurgeResponse.
+	Filter        string `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
+	CreatedAt     string `protobuf:"bytes,4,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3124,6 +3156,20 @@ func (x *CancelPurgeResponse) GetDeletedCount() uint64 {
 		return x.DeletedCount
 	}
 	return 0
+}
+
+func (x *CancelPurgeResponse) GetFilter() string {
+	if x != nil {
+		return x.Filter
+	}
+	return ""
+}
+
+func (x *CancelPurgeResponse) GetCreatedAt() string {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return ""
 }
 
 type VerifyRequest struct {
@@ -3627,10 +3673,13 @@ func (x *Schema) GetFields() map[string]string {
 }
 
 type PurgeStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PurgeId       string                 `protobuf:"bytes,1,opt,name=purge_id,json=purgeId,proto3" json:"purge_id,omitempty"`
-	State         PurgeState             `protobuf:"varint,2,opt,name=state,proto3,enum=lagbound.v1.PurgeState" json:"state,omitempty"`
-	DeletedCount  uint64                 `protobuf:"varint,3,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	PurgeId      string                 `protobuf:"bytes,1,opt,name=purge_id,json=purgeId,proto3" json:"purge_id,omitempty"`
+	State        PurgeState             `protobuf:"varint,2,opt,name=state,proto3,enum=lagbound.v1.PurgeState" json:"state,omitempty"`
+	DeletedCount uint64                 `protobuf:"varint,3,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	// As in GetPurgeResponse.
+	Filter        string `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
+	CreatedAt     string `protobuf:"bytes,5,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3684,6 +3733,20 @@ func (x *PurgeStatus) GetDeletedCount() uint64 {
 		return x.DeletedCount
 	}
 	return 0
+}
+
+func (x *PurgeStatus) GetFilter() string {
+	if x != nil {
+		return x.Filter
+	}
+	return ""
+}
+
+func (x *PurgeStatus) GetCreatedAt() string {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return ""
 }
 
 type StatusRequest struct {
@@ -5948,30 +6011,39 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\tR\n" +
 	"nextCursor\x12<\n" +
-	"\x1amissing_shards_unconfirmed\x18\x04 \x01(\bR\x18missingShardsUnconfirmed\"\xf6\x02\n" +
+	"\x1amissing_shards_unconfirmed\x18\x04 \x01(\bR\x18missingShardsUnconfirmed\"\xa6\x03\n" +
 	"\x12CreatePurgeRequest\x12C\n" +
 	"\x06filter\x18\x03 \x03(\v2+.lagbound.v1.CreatePurgeRequest.FilterEntryR\x06filter\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12V\n" +
-	"\rlegacy_filter\x18\x01 \x03(\v21.lagbound.v1.CreatePurgeRequest.LegacyFilterEntryR\flegacyFilter\x1aQ\n" +
+	"\rlegacy_filter\x18\x01 \x03(\v21.lagbound.v1.CreatePurgeRequest.LegacyFilterEntryR\flegacyFilter\x12 \n" +
+	"\tmax_count\x18\x04 \x01(\x04H\x00R\bmaxCount\x88\x01\x01\x1aQ\n" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\x1aW\n" +
 	"\x11LegacyFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\"F\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01B\f\n" +
+	"\n" +
+	"_max_count\"F\n" +
 	"\x13CreatePurgeResponse\x12\x19\n" +
 	"\bpurge_id\x18\x01 \x01(\tR\apurgeId\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\",\n" +
 	"\x0fGetPurgeRequest\x12\x19\n" +
-	"\bpurge_id\x18\x01 \x01(\tR\apurgeId\"f\n" +
+	"\bpurge_id\x18\x01 \x01(\tR\apurgeId\"\x9d\x01\n" +
 	"\x10GetPurgeResponse\x12-\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.lagbound.v1.PurgeStateR\x05state\x12#\n" +
-	"\rdeleted_count\x18\x02 \x01(\x04R\fdeletedCount\"/\n" +
+	"\rdeleted_count\x18\x02 \x01(\x04R\fdeletedCount\x12\x16\n" +
+	"\x06filter\x18\x03 \x01(\tR\x06filter\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\x04 \x01(\tR\tcreatedAt\"/\n" +
 	"\x12CancelPurgeRequest\x12\x19\n" +
-	"\bpurge_id\x18\x01 \x01(\tR\apurgeId\"i\n" +
+	"\bpurge_id\x18\x01 \x01(\tR\apurgeId\"\xa0\x01\n" +
 	"\x13CancelPurgeResponse\x12-\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.lagbound.v1.PurgeStateR\x05state\x12#\n" +
-	"\rdeleted_count\x18\x02 \x01(\x04R\fdeletedCount\"\x0f\n" +
+	"\rdeleted_count\x18\x02 \x01(\x04R\fdeletedCount\x12\x16\n" +
+	"\x06filter\x18\x03 \x01(\tR\x06filter\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\x04 \x01(\tR\tcreatedAt\"\x0f\n" +
 	"\rVerifyRequest\"\xa5\x02\n" +
 	"\x0eVerifyResponse\x12\x1e\n" +
 	"\n" +
@@ -6027,11 +6099,14 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06fields\x18\x03 \x03(\v2\x1f.lagbound.v1.Schema.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"|\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb3\x01\n" +
 	"\vPurgeStatus\x12\x19\n" +
 	"\bpurge_id\x18\x01 \x01(\tR\apurgeId\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.lagbound.v1.PurgeStateR\x05state\x12#\n" +
-	"\rdeleted_count\x18\x03 \x01(\x04R\fdeletedCount\"3\n" +
+	"\rdeleted_count\x18\x03 \x01(\x04R\fdeletedCount\x12\x16\n" +
+	"\x06filter\x18\x04 \x01(\tR\x06filter\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\x05 \x01(\tR\tcreatedAt\"3\n" +
 	"\rStatusRequest\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\"\xdf\x04\n" +
 	"\x0eStatusResponse\x12!\n" +
@@ -6535,6 +6610,7 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[29].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[32].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[33].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[35].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[59].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[60].OneofWrappers = []any{}
 	type x struct{}

@@ -77,7 +77,11 @@ def test_query_search_count_and_purge(client: Client) -> None:
     assert client.search(like_id="m0", filter={"price": 9}, consistency="strong").ids == ["m9"]
 
     assert client.preview_purge({"price": {"lt": 100}}) == 100
-    purge_id = client.create_purge({"price": {"lt": 100}})
+    with pytest.raises(lagbound.InvalidArgumentError, match="above the max_count of 0"):
+        client.create_purge({"price": {"lt": 100}}, max_count=0)
+    purge_id = client.create_purge({"price": {"lt": 100}}, max_count=100)
+    assert client.get_purge(purge_id).filter == {"price": {"lt": 100}}
+    assert client.get_purge(purge_id).created_at.endswith("Z")
     assert client.wait_for_purge(purge_id, timeout=60) == lagbound.Purge(purge_id, "done", 100)
     assert client.cancel_purge(purge_id).state == "done"
     assert client.count(consistency="strong") == 150

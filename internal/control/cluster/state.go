@@ -143,6 +143,9 @@ type Purge struct {
 	Filter       []byte     `json:"filter,omitempty"`
 	State        PurgeState `json:"state"`
 	DeletedCount uint64     `json:"deleted_count"`
+	// FilterJSON and CreatedAt, in Unix seconds, only describe the job. An update by release 0.5.0 drops them.
+	FilterJSON string `json:"filter_json,omitempty"`
+	CreatedAt  int64  `json:"created_at,omitempty"`
 }
 
 // FindNode returns the node with the given id, or nil.

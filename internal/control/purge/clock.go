@@ -50,15 +50,14 @@ func computeClusterTime(nodes []cluster.Node, reports nodeReports) (clusterTime,
 	}
 	var readings []string
 	for _, node := range live {
-		readings = append(readings, fmt.Sprintf("%s has %s", node.Name, FormatTime(getTime(node))))
+		readings = append(readings, fmt.Sprintf("%s has %s", node.Name, formatTime(getTime(node))))
 	}
 	return clusterTime{}, apierror.New(apierror.Unavailable,
 		"expiry waits for the clocks of %d of the %d nodes to agree within %d s: %s; synchronize them with NTP",
 		majorityCount, len(nodes), maxClockSpreadSeconds, strings.Join(readings, ", "))
 }
 
-// FormatTime returns unixSeconds in RFC 3339 form, in UTC.
-func FormatTime(unixSeconds int64) string {
+func formatTime(unixSeconds int64) string {
 	return time.Unix(unixSeconds, 0).UTC().Format(time.RFC3339)
 }
 

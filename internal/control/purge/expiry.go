@@ -2,6 +2,7 @@ package purge
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -151,7 +152,7 @@ func (m *Manager) startDueExpiry(ctx context.Context) error {
 			return err
 		}
 	}
-	_, err = m.updateState(ctx, func(state *cluster.State) error {
+	updated, err := m.updateState(ctx, func(state *cluster.State) error {
 		switch {
 		case state.Expiry != checked.Expiry || state.Restore != checked.Restore:
 			return nil // The next poll checks the new schedule or records.
@@ -161,10 +162,16 @@ func (m *Manager) startDueExpiry(ctx context.Context) error {
 		}
 		return startExpiry(state, check, now)
 	})
-	if err == nil && check.refusal != "" && checked.Expiry.SuspensionReason == "" {
+	if err != nil {
+		return err
+	}
+	if check.refusal != "" && checked.Expiry.SuspensionReason == "" {
 		m.logger.Warn("scheduled expiry is suspended", "reason", check.refusal)
 	}
-	return err
+	if job := updated.FindPurge(updated.Expiry.LastPurgeID); job != nil && job.ID != checked.Expiry.LastPurgeID {
+		m.logCreation(job)
+	}
+	return nil
 }
 
 // isScheduleAhead reports whether a clock has stepped back by more than an interval since NextRunAt was set.
@@ -200,7 +207,7 @@ func canStartExpiry(state *cluster.State) bool {
 
 // startExpiry adds the purge that is due at now, if one is and check permits it.
 // Several missed due times give one purge.
-func startExpiry(state *cluster.State, check expiryCheck, now clusterTime) (err error) {
+func startExpiry(state *cluster.State, check expiryCheck, now clusterTime) error {
 	if !isExpiryDue(state, now.lower) {
 		return nil
 	}
@@ -210,7 +217,10 @@ func startExpiry(state *cluster.State, check expiryCheck, now clusterTime) (err 
 		return nil
 	}
 	field, _ := state.Schema.FindField(state.Expiry.Field)
-	state.Expiry.LastPurgeID, err = addJob(state, newIntervalFilter(field, min(check.purgeAbove, now.lower), now.lower))
+	lowerBound := min(check.purgeAbove, now.lower)
+	filterJSON := fmt.Sprintf(`{%q:{"gt":%d,"lte":%d}}`, field.Name, lowerBound, now.lower)
+	job, err := addJob(state, newIntervalFilter(field, lowerBound, now.lower), filterJSON)
+	state.Expiry.LastPurgeID = job.ID
 	return err
 }
 
@@ -233,13 +243,12 @@ func ExcludeNonExpiring(state *cluster.State, filter record.Filter) record.Filte
 		}
 	}
 	firstTime := record.NewInt64(1)
-	for _, name := range []string{defaultExpiryField, state.Expiry.Field} {
-		field, found := state.Schema.FindField(name)
+	for _, field := range listExpiryFields(state) {
 		for i, condition := range filter {
 			isOpenBelow := !condition.HasIn && condition.Lower.Value.Type == record.Null &&
 				condition.Upper.Value.Type == record.Int64
 			upperBound := record.Condition{Upper: condition.Upper}
-			if found && condition.Field == field.ID && isOpenBelow && upperBound.Matches(firstTime) {
+			if condition.Field == field.ID && isOpenBelow && upperBound.Matches(firstTime) {
 				filter[i].Lower = record.Bound{Value: firstTime, Inclusive: true}
 			}
 		}

@@ -26,6 +26,8 @@ const (
 	maxFinishedJobs = 100
 	// maxFilterBytes bounds the filters of all active jobs, which are in the metadata.
 	maxFilterBytes = 512 << 10
+	// MaxFilterJSONBytes bounds the description that every job keeps in the metadata, also once it has finished.
+	MaxFilterJSONBytes = 4 << 10
 	// maxStepFilterBytes bounds the filters of all steps in progress. Each is copied into a call and into log entries.
 	maxStepFilterBytes = 2 * maxFilterBytes
 	// maxIDSpan is how many finished purges a shard remembers. A job may not fall
@@ -92,47 +94,83 @@ func FindActiveJob(state *cluster.State) *cluster.Purge {
 	return nil
 }
 
+// JobRequest describes the job that CreateJob creates.
+type JobRequest struct {
+	Filter record.Filter
+	// FilterJSON is Filter as the caller wrote it, for the job's status.
+	FilterJSON string
+	// MaxCount is the largest permitted number of matches, or nil.
+	MaxCount *uint64
+}
+
 // CreateJob stores a job durably, and returns its ID.
-func (m *Manager) CreateJob(ctx context.Context, filter record.Filter) (uint64, error) {
-	encodedFilter := filter.Encode()
+func (m *Manager) CreateJob(ctx context.Context, request JobRequest) (uint64, error) {
+	encodedFilter := request.Filter.Encode()
 	if len(encodedFilter) > maxFilterBytes {
 		return 0, apierror.NewTooLarge("filter has %d bytes, above the limit of %d for a purge", len(encodedFilter), maxFilterBytes)
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	var id uint64
+	if request.MaxCount != nil {
+		if err := m.checkMaxCount(ctx, request.Filter, *request.MaxCount); err != nil {
+			return 0, apierror.From(err, apierror.Unavailable)
+		}
+	}
+	var job cluster.Purge
 	_, err := m.cluster.Update(ctx, func(state *cluster.State) (err error) {
-		id, err = addJob(state, ExcludeNonExpiring(state, filter))
+		if err := checkCutoffUnit(state, request.Filter, time.Now()); err != nil && request.MaxCount == nil {
+			return err
+		}
+		job, err = addJob(state, ExcludeNonExpiring(state, request.Filter), request.FilterJSON)
 		return err
 	})
 	if err != nil {
 		return 0, apierror.From(err, apierror.OutcomeUnknown)
 	}
-	return id, nil
+	m.logCreation(&job)
+	return job.ID, nil
 }
 
-// addJob appends a running job to state, and returns its ID.
-func addJob(state *cluster.State, filter record.Filter) (uint64, error) {
-	job := newJob(state, filter)
+func (m *Manager) logCreation(job *cluster.Purge) {
+	m.logger.Info("purge created", "purge_id", job.ID, "filter", job.FilterJSON)
+}
+
+// addJob appends a running job to state, and returns it.
+func addJob(state *cluster.State, filter record.Filter, filterJSON string) (cluster.Purge, error) {
+	job := newJob(state, filter, filterJSON)
 	if err := cmp.Or(state.CheckWritable(), checkCapacity(state, job)); err != nil {
-		return 0, err
+		return cluster.Purge{}, err
 	}
 	unindexed := filter.GetFieldSet() & (state.Schema.Building | state.Schema.Dropped)
 	for _, field := range state.Schema.Fields {
 		if unindexed.Contains(field.ID) {
-			return 0, apierror.New(apierror.InvalidArgument,
+			return cluster.Purge{}, apierror.New(apierror.InvalidArgument,
 				"filter names the field %q, whose index was dropped or is still being built", field.Name)
 		}
 	}
 	appendJob(state, job)
-	return job.ID, nil
+	return job, nil
 }
 
 // AddUnfilteredJob appends a job that deletes every record to a state without an active job.
-func AddUnfilteredJob(state *cluster.State) { appendJob(state, newJob(state, nil)) }
+func AddUnfilteredJob(state *cluster.State) { appendJob(state, newJob(state, nil, "{}")) }
 
-func newJob(state *cluster.State, filter record.Filter) cluster.Purge {
-	return cluster.Purge{ID: max(1, state.NextPurgeID), Filter: filter.Encode(), State: cluster.PurgeRunning}
+func newJob(state *cluster.State, filter record.Filter, filterJSON string) cluster.Purge {
+	if len(filterJSON) > MaxFilterJSONBytes {
+		filterJSON = ""
+	}
+	return cluster.Purge{
+		ID: max(1, state.NextPurgeID), Filter: filter.Encode(), State: cluster.PurgeRunning,
+		FilterJSON: filterJSON, CreatedAt: time.Now().Unix(),
+	}
+}
+
+// FormatCreationTime returns an RFC 3339 time, or "" for a job that has none.
+func FormatCreationTime(job *cluster.Purge) string {
+	if job.CreatedAt == 0 {
+		return ""
+	}
+	return formatTime(job.CreatedAt)
 }
 
 func appendJob(state *cluster.State, job cluster.Purge) {

@@ -51,6 +51,9 @@ func fillValue(field protoreflect.FieldDescriptor, value protoreflect.Value) pro
 	case protoreflect.EnumKind:
 		return protoreflect.ValueOfEnum(1)
 	case protoreflect.StringKind:
+		if field.Name() == "filter" {
+			return protoreflect.ValueOfString(`{"seller":"a"}`)
+		}
 		if text, exists := map[protoreflect.Name]string{"metric": "l2", "value": "int64"}[field.Name()]; exists {
 			return protoreflect.ValueOfString(text)
 		}

@@ -6,7 +6,7 @@ import (
 )
 
 var (
-	purgeKeys  = []string{"filter", "dry_run"}
+	purgeKeys  = []string{"filter", "dry_run", "max_count"}
 	schemaKeys = []string{"dimensions", "metric", "fields"}
 	initKeys   = []string{"schema", "shards", "replicas", "lag_bound_ms", "expect_nodes", "unindexed_fields", "expected_record_counts"}
 )
@@ -14,12 +14,15 @@ var (
 // DecodeCreatePurgeRequest decodes the body that starts a purge.
 func DecodeCreatePurgeRequest(input Input) (*lagboundv1.CreatePurgeRequest, error) {
 	return decode(input, func(d *decoder, request *lagboundv1.CreatePurgeRequest) error {
-		// A null dry_run is an error, since taking it as false would delete records.
+		// A null dry_run or max_count is an error, since ignoring it would delete records.
 		return d.readObject(purgeKeys, func(key string) (err error) {
-			if key == "filter" {
+			switch key {
+			case "filter":
 				request.Filter, err = d.readFilter()
-			} else {
+			case "dry_run":
 				request.DryRun, err = d.readBool()
+			case "max_count":
+				request.MaxCount, err = readOptionalUnsigned[uint64](d)
 			}
 			return err
 		})

@@ -1,6 +1,7 @@
 package jsonapi
 
 import (
+	"cmp"
 	"encoding/base64"
 	"slices"
 	"strconv"
@@ -29,6 +30,8 @@ func appendMessage(buffer []byte, message protoreflect.Message) []byte {
 			buffer = append(buffer, ']')
 		case field.HasPresence() && !message.Has(field):
 			buffer = append(buffer, "null"...)
+		case field.Name() == "filter" && field.Kind() == protoreflect.StringKind:
+			buffer = append(buffer, cmp.Or(value.String(), "null")...) // A job's filter is JSON text.
 		default:
 			buffer = appendSingular(buffer, field, value)
 		}

@@ -242,11 +242,11 @@ func TestResponses(t *testing.T) {
 		`{"count":0,"missing_shards":[2],"missing_shards_unconfirmed":true}`: &lagboundv1.CountResponse{
 			MissingShards: []uint64{2}, MissingShardsUnconfirmed: true,
 		},
-		`{"count":0}`:                            &lagboundv1.CreatePurgeResponse{},
-		`{"purge_id":"4"}`:                       &lagboundv1.CreatePurgeResponse{PurgeId: "4"},
-		`{"state":"canceled","deleted_count":0}`: &lagboundv1.GetPurgeResponse{State: lagboundv1.PurgeState_PURGE_STATE_CANCELED},
-		`{"records":[null]}`:                     &lagboundv1.ReadResponse{Records: []*lagboundv1.ReadResult{{}}},
-		`{"id":"a","version":0,"fields":{}}`:     &lagboundv1.GetResponse{Record: &lagboundv1.Record{Id: "a"}},
+		`{"count":0}`:      &lagboundv1.CreatePurgeResponse{},
+		`{"purge_id":"4"}`: &lagboundv1.CreatePurgeResponse{PurgeId: "4"},
+		`{"state":"canceled","deleted_count":0,"filter":null,"created_at":""}`: &lagboundv1.GetPurgeResponse{State: lagboundv1.PurgeState_PURGE_STATE_CANCELED},
+		`{"records":[null]}`:                 &lagboundv1.ReadResponse{Records: []*lagboundv1.ReadResult{{}}},
+		`{"id":"a","version":0,"fields":{}}`: &lagboundv1.GetResponse{Record: &lagboundv1.Record{Id: "a"}},
 		`{"results":[{"version":1,"found":false},{"error":{"code":"VERSION_CONFLICT","message":"m"}}]}`: &lagboundv1.WriteResponse{
 			Results: []*lagboundv1.OperationResult{{Version: 1}, {Error: conflict}},
 		},

@@ -336,17 +336,25 @@ class Client(Administration):
         """Return the number of records that a purge would delete, and delete nothing."""
         return int(self._post("/v1/purges", filter=filter, dry_run=True)["count"])
 
-    def create_purge(self, filter: Filter) -> str:
+    def create_purge(self, filter: Filter, *, max_count: int | None = None) -> str:
         """Start deleting every record that matches `filter`, and return the purge's id.
 
+        It raises InvalidArgumentError, and deletes nothing, if more than `max_count` records match.
         It is not retried after an unknown outcome, which could start a second purge.
         """
-        return str(self._post("/v1/purges", Policy.AT_MOST_ONCE, filter=filter)["purge_id"])
+        response = self._post("/v1/purges", Policy.AT_MOST_ONCE, filter=filter, max_count=max_count)
+        return str(response["purge_id"])
 
     def _call_purge(self, method: str, purge_id: str, policy: Policy) -> Purge:
         path = f"/v1/purges/{quote(purge_id, safe='')}"
         response = self._transport.send(method, path, policy=policy)
-        return Purge(purge_id, response["state"], response["deleted_count"])
+        return Purge(
+            purge_id,
+            response["state"],
+            response["deleted_count"],
+            response.get("filter"),
+            response.get("created_at", ""),
+        )
 
     def get_purge(self, purge_id: str) -> Purge:
         """Return the progress of a purge."""

@@ -1,7 +1,7 @@
 """Result types, and their conversion from JSON."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import chain
 from typing import Any, Literal, Self, TypeAlias, TypedDict
 
@@ -95,11 +95,13 @@ class Count(int):
 
 @dataclass(frozen=True, slots=True)
 class Purge:
-    """The progress of a purge."""
+    """The progress of a purge. `created_at` is an RFC 3339 time. A filter above 4 KiB is None."""
 
     id: str
     state: PurgeState
     deleted_count: int
+    filter: dict[str, Any] | None = field(default=None, compare=False)
+    created_at: str = field(default="", compare=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -186,6 +188,8 @@ class PurgeStatus(TypedDict):
     purge_id: str
     state: PurgeState
     deleted_count: int
+    filter: dict[str, Any] | None
+    created_at: str
 
 
 class Status(TypedDict):
