@@ -26,6 +26,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Recovering from a lost majority](lost-majority.md)
 - [Lost nodes and recovered copies](lost-nodes-and-copies.md)
 - [Keeping expiry from deleting the wrong records](expiry-safety.md)
+- [One time source for expiry](expiry-time-source.md)
+- [Limits on a purge](purge-limits.md)
 
 ## Storage
 

@@ -42,10 +42,6 @@ func (c *restoreCommand) Run(ctx context.Context, streams *streams) error {
 		return err
 	}
 	warnOfUnconfirmedMetadata(streams, manifest)
-	if manifest.IsMetadataUnconfirmed && manifest.Expiry != nil && !c.NoExpiry && !c.VerifyOnly {
-		return newInvalidArgument("the backup's expiry schedule on %q may have been cleared before the backup: "+
-			"pass --no-expiry, and run `lagbound expiry set` afterwards if it still applies", manifest.Expiry.Field)
-	}
 	// A damaged part is found before the cluster is reserved for this backup.
 	config.OnProgress = newRecordReporter(streams, "Verified")
 	if err := backup.Verify(ctx, config, manifest); err != nil {
@@ -119,6 +115,9 @@ func describeRestoredExpiry(ctx context.Context, connection *client.Client) stri
 		return "Could not read the expiry schedule: " + escapeText(err.Error())
 	case status.GetExpiry() == nil:
 		return "No expiry is scheduled."
+	case status.GetExpiry().GetSuspended():
+		return "Warning: expiry " + formatExpiry(status.GetExpiry()) + " is suspended, because the schedule may have " +
+			"been cleared before the backup. Run `lagbound expiry set` if it still applies."
 	default:
 		return "Expiry is scheduled " + formatExpiry(status.GetExpiry()) + ". It is suspended if most records have expired by then."
 	}

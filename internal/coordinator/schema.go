@@ -44,7 +44,7 @@ func (c *Coordinator) SetExpiry(ctx context.Context, message *lagboundv1.SetExpi
 	if err != nil {
 		return nil, err
 	}
-	expiry.AllowExpiredMajority = message.AllowExpiredMajority
+	expiry.AllowExpiredMajority, expiry.Suspended = message.AllowExpiredMajority, message.Suspended
 	expiry, err = c.purges.SetExpiry(ctx, expiry)
 	if err != nil {
 		return nil, err
@@ -68,7 +68,9 @@ func describeExpiry(expiry cluster.Expiry) *lagboundv1.Expiry {
 	if expiry.Field == "" {
 		return nil
 	}
-	message := &lagboundv1.Expiry{Field: expiry.Field, DailyAt: expiry.DailyAt, NextRunAt: uint64(expiry.NextRunAt)}
+	message := &lagboundv1.Expiry{
+		Field: expiry.Field, DailyAt: expiry.DailyAt, NextRunAt: uint64(expiry.NextRunAt), Suspended: expiry.Suspended,
+	}
 	if expiry.DailyAt == "" {
 		message.IntervalSeconds = uint64(expiry.IntervalSeconds)
 	}

@@ -1,4 +1,4 @@
-# L133: one slow clock backdates the checks of a confirmed expiry field (open)
+# L133: one slow clock backdates the checks of a confirmed expiry field
 
 **Found by** a model tester of the fix of L101. It predates that fix.
 
@@ -8,7 +8,9 @@ whose values were 8 s before that check. They were deleted. With correct clocks,
 **Cause.** `saveResult` stores the lower majority time for every check after the first, however much the clocks disagree. Only values after the last check with correct clocks are affected.
 A first check does the same within `maxClockSpreadSeconds`: with a clock 4 s behind, values from 1 s before it were deleted.
 
-**Why it is open.** An attempt stored the higher time. The script then kept all records, but one fast clock suspended a confirmed schedule:
+**Why 0.5.0 left it open.** An attempt stored the higher time. The script then kept all records, but one fast clock suspended a confirmed schedule:
 `TestOneFastClockDoesNotSuspendAConfirmedField` failed. Both faults give the same two readings.
 
-**Test.** `l133_slow_clock_backdates_later_checks.py`, which is expected to fail.
+**Fix.** With [one time source](../expiry-time-source.md), no check passes while the clocks differ by over a minute. That minute remains as the uncertainty of a check's time.
+
+**Test.** `TestNoCheckPassesWhileClocksDisagree`.

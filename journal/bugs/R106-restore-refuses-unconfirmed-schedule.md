@@ -1,4 +1,4 @@
-# R106: `restore` does not set a schedule that the metadata group did not confirm (open)
+# R106: `restore` does not set a schedule that the metadata group did not confirm
 
 **Found by** a model reviewer of the documents.
 
@@ -6,6 +6,8 @@
 
 **What it prevents.** [H39](H39-backup-needs-metadata-majority.md), in which no backup was possible then, and the deletion of records by a schedule that had been cleared.
 
-**Why both cannot hold.** The unreachable majority may have acknowledged an `expiry clear`, and no reachable node can tell.
+**Why 0.5.0 left it open.** The unreachable majority may have acknowledged an `expiry clear`, and no reachable node can tell.
 
-**Test.** `r106_restore_refuses_unconfirmed_schedule.py`, which is expected to fail.
+**Fix.** `restore` sets the schedule as suspended, so nothing is deleted, and `status` warns until the operator decides. A failed check's suspension would not do, because it ends by itself.
+
+**Test.** `TestTransfersNeedNoMetadataMajority` required the refusal, and now requires the suspension. `TestSuspendedScheduleStartsNoPurgeUntilItIsSetAgain` shows that this keeps the records.

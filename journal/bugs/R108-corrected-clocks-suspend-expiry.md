@@ -1,4 +1,4 @@
-# R108: after clocks step back, an expiry schedule stays suspended (open)
+# R108: after clocks step back, an expiry schedule stays suspended
 
 **Found by** a model reviewer of the documents.
 
@@ -7,6 +7,8 @@ and an expired record stayed for the script's 15 s, although most values were fu
 
 **What it prevents.** [L68](L68-slow-clocks-bypass-expiry-check.md) and [L98](L98-slow-clocks-confirm-suspended-schedule.md): a check at a slow time took creation times for expiry times, and a purge deleted their records.
 
-**Why both cannot hold.** The nodes see the same step when fast clocks are corrected as when correct clocks become slow.
+**Why 0.5.0 left it open.** The nodes see the same step when fast clocks are corrected as when correct clocks become slow.
 
-**Test.** `r108_corrected_clocks_suspend_expiry.py`, which is expected to fail.
+**Fix.** The two cases differ in their values. With [one time source](../expiry-time-source.md), the check runs at the former time, and no step suspends a schedule by itself.
+
+**Test.** `TestUnconfirmedScheduleResumesAfterFastClocksAreCorrected`.

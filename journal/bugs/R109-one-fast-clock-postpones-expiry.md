@@ -1,4 +1,4 @@
-# R109: one fast clock and one stopped node suspend a new schedule (open)
+# R109: one fast clock and one stopped node suspend a new schedule
 
 **Found by** a model fixer, as the cost of a fix.
 
@@ -6,6 +6,8 @@
 
 **What it prevents.** [L101](L101-one-slow-clock-backdates-expiry-check.md): values from before the check seemed to have expired after it, and their records were deleted.
 
-**Why both cannot hold.** Two clocks that disagree give the same readings whether one is fast or the other is slow. The purge is right only in the first case.
+**Why 0.5.0 left it open.** Two clocks that disagree give the same readings whether one is fast or the other is slow. The purge is right only in the first case.
 
-**Test.** `r109_one_fast_clock_postpones_expiry.py`, which is expected to fail.
+**Fix.** With [one time source](../expiry-time-source.md), `expiry set` is `UNAVAILABLE` under those faults, and names the clocks.
+
+**Test.** `TestScheduleIsRefusedWhileClocksDisagree`.

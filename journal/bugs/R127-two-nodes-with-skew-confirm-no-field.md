@@ -1,4 +1,4 @@
-# R127: two nodes whose clocks differ by over 5 s confirm no expiry field (open)
+# R127: two nodes whose clocks differ by over 5 s confirm no expiry field
 
 **Found by** a model tester of the fix of L101, which introduced it.
 
@@ -7,6 +7,8 @@ and the schedule was suspended. The warning advises another field, and does not 
 
 **Cause.** With two nodes, the two majority times are the two clocks, so every check exceeds `maxClockSpreadSeconds`.
 
-**Why it is open.** Two clocks cannot show which is wrong. Recording the lower time was L101, and recording the higher one L124, both of which delete records.
+**Why 0.5.0 left it open.** Two clocks cannot show which is wrong. Recording the lower time was L101, and recording the higher one L124, both of which delete records.
 
-**Test.** `r127_two_nodes_with_skew_confirm_no_field.py`, which is expected to fail.
+**Fix.** With [one time source](../expiry-time-source.md), clocks within a minute confirm a field, and `status` names any others.
+
+**Test.** `TestClocksWithinAMinuteConfirmAField`.

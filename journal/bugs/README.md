@@ -95,7 +95,7 @@
 - [L102: lost nodes that an older disk does not know make the survivor set its data aside (partly open)](L102-unknown-lost-nodes-stop-survivor.md)
 - [L124: one fast clock backdated a successful expiry check](L124-one-fast-clock-backdates-expiry-check.md)
 - [L130: `import --resume` repeats a row that was written separately, and undoes an edit](L130-resume-repeats-split-row.md)
-- [L133: one slow clock backdates the checks of a confirmed expiry field (open)](L133-slow-clock-backdates-later-checks.md)
+- [L133: one slow clock backdates the checks of a confirmed expiry field](L133-slow-clock-backdates-later-checks.md)
 - [W1: a count included an id twice](W1-count-twice.md)
 - [W2: a resumed scan missed an edited record](W2-resumed-scan.md)
 - [W3: a scan that resumed at another replica missed records](W3-scan-failover.md)
@@ -441,17 +441,17 @@
 - [R92: over TLS, the Python client reports a refused write as an unknown outcome](R92-python-misses-early-refusal-over-tls.md)
 - [R93: a Python client's first write fails after one slow attempt](R93-python-first-write-ends-at-connect-timeout.md)
 - [R105: a node with a full disk deletes `retired-*` before its replicas are replaced (open)](R105-retired-data-deleted-before-repair.md)
-- [R106: `restore` does not set a schedule that the metadata group did not confirm (open)](R106-restore-refuses-unconfirmed-schedule.md)
+- [R106: `restore` does not set a schedule that the metadata group did not confirm](R106-restore-refuses-unconfirmed-schedule.md)
 - [R107: `recover` refuses a survivor of 0.4.0 if the metadata has no majority (open)](R107-recover-refuses-old-survivor.md)
-- [R108: after clocks step back, an expiry schedule stays suspended (open)](R108-corrected-clocks-suspend-expiry.md)
-- [R109: one fast clock and one stopped node suspend a new schedule (open)](R109-one-fast-clock-postpones-expiry.md)
+- [R108: after clocks step back, an expiry schedule stays suspended](R108-corrected-clocks-suspend-expiry.md)
+- [R109: one fast clock and one stopped node suspend a new schedule](R109-one-fast-clock-postpones-expiry.md)
 - [R110: concurrent `status` requests get `OVERLOADED` while a node is paused (open)](R110-concurrent-status-is-refused.md)
 - [R111: a node with many replicas has less than the documented capacity (open)](R111-many-replicas-lower-capacity.md)
 - [R112: searches that read thousands of candidates wait 3 s for memory (open)](R112-tied-searches-wait-for-memory.md)
 - [R113: a repair whose destination is the last ready node starts late (open)](R113-repair-waits-for-another-repair.md)
 - [R116: a batch that frees its own room waits for new reports](R116-replacements-wait-for-reports.md)
 - [R126: setting a schedule again did not confirm its field](R126-repeated-set-confirms-no-field.md)
-- [R127: two nodes whose clocks differ by over 5 s confirm no expiry field (open)](R127-two-nodes-with-skew-confirm-no-field.md)
+- [R127: two nodes whose clocks differ by over 5 s confirm no expiry field](R127-two-nodes-with-skew-confirm-no-field.md)
 - [R129: saved results exhausted a low limit on open files](R129-saved-results-exhaust-descriptors.md)
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](K7-expiry-and-clocks.md)

@@ -83,8 +83,14 @@ func TestTransfersNeedNoMetadataMajority(t *testing.T) {
 	empty := newCluster(t, localcluster.Config{NodeCount: 1})
 	require.NoError(t, empty.StartNodes())
 	target := empty.nodes[0].GRPCAddress
-	requireFailure(t, "may have been cleared", "restore", backupPath, "--endpoints", target)
-	output := requireSuccess(t, "restore", backupPath, "--no-expiry", "--replicas", "1", "--endpoints", target)
-	require.Contains(t, output, "No expiry is scheduled.")
+	output := requireSuccess(t, "restore", backupPath, "--replicas", "1", "--endpoints", target)
+	require.Contains(t, output, "is suspended, because the schedule may have been cleared")
 	require.Contains(t, output, "Records: 1.")
+	require.Contains(t, requireSuccess(t, "status", "--endpoints", target), "scheduled expiry is suspended")
+
+	// R106: the suspension also survives a further backup, whose metadata is confirmed.
+	for _, arguments := range [][]string{{"backup", backupPath + "2"}, {"delete", "a"}, {"expiry", "clear"}} {
+		requireSuccess(t, append(arguments, "--endpoints", target)...)
+	}
+	require.Contains(t, requireSuccess(t, "restore", backupPath+"2", "--endpoints", target), "is suspended, because")
 }

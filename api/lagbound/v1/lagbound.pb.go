@@ -5521,8 +5521,10 @@ type SetExpiryRequest struct {
 	// than half of its positive values have passed already. Such values that are loaded
 	// later suspend the schedule.
 	AllowExpiredMajority bool `protobuf:"varint,4,opt,name=allow_expired_majority,json=allowExpiredMajority,proto3" json:"allow_expired_majority,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Stores the schedule, but starts no purge until it is set again without this.
+	Suspended     bool `protobuf:"varint,5,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetExpiryRequest) Reset() {
@@ -5583,6 +5585,13 @@ func (x *SetExpiryRequest) GetAllowExpiredMajority() bool {
 	return false
 }
 
+func (x *SetExpiryRequest) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
 type Expiry struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Field           string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
@@ -5591,7 +5600,9 @@ type Expiry struct {
 	// In Unix seconds.
 	NextRunAt uint64 `protobuf:"varint,4,opt,name=next_run_at,json=nextRunAt,proto3" json:"next_run_at,omitempty"`
 	// The newest purge that the schedule has started, or empty.
-	LastPurgeId   string `protobuf:"bytes,5,opt,name=last_purge_id,json=lastPurgeId,proto3" json:"last_purge_id,omitempty"`
+	LastPurgeId string `protobuf:"bytes,5,opt,name=last_purge_id,json=lastPurgeId,proto3" json:"last_purge_id,omitempty"`
+	// As in SetExpiryRequest. A failed check does not set it, and appears only as a warning.
+	Suspended     bool `protobuf:"varint,6,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5659,6 +5670,13 @@ func (x *Expiry) GetLastPurgeId() string {
 		return x.LastPurgeId
 	}
 	return ""
+}
+
+func (x *Expiry) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
 }
 
 type SetExpiryResponse struct {
@@ -6227,18 +6245,20 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x10AddIndexResponse\"(\n" +
 	"\x10DropIndexRequest\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\"\x13\n" +
-	"\x11DropIndexResponse\"\xa4\x01\n" +
+	"\x11DropIndexResponse\"\xc2\x01\n" +
 	"\x10SetExpiryRequest\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12)\n" +
 	"\x10interval_seconds\x18\x02 \x01(\x04R\x0fintervalSeconds\x12\x19\n" +
 	"\bdaily_at\x18\x03 \x01(\tR\adailyAt\x124\n" +
-	"\x16allow_expired_majority\x18\x04 \x01(\bR\x14allowExpiredMajority\"\xa8\x01\n" +
+	"\x16allow_expired_majority\x18\x04 \x01(\bR\x14allowExpiredMajority\x12\x1c\n" +
+	"\tsuspended\x18\x05 \x01(\bR\tsuspended\"\xc6\x01\n" +
 	"\x06Expiry\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12)\n" +
 	"\x10interval_seconds\x18\x02 \x01(\x04R\x0fintervalSeconds\x12\x19\n" +
 	"\bdaily_at\x18\x03 \x01(\tR\adailyAt\x12\x1e\n" +
 	"\vnext_run_at\x18\x04 \x01(\x04R\tnextRunAt\x12\"\n" +
-	"\rlast_purge_id\x18\x05 \x01(\tR\vlastPurgeId\"@\n" +
+	"\rlast_purge_id\x18\x05 \x01(\tR\vlastPurgeId\x12\x1c\n" +
+	"\tsuspended\x18\x06 \x01(\bR\tsuspended\"@\n" +
 	"\x11SetExpiryResponse\x12+\n" +
 	"\x06expiry\x18\x01 \x01(\v2\x13.lagbound.v1.ExpiryR\x06expiry\"\x14\n" +
 	"\x12ClearExpiryRequest\"\x15\n" +

@@ -18,6 +18,9 @@ var (
 	// DeclaredIdentity changes a cluster's incarnation and addresses only on an operator's command.
 	DeclaredIdentity = Feature{"declared incarnations and moves", Current}
 
+	// SuspendedExpiry stores a schedule that starts no purge until it is set again.
+	SuspendedExpiry = Feature{"a suspended expiry schedule", Current}
+
 	// RecordFormat adds logical field types and a list of parts to records and operations.
 	RecordFormat = Feature{"the new record format", Current}
 

@@ -78,7 +78,7 @@ func Create(ctx context.Context, config Config) (*Manifest, error) {
 		}
 	}
 	slices.SortFunc(w.manifest.Parts, func(a, b Part) int { return strings.Compare(a.Name, b.Name) })
-	w.manifest.FinishedAt = time.Now().UTC()
+	w.manifest.FormatVersion, w.manifest.FinishedAt = w.manifest.selectFormatVersion(), time.Now().UTC()
 	return w.manifest, writeManifest(ctx, config.Storage, w.manifest)
 }
 
@@ -97,11 +97,11 @@ func (w *writer) confirmMetadata(ctx context.Context) error {
 	switch {
 	case err == nil:
 		current := newManifest(status)
-		manifest.FormatVersion, manifest.Fields = current.FormatVersion, current.Fields
+		manifest.Fields = current.Fields
 		manifest.UnindexedFields, manifest.BuildingFields = current.UnindexedFields, current.BuildingFields
 		manifest.Expiry = current.Expiry
 	case client.GetCode(err) == client.Unavailable && ctx.Err() == nil:
-		manifest.FormatVersion, manifest.IsMetadataUnconfirmed = formatVersion, true
+		manifest.IsMetadataUnconfirmed = true
 	default:
 		return err
 	}
@@ -111,21 +111,21 @@ func (w *writer) confirmMetadata(ctx context.Context) error {
 func newManifest(status *lagboundv1.StatusResponse) *Manifest {
 	now, schema := time.Now().UTC(), status.GetSchema()
 	manifest := &Manifest{
-		FormatVersion: 1, BackupID: now.Format("20060102T150405Z-") + strings.ToLower(rand.Text()[:8]), StartedAt: now,
+		BackupID: now.Format("20060102T150405Z-") + strings.ToLower(rand.Text()[:8]), StartedAt: now,
 		Dimensions: schema.GetDimensions(), Metric: schema.GetMetric(), Fields: map[string]string{}, LagBoundMs: status.GetLagBoundMs(),
 	}
 	maps.Copy(manifest.Fields, schema.GetFields())
 	if expiry := status.GetExpiry(); expiry != nil {
-		manifest.FormatVersion = expiryFormatVersion
 		manifest.Expiry = &Expiry{
 			Field: expiry.GetField(), IntervalSeconds: expiry.GetIntervalSeconds(), DailyAt: expiry.GetDailyAt(),
+			Suspended: expiry.GetSuspended(),
 		}
 	}
 	for _, index := range status.GetIndexes() {
 		if index.GetState() == lagboundv1.IndexState_INDEX_STATE_DROPPED {
 			manifest.UnindexedFields = append(manifest.UnindexedFields, index.GetField())
 		} else if index.GetState() == lagboundv1.IndexState_INDEX_STATE_BUILDING {
-			manifest.FormatVersion, manifest.BuildingFields = formatVersion, append(manifest.BuildingFields, index.GetField())
+			manifest.BuildingFields = append(manifest.BuildingFields, index.GetField())
 		}
 	}
 	return manifest

@@ -27,10 +27,12 @@ import (
 
 const (
 	manifestName = "manifest.json"
-	// A manifest is written with the lowest version that has its fields.
+	// expiryFormatVersion adds Expiry.
 	expiryFormatVersion = 2
-	// formatVersion 3 adds IsMetadataUnconfirmed and BuildingFields.
-	formatVersion = 3
+	// unconfirmedFormatVersion adds IsMetadataUnconfirmed and BuildingFields.
+	unconfirmedFormatVersion = 3
+	// formatVersion adds Expiry.Suspended.
+	formatVersion = 4
 	// maxObjectBytes bounds what is read of a part or a manifest.
 	maxObjectBytes = 256 << 20
 )
@@ -74,6 +76,30 @@ type Expiry struct {
 	Field           string `json:"field"`
 	IntervalSeconds uint64 `json:"interval_seconds,omitempty"`
 	DailyAt         string `json:"daily_at,omitempty"`
+	Suspended       bool   `json:"suspended,omitempty"`
+}
+
+// getRestoredExpiry suspends an unconfirmed schedule, which may have been cleared before the backup.
+func (m *Manifest) getRestoredExpiry() *Expiry {
+	if m.Expiry == nil || !m.IsMetadataUnconfirmed {
+		return m.Expiry
+	}
+	expiry := *m.Expiry
+	expiry.Suspended = true
+	return &expiry
+}
+
+// selectFormatVersion returns the lowest version that has the fields of m.
+func (m *Manifest) selectFormatVersion() int {
+	switch {
+	case m.Expiry != nil && m.Expiry.Suspended:
+		return formatVersion
+	case m.IsMetadataUnconfirmed || len(m.BuildingFields) > 0:
+		return unconfirmedFormatVersion
+	case m.Expiry != nil:
+		return expiryFormatVersion
+	}
+	return 1
 }
 
 // Part is one object of records.

@@ -112,7 +112,7 @@ func CheckExpiryNotRestored(ctx context.Context, connection *client.Client, mani
 	if err != nil || manifest.Expiry == nil || status.GetRestoringBackupId() != manifest.BackupID {
 		return err
 	}
-	if current := newManifest(status).Expiry; current == nil || *current != *manifest.Expiry {
+	if current := newManifest(status).Expiry; current == nil || *current != *manifest.getRestoredExpiry() {
 		return nil
 	}
 	return errors.New("--no-expiry is given, but the cluster has the backup's schedule, which the interrupted restore may have set: " +
@@ -122,7 +122,7 @@ func CheckExpiryNotRestored(ctx context.Context, connection *client.Client, mani
 // restoreExpiry sets the backup's schedule, unless the cluster has one. A cluster checks
 // a schedule that was set during a restore against the records before its first purge.
 func restoreExpiry(ctx context.Context, connection *client.Client, manifest *Manifest) error {
-	expiry := manifest.Expiry
+	expiry := manifest.getRestoredExpiry()
 	if expiry == nil {
 		return nil
 	}
@@ -138,9 +138,13 @@ func restoreExpiry(ctx context.Context, connection *client.Client, manifest *Man
 	if err != nil {
 		return err
 	}
-	_, err = connection.SetExpiry(ctx, &lagboundv1.SetExpiryRequest{
-		Field: expiry.Field, IntervalSeconds: expiry.IntervalSeconds, DailyAt: expiry.DailyAt,
+	response, err := connection.SetExpiry(ctx, &lagboundv1.SetExpiryRequest{
+		Field: expiry.Field, IntervalSeconds: expiry.IntervalSeconds, DailyAt: expiry.DailyAt, Suspended: expiry.Suspended,
 	})
+	if err == nil && expiry.Suspended && !response.GetExpiry().GetSuspended() {
+		_, err = connection.ClearExpiry(ctx, &lagboundv1.ClearExpiryRequest{})
+		return errors.Join(errors.New("a node of release 0.5.0 cannot suspend it: pass --no-expiry"), err)
+	}
 	return err
 }
 

@@ -17,6 +17,8 @@ type Expiry struct {
 	NextRunAt   int64  `json:"next_run_at"`
 	LastPurgeID uint64 `json:"last_purge_id,omitempty"`
 
+	// Suspended stops checks and purges until the schedule is set again.
+	Suspended bool `json:"suspended,omitempty"`
 	// AllowExpiredMajority turns off the check of Field's values before each purge.
 	AllowExpiredMajority bool `json:"allow_expired_majority,omitempty"`
 	// CheckedAt is the highest Unix time of a check that found values and passed, or 0.

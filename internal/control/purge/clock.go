@@ -63,7 +63,10 @@ func formatTime(unixSeconds int64) string {
 
 // ListExpiryWarnings returns the conditions that stop expiry. Nodes that are down have their own warning.
 func ListExpiryWarnings(state *cluster.State, reports nodeReports) (warnings []string) {
-	if reason := state.Expiry.SuspensionReason; reason != "" {
+	if state.Expiry.Suspended {
+		warnings = append(warnings, "scheduled expiry is suspended: it needs an operator's confirmation; "+
+			"run `lagbound expiry set` if the schedule still applies, or else `lagbound expiry clear`")
+	} else if reason := state.Expiry.SuspensionReason; reason != "" {
 		warnings = append(warnings, "scheduled expiry is suspended: "+reason)
 	}
 	if _, err := computeClusterTime(state.Nodes, reports); err != nil && len(reports) > len(state.Nodes)/2 {

@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 )
 
@@ -58,7 +59,7 @@ func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster
 			// A restore checks no field, and needs a time only for NextRunAt, so it does not wait for clocks.
 			now = clusterTime{lower: time.Now().Unix(), upper: time.Now().Unix()}
 		}
-		if !expiry.AllowExpiredMajority {
+		if !expiry.AllowExpiredMajority && !expiry.Suspended {
 			check, err := m.checkNewField(ctx, current, expiry.Field, now)
 			if err != nil {
 				return cluster.Expiry{}, err
@@ -89,6 +90,9 @@ func replaceExpiry(state *cluster.State, expiry cluster.Expiry, now clusterTime)
 		return nil
 	}
 	if _, err := findExpiryField(state.Schema, expiry.Field); err != nil {
+		return err
+	}
+	if err := state.CheckActive(version.SuspendedExpiry); err != nil && expiry.Suspended {
 		return err
 	}
 	previous := state.Expiry
@@ -201,7 +205,7 @@ func canStartExpiry(state *cluster.State) bool {
 	expiry := &state.Expiry
 	field, _ := state.Schema.FindField(expiry.Field)
 	previous := state.FindPurge(expiry.LastPurgeID)
-	return expiry.Field != "" && (previous == nil || !isActive(previous)) &&
+	return expiry.Field != "" && !expiry.Suspended && (previous == nil || !isActive(previous)) &&
 		!state.Schema.Building.Contains(field.ID) && state.CheckWritable() == nil
 }
 

@@ -136,7 +136,8 @@ func (m *Manager) checkNewField(
 	}
 	var previous cluster.Expiry
 	if name == state.Expiry.Field {
-		if previous = state.Expiry; previous.SuspensionReason == "" && !needsConfirmation(&previous) {
+		previous = state.Expiry
+		if !previous.Suspended && previous.SuspensionReason == "" && !needsConfirmation(&previous) {
 			return expiryCheck{}, nil
 		}
 	}

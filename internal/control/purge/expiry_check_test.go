@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 )
 
@@ -291,4 +292,26 @@ func TestSettingAScheduleAgainAtASlowTimeConfirmsNoField(t *testing.T) {
 			require.Len(t, c.values, len(test.initialValues)+2)
 		})
 	}
+}
+
+func TestSuspendedScheduleStartsNoPurgeUntilItIsSetAgain(t *testing.T) {
+	const start = 1_800_000_000
+	manager, c := newClockCluster(start)
+	c.values = []int64{start - 1, 2 * start}
+	schedule := cluster.Expiry{Field: "expires_at", IntervalSeconds: 1, Suspended: true}
+	_, err := manager.SetExpiry(t.Context(), schedule)
+	require.ErrorContains(t, err, "a suspended expiry schedule")
+
+	c.state.ClusterVersion = version.Current
+	_, err = manager.SetExpiry(t.Context(), schedule)
+	require.NoError(t, err)
+	c.runExpiryAt(t, manager, start+1, start+2)
+	require.Len(t, c.values, 2)
+
+	schedule.Suspended = false
+	_, err = manager.SetExpiry(t.Context(), schedule)
+	require.NoError(t, err)
+	c.runExpiryAt(t, manager, start+3)
+	require.Len(t, c.values, 1)
+	require.Empty(t, ListExpiryWarnings(c.state, c.reports))
 }

@@ -15,7 +15,8 @@ func DecodeAddIndexRequest(input Input) (*lagboundv1.AddIndexRequest, error) {
 // DecodeSetExpiryRequest decodes the body that schedules expiry.
 func DecodeSetExpiryRequest(input Input) (*lagboundv1.SetExpiryRequest, error) {
 	return decode(input, func(d *decoder, request *lagboundv1.SetExpiryRequest) error {
-		return d.readOptions([]string{"field", "interval_seconds", "daily_at", "allow_expired_majority"}, func(key string) (err error) {
+		keys := []string{"field", "interval_seconds", "daily_at", "allow_expired_majority", "suspended"}
+		return d.readOptions(keys, func(key string) (err error) {
 			switch key {
 			case "field":
 				request.Field, err = d.readString()
@@ -25,6 +26,8 @@ func DecodeSetExpiryRequest(input Input) (*lagboundv1.SetExpiryRequest, error) {
 				request.DailyAt, err = d.readString()
 			case "allow_expired_majority":
 				request.AllowExpiredMajority, err = d.readBool()
+			case "suspended":
+				request.Suspended, err = d.readBool()
 			}
 			return err
 		})

@@ -182,6 +182,7 @@ class Expiry(TypedDict):
     daily_at: str
     next_run_at: int
     last_purge_id: str
+    suspended: bool
 
 
 class PurgeStatus(TypedDict):
