@@ -74,7 +74,7 @@ func (x *Index) Apply(changes []Change) error { return x.apply(changes, false) }
 func (x *Index) ApplyAndReclaim(changes []Change) error { return x.apply(changes, true) }
 
 func (x *Index) apply(changes []Change, mayReclaim bool) error {
-	if x.isClosed.Load() {
+	if x.rows.IsClosed() {
 		return ErrClosed
 	}
 	b := &x.batch

@@ -54,7 +54,7 @@ func (x *Index) GetStats() Stats { return x.GetStatsLeaving(0) }
 // GetStatsLeaving is GetStats with a RecordCapacity and KeywordBytesAvailable that leave withheldBytes of the budget unused.
 func (x *Index) GetStatsLeaving(withheldBytes int64) Stats {
 	var stats Stats
-	err := x.runShortRead(func() error {
+	err := x.rows.RunShortRead(func() error {
 		graph := x.graph.GetStats()
 		stats = Stats{
 			RowCount:       x.table.GetRowCount(),
@@ -85,7 +85,7 @@ func (x *Index) GetStatsLeaving(withheldBytes int64) Stats {
 // The loan is at most half of those slots, which are few if keywords fill the index.
 func (x *Index) GetRestoreStats() Stats {
 	stats := x.GetStats()
-	err := x.runShortRead(func() error {
+	err := x.rows.RunShortRead(func() error {
 		graph := x.graph.GetStats()
 		_, freeBytes := x.table.GetKeywordBytes()
 		loanBytes := x.computeRestoreLoanBytes(stats)
@@ -195,14 +195,14 @@ func (x *Index) estimateCompactBytes(recordCount int) int64 {
 
 func (x *Index) estimateArrayBytes(rowLimit, slotCount int) int64 {
 	graphConfig := x.getGraphConfig()
-	return x.table.EstimateBytes(rowLimit) + 2*x.edits.rows.ChargedBytes() + int64(rowLimit*x.config.ReservedBytesPerRecord) +
+	return x.table.EstimateBytes(rowLimit) + 2*x.rows.Edits.GetChargedBytes() + int64(rowLimit*x.config.ReservedBytesPerRecord) +
 		x.links.estimateBytes(rowLimit, slotCount) + graphConfig.EstimateBytes(slotCount)
 }
 
 // EstimateFieldBytes returns the memory that another field would take at the
 // present rows, apart from its keywords.
 func (x *Index) EstimateFieldBytes(fieldType record.FieldType) (size int64, err error) {
-	err = x.runShortRead(func() error {
+	err = x.rows.RunShortRead(func() error {
 		config, rowLimit := x.getCellConfig(), x.table.GetRowLimit()
 		tagColumns := fieldindex.ListTagColumns([]record.Field{{Type: fieldType}})
 		size = x.table.EstimateFieldBytes(fieldType)

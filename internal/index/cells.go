@@ -5,6 +5,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/internal/index/tags"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/cells"
 )
@@ -30,7 +31,7 @@ type cellIndex struct {
 	isComplete bool
 	staleTags  staleTags
 	// moves holds the rows that went from one cell to another.
-	moves editLog
+	moves rowtable.EditLog
 
 	// Unless isComplete, FillCells continues at nextRow.
 	nextRow int
@@ -73,11 +74,11 @@ func (h cellHost) AppendElementTags(tags []uint16, columnIndex int, row uint32) 
 	return h.table.AppendElementTags(tags, columnIndex, row)
 }
 
-func (h cellHost) RunExclusive(change func() error) error { return h.runExclusive(change) }
+func (h cellHost) RunExclusive(change func() error) error { return h.rows.RunExclusive(change) }
 
 func (h cellHost) RecordAssignment(row uint32, hasMoved bool) {
 	if hasMoved {
-		h.cells.moves.add(row)
+		h.cells.moves.Add(row)
 	}
 }
 
@@ -131,7 +132,7 @@ func (x *Index) dropCellsIfExhausted(err error) error {
 	if !errors.Is(err, memory.ErrExhausted) {
 		return err
 	}
-	return x.runExclusive(func() error {
+	return x.rows.RunExclusive(func() error {
 		x.closeCells()
 		return nil
 	})
@@ -210,7 +211,7 @@ func (x *Index) FillCells() (hasWorked bool, err error) {
 	if err := c.partition.Assign(rows); err != nil {
 		return true, x.dropCellsIfExhausted(err)
 	}
-	return true, x.runExclusive(func() error {
+	return true, x.rows.RunExclusive(func() error {
 		c.isComplete = c.nextRow >= x.table.GetRowLimit()
 		return nil
 	})
@@ -219,7 +220,7 @@ func (x *Index) FillCells() (hasWorked bool, err error) {
 // needsCells demands more room than makeRoomForRows, so that an index at the limit does not alternate.
 func (x *Index) needsCells() bool {
 	rowCount, budget := x.table.GetRowCount(), x.config.Budget
-	return !x.isClosed.Load() && x.graph.GetStats().LiveCount >= minCellEmbeddings &&
+	return !x.rows.IsClosed() && x.graph.GetStats().LiveCount >= minCellEmbeddings &&
 		x.hasRoomForCells(rowCount, x.getCellMarginBytes()+x.getKeywordReserveBytes()/2) &&
 		budget.Used()+x.estimateCellBytes(rowCount) <= budget.Limit()
 }
@@ -253,7 +254,7 @@ func (x *Index) createCells() error {
 
 func (x *Index) installCells(partition *cells.Partition) error {
 	partition.SetWorkerPool(x.GetWorkerPool())
-	return x.runExclusive(func() error {
+	return x.rows.RunExclusive(func() error {
 		x.cells.partition = partition
 		return partition.SetColumns(x.cells.columns)
 	})

@@ -17,10 +17,10 @@ import (
 
 // searchWithCells runs the steps of a search that the planner sends to the cells, as it does on a large index.
 func searchWithCells(ctx editingContext, t *testing.T, x *Index, request SearchRequest) []Candidate {
-	r, err := x.openReader(ctx, &fullScope, 0)
+	r, err := x.rows.OpenReader(ctx, &fullScope, 0)
 	require.NoError(t, err)
-	s := newSearch(r, &request)
-	defer s.close()
+	s := x.newSearch(r, &request)
+	defer s.Close()
 	require.NoError(t, s.makePlans())
 	searcher := x.graph.AcquireSearcher(request.Embedding)
 	defer searcher.Release()
@@ -28,15 +28,15 @@ func searchWithCells(ctx editingContext, t *testing.T, x *Index, request SearchR
 	complete, err := s.searchCells(searcher, neighbors)
 	require.NoError(t, err)
 	require.True(t, complete)
-	return s.results.compact()
+	return s.results.Compact()
 }
 
 // scanAllMatches returns the nearest codes.
 func scanAllMatches(t testing.TB, x *Index, request SearchRequest) []Candidate {
-	s := newSearch(x.newUnlockedReader(t.Context()), &request)
+	s := x.newSearch(openReader(t.Context(), t, x), &request)
 	require.NoError(t, s.makePlans())
-	require.NoError(t, s.scanRows(s.offerRows))
-	return s.results.compact()
+	require.NoError(t, s.ScanRows(s.offerRows))
+	return s.results.Compact()
 }
 
 func measureCellRecall(t *testing.T, x *Index, queryCount int, generate func() SearchRequest) float64 {
@@ -155,7 +155,7 @@ func TestRowsThatSplitsMoveDuringASearchAreReturned(t *testing.T) {
 	t.Parallel()
 	x, c := newIndex(t, newConfig(t, 8, 64<<20)), newCatalog(3000, 8)
 	c.fillIndex(t, x, true)
-	next, initialMoves := c.rowCount, x.cells.moves.position
+	next, initialMoves := c.rowCount, x.cells.moves.GetPosition()
 	ctx := editingContext{t.Context(), func() {
 		changes := make([]Change, 500)
 		for i := range changes {
@@ -166,7 +166,7 @@ func TestRowsThatSplitsMoveDuringASearchAreReturned(t *testing.T) {
 	}}
 	scope := newScope(newRangeCondition(expiresField, 0, int64(c.rowCount)))
 	found := searchWithCells(ctx, t, x, SearchRequest{Scope: scope, Embedding: c.generateVector(0), Limit: 2 * c.rowCount})
-	require.Greater(t, x.cells.moves.position, initialMoves+uint64(c.rowCount))
+	require.Greater(t, x.cells.moves.GetPosition(), initialMoves+uint64(c.rowCount))
 	require.Equal(t, c.rowCount, len(found))
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 )
 
 func TestIntersectedWalksYieldEveryMatchDespiteEdits(t *testing.T) {
@@ -23,9 +24,9 @@ func TestIntersectedWalksYieldEveryMatchDespiteEdits(t *testing.T) {
 		}
 		require.NoError(t, x.Apply(changes))
 	}
-	listRows := func(collect func(*reader, rowConsumer) error) map[uint32]bool {
-		r, rows := x.newUnlockedReader(editingContext{t.Context(), moveWithinScope}), map[uint32]bool{}
-		require.NoError(t, r.begin(scope, func() error { return nil }))
+	listRows := func(collect func(*rowtable.Reader, rowtable.RowConsumer) error) map[uint32]bool {
+		r, rows := openReader(editingContext{t.Context(), moveWithinScope}, t, x), map[uint32]bool{}
+		require.NoError(t, r.Begin(scope, func() error { return nil }))
 		require.NoError(t, collect(r, func(matches []uint32) {
 			for _, row := range matches {
 				rows[row] = true
@@ -33,21 +34,21 @@ func TestIntersectedWalksYieldEveryMatchDespiteEdits(t *testing.T) {
 		}))
 		return rows
 	}
-	expected := listRows((*reader).scanRows)
+	expected := listRows((*rowtable.Reader).ScanRows)
 	require.Greater(t, len(expected), editedCount)
 	count, err := x.Count(editingContext{t.Context(), moveWithinScope}, scope)
 	require.NoError(t, err)
 	require.Len(t, expected, count)
-	r := x.newUnlockedReader(editingContext{t.Context(), moveWithinScope})
-	require.NoError(t, r.beginDistinct(scope, func() error { return nil }))
-	r.matcher.Estimate()
-	count, err = r.countDistinctRows(r.planCollection())
+	r := openReader(editingContext{t.Context(), moveWithinScope}, t, x)
+	require.NoError(t, r.BeginDistinct(scope, func() error { return nil }))
+	r.Matcher.Estimate()
+	count, err = countDistinctRows(r, r.PlanCollection())
 	require.NoError(t, err)
 	require.Len(t, expected, count)
-	require.Equal(t, expected, listRows(func(r *reader, consume rowConsumer) error {
-		r.matcher.Estimate()
-		plan := r.planCollection()
-		require.NotNil(t, plan.sieveWalk)
-		return r.collectRows(plan, consume)
+	require.Equal(t, expected, listRows(func(r *rowtable.Reader, consume rowtable.RowConsumer) error {
+		r.Matcher.Estimate()
+		plan := r.PlanCollection()
+		require.NotNil(t, plan.SieveWalk)
+		return r.CollectRows(plan, consume)
 	}))
 }

@@ -3,11 +3,10 @@ package index
 import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 )
 
 const (
-	// movesPerSlice keeps the lock for about 0.1 ms, and the graph's workers busy for some milliseconds.
-	movesPerSlice = 64
 	// A compaction starts when it would add more than minGainEighths to the unassigned memory.
 	minGainEighths = 1
 	// The move of a keyword with more than maxRetaggedRows rows leaves their tags to RefreshTags.
@@ -23,7 +22,7 @@ const (
 // A moved slot leaves a tombstone, so there may be more work after Reclaim. It is a writer method.
 func (x *Index) Compact() (hasWorked bool, err error) {
 	// A checkpoint relies on a replay of whatever changes while it is written, and no log has the moves.
-	if x.isClosed.Load() || x.saved.isWriting.Load() || !x.isCompacting && !x.isCompactionDue() {
+	if x.rows.IsClosed() || x.saved.isWriting.Load() || !x.isCompacting && !x.isCompactionDue() {
 		return false, nil
 	}
 	compactKeywords := func() (bool, error) { return x.compactKeywords(failpoint.Vary(maxRetaggedRows, 1)) }
@@ -33,7 +32,7 @@ func (x *Index) Compact() (hasWorked bool, err error) {
 // ReleaseMemory is Compact for changes that wait for memory. It aborts a checkpoint in progress, and leaves
 // most tags to RefreshTags. It is a writer method.
 func (x *Index) ReleaseMemory() (hasWorked bool, err error) {
-	if x.isClosed.Load() || !x.isCompacting && !x.isCompactionDue() {
+	if x.rows.IsClosed() || !x.isCompacting && !x.isCompactionDue() {
 		return false, nil
 	}
 	x.saved.abortCheckpoint()
@@ -44,10 +43,10 @@ func (x *Index) ReleaseMemory() (hasWorked bool, err error) {
 // ReleaseDroppedKeywords makes a slice of the memory of dropped fields usable for other keywords, and reports
 // whether it had work to do. Stats already counts that memory as free. It is a writer method.
 func (x *Index) ReleaseDroppedKeywords() (hasWorked bool, err error) {
-	if x.isClosed.Load() || !x.table.HasDroppedKeywords() {
+	if x.rows.IsClosed() || !x.table.HasDroppedKeywords() {
 		return false, nil
 	}
-	return true, x.runExclusive(func() error {
+	return true, x.rows.RunExclusive(func() error {
 		x.table.ReleaseDroppedKeywords()
 		return nil
 	})
@@ -77,14 +76,14 @@ func (x *Index) compactKeywords(maxRowCount int) (hasWorked bool, err error) {
 	var moves fieldindex.KeywordMoves
 	hasCompleteCells := x.cells.isComplete
 	for {
-		err = x.runExclusive(func() error {
+		err = x.rows.RunExclusive(func() error {
 			if !hasWorked {
-				moves, hasWorked = x.table.CompactKeywords(movesPerSlice, maxRowCount)
+				moves, hasWorked = x.table.CompactKeywords(rowtable.MovesPerSlice, maxRowCount)
 				x.markTagsStale(moves.UnlistedFields)
 			}
-			count := min(len(moves.Rows), walkRowsPerSlice)
+			count := min(len(moves.Rows), rowtable.WalkRowsPerSlice)
 			for _, row := range moves.Rows[:count] {
-				x.edits.add(row)
+				x.rows.Edits.Add(row)
 				x.updateRowInCells(row, moves.ListedFields, false)
 			}
 			// A search that starts now would miss the rows that still have old tags.
@@ -100,14 +99,19 @@ func (x *Index) compactKeywords(maxRowCount int) (hasWorked bool, err error) {
 
 // compactRows lowers the row limit last, because the memory estimates of the other structures follow from it.
 func (x *Index) compactRows() (hasWorked bool, err error) {
-	err = x.runExclusive(func() error {
+	err = x.rows.RunExclusive(func() error {
 		rowLimit := x.table.GetRowLimit()
-		hasWorked = x.table.CompactIndexes(movesPerSlice) ||
-			x.cells.partition != nil && x.cells.partition.Compact(rowLimit, movesPerSlice) ||
-			x.table.CompactRows(movesPerSlice, x.renumberRow)
+		hasWorked = x.table.CompactIndexes(rowtable.MovesPerSlice) ||
+			x.cells.partition != nil && x.cells.partition.Compact(rowLimit, rowtable.MovesPerSlice)
+		if !hasWorked {
+			var moves []rowtable.Move
+			moves, hasWorked = x.rows.CompactRows()
+			for _, move := range moves {
+				x.renumberRow(move.From, move.To)
+			}
+		}
 		if x.table.GetRowLimit() < rowLimit {
 			x.links.truncateRows(x.table.GetRowLimit(), rowLimit)
-			x.rowMoves = x.rowMoves.seal()
 		}
 		return nil
 	})
@@ -120,9 +124,6 @@ func (x *Index) renumberRow(from, to uint32) {
 	x.links.setSlot(from, noSlot)
 	x.links.changedRows.Add(from)
 	x.links.changedRows.Add(to)
-	x.edits.add(to)
-	x.rowMoves.add(from, to)
-	x.skippedRows.renumberRow(from, to)
 	if x.cells.partition != nil {
 		x.cells.partition.RenumberRow(from, to)
 		x.cells.nextRow = min(x.cells.nextRow, int(to))
@@ -141,15 +142,15 @@ func (x *Index) compactSlotsIfSpare() (hasWorked bool, err error) {
 func (x *Index) compactSlots() (hasWorked bool, err error) {
 	slotLimit := addTombstoneSlack(x.table.GetRowCount())
 	if x.graph.Truncate(slotLimit) {
-		return true, x.runExclusive(func() error {
+		return true, x.rows.RunExclusive(func() error {
 			x.links.truncateSlots(x.graph.GetStats().SlotCount)
 			return nil
 		})
 	}
-	sources, copies := x.graph.CopyHighestSlots(slotLimit, movesPerSlice)
+	sources, copies := x.graph.CopyHighestSlots(slotLimit, rowtable.MovesPerSlice)
 	for next := 0; err == nil && next < len(sources); {
-		err = x.runExclusive(func() error {
-			for count := 0; count < walkRowsPerSlice && next < len(sources); count++ {
+		err = x.rows.RunExclusive(func() error {
+			for count := 0; count < rowtable.WalkRowsPerSlice && next < len(sources); count++ {
 				if row := x.links.getFirstRow(sources[next]); row != noRow {
 					x.replaceSlotByCopy(row, copies[next])
 				} else {
@@ -166,7 +167,7 @@ func (x *Index) compactSlots() (hasWorked bool, err error) {
 func (x *Index) replaceSlotByCopy(row, slot uint32) {
 	x.links.setSlot(row, slot)
 	x.links.changedRows.Add(row)
-	x.edits.add(row)
+	x.rows.Edits.Add(row)
 	if x.cells.partition != nil {
 		x.cells.partition.MarkRowChanged(row)
 	}

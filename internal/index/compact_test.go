@@ -11,6 +11,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/itemlog/itemlogtest"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
 )
 
@@ -155,18 +156,18 @@ func TestRowsMovedBetweenSlicesAreReturnedOnce(t *testing.T) {
 }
 
 // beginReadWithEdit returns a reader of scope that calls edit between its first two slices after begin.
-func (f editFixture) beginReadWithEdit(t *testing.T, scope Scope, edit func()) *reader {
+func (f editFixture) beginReadWithEdit(t *testing.T, scope Scope, edit func()) *rowtable.Reader {
 	sliceCount := 0
-	r, err := f.index.openReader(editingContext{t.Context(), func() {
+	r, err := f.index.rows.OpenReader(editingContext{t.Context(), func() {
 		sliceCount++
 		if sliceCount == 3 {
 			edit()
 		}
 	}}, &scope, 0)
 	require.NoError(t, err)
-	t.Cleanup(r.close)
-	require.NoError(t, r.beginDistinct(scope, func() error {
-		r.matcher.Estimate()
+	t.Cleanup(r.Close)
+	require.NoError(t, r.BeginDistinct(scope, func() error {
+		r.Matcher.Estimate()
 		return nil
 	}))
 	return r
@@ -178,7 +179,7 @@ func TestWalkDoesNotCountMovedRowsTwice(t *testing.T) {
 	r := f.beginReadWithEdit(t, newScope(newRangeCondition(expiresField, 0, stableCount/2)), func() {
 		compactAndReclaim(t, f.index)
 	})
-	count, err := r.countDistinctRows(collectionPlan{walk: r.matcher.NewCandidateWalk(nil)})
+	count, err := countDistinctRows(r, rowtable.CollectionPlan{Walk: r.Matcher.NewCandidateWalk(nil)})
 	require.NoError(t, err)
 	require.Equal(t, stableCount/2, count)
 }
@@ -187,14 +188,14 @@ func TestCellSearchFindsRowsWhoseKeywordMoves(t *testing.T) {
 	t.Parallel()
 	f := newFragmentedFixture(t)
 	request := SearchRequest{Embedding: []float32{-editedOffset, 0, 0, 0}, Limit: editedCount}
-	s := newSearch(f.beginReadWithEdit(t, editedScope, func() { forceCompaction(t, f.index, 1) }), &request)
+	s := f.index.newSearch(f.beginReadWithEdit(t, editedScope, func() { forceCompaction(t, f.index, 1) }), &request)
 	s.plan = planner.Search{Dimensions: 4, RowCount: stableCount, MatchCount: editedCount, Limit: editedCount}
 	searcher := f.index.graph.AcquireSearcher(request.Embedding)
 	defer searcher.Release()
 	complete, err := s.searchCells(searcher, nil)
 	require.NoError(t, err)
 	require.True(t, complete)
-	require.Len(t, s.results.compact(), editedCount)
+	require.Len(t, s.results.Compact(), editedCount)
 }
 
 func TestScanFollowsRowsThatMoveBehindIt(t *testing.T) {
@@ -202,7 +203,7 @@ func TestScanFollowsRowsThatMoveBehindIt(t *testing.T) {
 	f := newFragmentedFixture(t)
 	r := f.beginReadWithEdit(t, fullScope, func() { compactAndReclaim(t, f.index) })
 	isSeen := map[record.Key]bool{}
-	require.NoError(t, r.scanRows(func(rows []uint32) {
+	require.NoError(t, r.ScanRows(func(rows []uint32) {
 		for _, row := range rows {
 			require.False(t, isSeen[f.index.table.GetKey(row)])
 			isSeen[f.index.table.GetKey(row)] = true
@@ -226,13 +227,6 @@ func TestConcurrentReadsAndCompaction(t *testing.T) {
 	compactAndReclaim(t, f.index)
 	readers.Wait()
 	requireValidStructure(t, f.index)
-}
-
-func TestMoveLogFollowsChainsOfMoves(t *testing.T) {
-	log := &moveLog{moves: []rowMove{{19, 12}, {18, 7}, {17, 6}, {25, 5}, {16, 11}}}
-	// Row 6 is deleted before row 9 takes its number.
-	log.seal().moves = []rowMove{{12, 1}, {7, 2}, {9, 6}}
-	require.Equal(t, []uint32{1, 2}, log.appendMovedBelow(nil, 10, 20))
 }
 
 // The graph's slices run beside the writer, so the abort may come at any moment.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 )
 
 // editingContext runs edit whenever a reader checks for cancellation, which is
@@ -123,8 +124,8 @@ func TestReadsSurviveEditLogOverflow(t *testing.T) {
 	f.checkReads(editingContext{t.Context(), func() {
 		require.NoError(t, f.index.Apply(f.generateEdits(f.IntN(8) == 0)))
 		row := f.index.table.FindRow(getKey(0))
-		for range editLogCapacity {
-			f.index.edits.add(row)
+		for range rowtable.EditLogCapacity {
+			f.index.rows.Edits.Add(row)
 		}
 	}}, t)
 }
@@ -180,7 +181,7 @@ func TestRowCreatedOutsideRangesDuringReadIsExcluded(t *testing.T) {
 func TestPanicInWriterLeavesNoLockHeld(t *testing.T) {
 	config := newConfig(t, 4, 16<<20)
 	x := newIndex(t, config)
-	require.Panics(t, func() { _ = x.runExclusive(func() error { panic(errors.New("planted")) }) })
+	require.Panics(t, func() { _ = x.rows.RunExclusive(func() error { panic(errors.New("planted")) }) })
 	_, err := x.Count(t.Context(), fullScope)
 	require.ErrorIs(t, err, ErrClosed)
 	x.Close()

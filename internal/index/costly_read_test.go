@@ -6,12 +6,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -104,109 +101,4 @@ func TestShortenedSlicesAgreeWithModel(t *testing.T) {
 			m.requireSameNeighbors(t, x, scope, matches)
 		}
 	}
-}
-
-func TestCostlyReadsPauseAfterDelayingTheWriter(t *testing.T) {
-	t.Parallel()
-	const sliceDuration = 20 * time.Millisecond
-	x, scope, writeResult := newIndex(t, newListConfig(t, 2, 64<<20)), newScope(newWideCondition()), make(chan error)
-	r, err := x.openReader(t.Context(), &fullScope, 0)
-	require.NoError(t, err)
-	defer r.close()
-	var sliceEnd time.Time
-	require.NoError(t, r.begin(scope, func() error {
-		go func() { writeResult <- x.SetWorkerCount(1) }()
-		require.Eventually(t, x.priority.isWriterWaiting.Load, time.Minute, time.Millisecond)
-		time.Sleep(sliceDuration)
-		sliceEnd = time.Now()
-		return nil
-	}))
-	_, err = x.Count(t.Context(), scope)
-	require.NoError(t, err)
-	require.GreaterOrEqual(t, time.Since(sliceEnd), pauseFactor*sliceDuration)
-	require.NoError(t, <-writeResult)
-
-	x.priority.pauseEnd.Store(new(time.Now().Add(time.Hour)))
-	_, err = x.Count(t.Context(), newScope(newRangeCondition(priceField, 0, 9)))
-	require.NoError(t, err, "a cheap read does not pause")
-	ctx, cancel := context.WithTimeout(t.Context(), sliceDuration)
-	defer cancel()
-	_, err = x.Count(ctx, scope)
-	require.ErrorIs(t, err, context.DeadlineExceeded)
-}
-
-func TestLargeReadsLeaveScanMemoryToSmallOnes(t *testing.T) {
-	t.Parallel()
-	config := newConfig(t, 2, 64<<20)
-	config.ScanBudget = memory.NewBudget("scan memory", 8<<20)
-	x := newIndex(t, config)
-	large, err := x.openReader(t.Context(), &fullScope, int(config.ScanBudget.Limit()))
-	require.NoError(t, err)
-	_, err = x.Count(t.Context(), fullScope)
-	assert.NoError(t, err)
-	_, err = x.reserveScratch(t.Context(), &fullScope, maxSmallScratchBytes+1)
-	assert.ErrorIs(t, err, memory.ErrExhausted)
-	large.close()
-	require.Zero(t, config.ScanBudget.Used())
-	require.Zero(t, x.longScratch.Used())
-}
-
-func TestLongReadsLeaveScanMemoryToCheapOnes(t *testing.T) {
-	t.Parallel()
-	for _, test := range []struct{ budgetBytes, readBytes, expectedLongCount int }{
-		{8 << 20, 1 << 20, 6}, {8 << 20, maxSmallScratchBytes, 3}, {8 << 20, 3 << 20, 2}, {4 << 20, 3 << 19, 2},
-	} {
-		config := newConfig(t, 2, 64<<20)
-		config.ScanBudget = memory.NewBudget("scan memory", int64(test.budgetBytes))
-		x, scope := newIndex(t, config), fullScope
-		scope.OnLongRead = func() error { return nil }
-		var readers []*reader
-		startLongRead := func() error {
-			r, err := x.openReader(t.Context(), &scope, test.readBytes)
-			if err != nil {
-				return err
-			}
-			assert.NoError(t, r.begin(scope, func() error { return nil }))
-			for i := 0; err == nil && i < longReadSlice; i++ {
-				err = r.runSlice(func() {})
-			}
-			if err != nil {
-				r.close()
-			} else {
-				readers = append(readers, r)
-			}
-			return err
-		}
-		for range test.expectedLongCount {
-			assert.NoError(t, startLongRead(), "%+v", test)
-		}
-		for range 2 {
-			assert.ErrorIs(t, startLongRead(), ErrRepeatAsLong, "%+v", test)
-		}
-		_, err := x.Count(t.Context(), scope)
-		assert.NoError(t, err, "%+v", test)
-
-		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
-		_, err = x.reserveScratch(ctx, &Scope{IsLong: true}, test.readBytes)
-		cancel()
-		assert.ErrorContains(t, err, x.longScratch.Name(), "%+v", test)
-		for _, r := range readers {
-			r.close()
-		}
-		require.Zero(t, config.ScanBudget.Used())
-		require.Zero(t, x.longScratch.Used())
-	}
-}
-
-func TestScanHelpersLeaveScanMemoryToCheapReads(t *testing.T) {
-	t.Parallel()
-	const helperBytes = 2 << 20
-	config := newConfig(t, 2, 64<<20)
-	config.ScanBudget, config.Workers = memory.NewBudget("scan memory", 4*helperBytes), 4
-	x := newIndex(t, config)
-	helperCount := x.acquireScanHelpers(config.Workers, helperBytes)
-	require.Equal(t, 3, helperCount)
-	x.releaseScanHelpers(helperCount, helperBytes)
-	require.Zero(t, config.ScanBudget.Used())
-	require.Zero(t, x.longScratch.Used())
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 )
 
 // A walk that counts within one slice has at most maxCountWalkLength rows, and the cost of maxCountSlices.
@@ -16,36 +17,36 @@ const (
 
 // Count returns the number of keys in scope. A key that is created or deleted meanwhile counts at most once.
 func (x *Index) Count(ctx context.Context, scope Scope) (int, error) {
-	size := scope.estimateScratchBytes()
-	err := x.runShortRead(func() error {
-		size += x.estimateRowSetBytes()
+	size := scope.EstimateScratchBytes()
+	err := x.rows.RunShortRead(func() error {
+		size += x.rows.EstimateRowSetBytes()
 		return nil
 	})
 	if err != nil {
 		return 0, err
 	}
-	r, err := x.openReader(ctx, &scope, size)
+	r, err := x.rows.OpenReader(ctx, &scope, size)
 	if err != nil {
 		return 0, err
 	}
-	defer r.close()
+	defer r.Close()
 	var (
 		count    int
 		complete bool
-		plan     collectionPlan
+		plan     rowtable.CollectionPlan
 	)
-	err = r.beginDistinct(scope, func() (err error) {
-		count, complete, err = r.countWithExclusions(r.matcher, scope)
+	err = r.BeginDistinct(scope, func() (err error) {
+		count, complete, err = x.countWithExclusions(r, scope)
 		if complete || err != nil {
 			return err
 		}
-		r.matcher.Estimate()
-		plan = r.planCollection()
-		count, complete = r.countByWalk(r.matcher, plan.walk)
+		r.Matcher.Estimate()
+		plan = r.PlanCollection()
+		count, complete = countByWalk(r, r.Matcher, plan.Walk)
 		return nil
 	})
 	if err == nil && !complete {
-		count, err = r.countDistinctRows(plan)
+		count, err = countDistinctRows(r, plan)
 	}
 	if err != nil {
 		return 0, err
@@ -55,8 +56,8 @@ func (x *Index) Count(ctx context.Context, scope Scope) (int, error) {
 
 // countWithExclusions counts by rank. If scope has a condition that only excludes values, it counts without that,
 // and subtracts a walk of those values.
-func (r *reader) countWithExclusions(matcher *fieldindex.Matcher, scope Scope) (count int, complete bool, err error) {
-	count, complete = matcher.CountByRank()
+func (x *Index) countWithExclusions(r *rowtable.Reader, scope Scope) (count int, complete bool, err error) {
+	count, complete = r.Matcher.CountByRank()
 	i := slices.IndexFunc(scope.Filter, func(c record.Condition) bool {
 		return len(c.NotIn) > 0 && !c.HasExists && c.Matches(record.Value{})
 	})
@@ -64,7 +65,7 @@ func (r *reader) countWithExclusions(matcher *fieldindex.Matcher, scope Scope) (
 		return count, complete, nil
 	}
 	others := slices.Delete(slices.Clone(scope.Filter), i, i+1)
-	matcher, err = r.index.table.NewMatcher(scope.Ranges, others)
+	matcher, err := x.table.NewMatcher(scope.Ranges, others)
 	if err != nil {
 		return 0, false, err
 	}
@@ -73,30 +74,30 @@ func (r *reader) countWithExclusions(matcher *fieldindex.Matcher, scope Scope) (
 		return 0, false, nil
 	}
 	excluded := record.Condition{Field: scope.Filter[i].Field, HasIn: true, In: scope.Filter[i].NotIn}
-	matcher, err = r.index.table.NewMatcher(scope.Ranges, append(others, excluded))
+	matcher, err = x.table.NewMatcher(scope.Ranges, append(others, excluded))
 	if err != nil {
 		return 0, false, err
 	}
 	matcher.Estimate()
-	if excludedCount, complete := r.countByWalk(matcher, matcher.NewCandidateWalk(nil)); complete {
+	if excludedCount, complete := countByWalk(r, matcher, matcher.NewCandidateWalk(nil)); complete {
 		return count - excludedCount, true, nil
 	}
 	return 0, false, nil
 }
 
-func (r *reader) countDistinctRows(plan collectionPlan) (count int, err error) {
-	err = r.collectDistinctRows(plan, func(rows []uint32) { count += len(rows) })
+func countDistinctRows(r *rowtable.Reader, plan rowtable.CollectionPlan) (count int, err error) {
+	err = r.CollectDistinctRows(plan, func(rows []uint32) { count += len(rows) })
 	return count, err
 }
 
 // countByWalk runs within one slice, so that no edit can move a row. It returns 0 and false if walk is nil or too long.
-func (r *reader) countByWalk(matcher *fieldindex.Matcher, walk *fieldindex.Walk) (count int, complete bool) {
-	if walk == nil || walk.Length > min(maxCountWalkLength, maxCountSlices*r.limitSliceRows(maxCountWalkLength)) {
+func countByWalk(r *rowtable.Reader, matcher *fieldindex.Matcher, walk *fieldindex.Walk) (count int, complete bool) {
+	if walk == nil || walk.Length > min(maxCountWalkLength, maxCountSlices*r.LimitSliceRows(maxCountWalkLength)) {
 		return 0, false
 	}
 	for !walk.IsDone() {
-		*r.rows, _ = walk.AppendLeaf((*r.rows)[:0], maxCountWalkLength)
-		count += len(matcher.FilterLeaf(walk, *r.rows))
+		*r.Rows, _ = walk.AppendLeaf((*r.Rows)[:0], maxCountWalkLength)
+		count += len(matcher.FilterLeaf(walk, *r.Rows))
 	}
 	return count, true
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 )
 
 // A relistFixture has the prices from 0 up to relistRowCount. Those below relistedEnd are relisted, those
@@ -93,17 +94,17 @@ func TestFacetsIncludeARecreatedKeyAtMostOnceAndEveryOtherKey(t *testing.T) {
 
 func TestWalkIncludesARecreatedKeyAtMostOnceAndEveryOtherKey(t *testing.T) {
 	runWithAndWithoutCompaction(t, func(t *testing.T, f relistFixture) {
-		r, err := f.index.openReader(f.ctx, &fullScope, 0)
+		r, err := f.index.rows.OpenReader(f.ctx, &fullScope, 0)
 		require.NoError(t, err)
-		defer r.close()
-		var plan collectionPlan
-		require.NoError(t, r.beginDistinct(newScope(newRangeCondition(priceField, 0, matchEnd)), func() error {
-			r.matcher.Estimate()
-			plan.walk = r.matcher.NewCandidateWalk(nil)
+		defer r.Close()
+		var plan rowtable.CollectionPlan
+		require.NoError(t, r.BeginDistinct(newScope(newRangeCondition(priceField, 0, matchEnd)), func() error {
+			r.Matcher.Estimate()
+			plan.Walk = r.Matcher.NewCandidateWalk(nil)
 			return nil
 		}))
 		counts := map[record.Key]int{}
-		require.NoError(t, r.collectDistinctRows(plan, func(rows []uint32) {
+		require.NoError(t, r.CollectDistinctRows(plan, func(rows []uint32) {
 			for _, row := range rows {
 				counts[f.index.table.GetKey(row)]++
 			}

@@ -45,7 +45,7 @@ func TestFacetAboveTheScanBudgetIsExactWhileKeywordIDsChange(t *testing.T) {
 					}
 				}
 				require.NoError(t, x.Apply(deletes))
-				require.NoError(t, x.runExclusive(func() error {
+				require.NoError(t, x.rows.RunExclusive(func() error {
 					for range deletes {
 						x.table.CompactKeywords(1, 0)
 					}

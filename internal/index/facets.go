@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 )
 
 // maxShortFacetValues is the number of values that are counted in about the time of a search.
@@ -26,10 +27,10 @@ type FacetResult struct {
 // CountFacets counts the rows in scope by the values of some fields. Like Count, it counts each key at most once.
 // If the counters of all facets exceed half of Config.ScanBudget, it reads the rows several times.
 func (x *Index) CountFacets(ctx context.Context, scope Scope, facets []Facet) (FacetResult, error) {
-	size, limit := scope.estimateScratchBytes(), int(x.config.ScanBudget.Limit())
+	size, limit := scope.EstimateScratchBytes(), x.rows.GetScanLimit()
 	counterBytes := 0
-	err := x.runShortRead(func() error {
-		size += x.estimateRowSetBytes()
+	err := x.rows.RunShortRead(func() error {
+		size += x.rows.EstimateRowSetBytes()
 		for i := range facets {
 			counterBytes += x.table.EstimateFacetBytes(&facets[i])
 		}
@@ -49,25 +50,25 @@ func (x *Index) CountFacets(ctx context.Context, scope Scope, facets []Facet) (F
 	if counterBytes > limit {
 		return x.countFacetInParts(ctx, scope, facets[0], size+limit)
 	}
-	r, err := x.openReader(ctx, &scope, size+counterBytes)
+	r, err := x.rows.OpenReader(ctx, &scope, size+counterBytes)
 	if err != nil {
 		return FacetResult{}, err
 	}
-	defer r.close()
-	return r.countFacets(scope, facets)
+	defer r.Close()
+	return x.countFacets(r, scope, facets)
 }
 
 // countFacetInParts reads the rows once for each part of the keywords whose counters fit in Config.ScanBudget.
 // All passes share one reservation, so that no later one is refused.
 func (x *Index) countFacetInParts(ctx context.Context, scope Scope, facet Facet, size int) (FacetResult, error) {
-	scratch, err := x.reserveScratch(ctx, &scope, size)
+	scratch, err := x.rows.ReserveScratch(ctx, &scope, size)
 	if err != nil {
 		return FacetResult{}, err
 	}
-	defer x.releaseScratch(scratch)
+	defer x.rows.ReleaseScratch(scratch)
 	var parts []Facet
-	err = x.runShortRead(func() error {
-		limit := int(x.config.ScanBudget.Limit())
+	err = x.rows.RunShortRead(func() error {
+		limit := x.rows.GetScanLimit()
 		if parts = x.table.PartitionFacet(facet, limit); parts == nil {
 			return fmt.Errorf("%w: %d values need over %d bytes", ErrFacetTooLarge, facet.Limit+len(facet.Values), limit)
 		}
@@ -78,10 +79,9 @@ func (x *Index) countFacetInParts(ctx context.Context, scope Scope, facet Facet,
 	}
 	merged := FacetResult{Facets: make([]fieldindex.FacetCounts, 1)}
 	for _, part := range parts {
-		x.lifetime.RLock()
-		r := x.newUnlockedReader(ctx)
-		result, err := r.countFacets(scope, []Facet{part})
-		r.close()
+		r := x.rows.OpenUnchargedReader(ctx)
+		result, err := x.countFacets(r, scope, []Facet{part})
+		r.Close()
 		if err != nil {
 			return FacetResult{}, err
 		}
@@ -90,8 +90,8 @@ func (x *Index) countFacetInParts(ctx context.Context, scope Scope, facet Facet,
 	return merged, nil
 }
 
-func (r *reader) countFacets(scope Scope, facets []Facet) (FacetResult, error) {
-	scan := facetScan{reader: r, facets: facets}
+func (x *Index) countFacets(r *rowtable.Reader, scope Scope, facets []Facet) (FacetResult, error) {
+	scan := facetScan{Reader: r, table: x.table, facets: facets}
 	if err := scan.countMatches(scope); err != nil {
 		return FacetResult{}, err
 	}
@@ -100,42 +100,43 @@ func (r *reader) countFacets(scope Scope, facets []Facet) (FacetResult, error) {
 
 // facetScan is the state of one pass of CountFacets.
 type facetScan struct {
-	*reader
+	*rowtable.Reader
+	table      *fieldindex.Table
 	facets     []Facet
 	counters   []fieldindex.FacetCounter
 	matchCount int
 }
 
 func (s *facetScan) countMatches(scope Scope) error {
-	var plan collectionPlan
+	var plan rowtable.CollectionPlan
 	isLong := false
-	err := s.beginDistinct(scope, func() error {
-		valueCount := s.matcher.Estimate() * len(s.facets)
-		plan = s.planCollection()
-		isLong = valueCount+plan.cost > maxShortFacetValues
+	err := s.BeginDistinct(scope, func() error {
+		valueCount := s.Matcher.Estimate() * len(s.facets)
+		plan = s.PlanCollection()
+		isLong = valueCount+plan.Cost > maxShortFacetValues
 		// The values of a walk's rows are scattered in memory, and a scan reads them in order.
-		if (plan.cost+valueCount/2)*walkRowNanoseconds > s.matcher.EstimateScanNanoseconds() {
-			plan = collectionPlan{}
+		if (plan.Cost+valueCount/2)*rowtable.WalkRowNanoseconds > s.Matcher.EstimateScanNanoseconds() {
+			plan = rowtable.CollectionPlan{}
 		}
 		return s.createCounters()
 	})
 	if err == nil && isLong {
-		err = s.markLong()
+		err = s.MarkLong()
 	}
 	if err != nil {
 		return err
 	}
-	return s.collectDistinctRows(plan, s.countRows)
+	return s.CollectDistinctRows(plan, s.countRows)
 }
 
 func (s *facetScan) createCounters() error {
 	for i := range s.facets {
-		counter, err := s.matcher.NewFacetCounter(&s.facets[i])
+		counter, err := s.Matcher.NewFacetCounter(&s.facets[i])
 		if err != nil {
 			return err
 		}
 		s.counters = append(s.counters, counter)
-		s.addRowCost(s.index.table.EstimateFacetNanoseconds(&s.facets[i]))
+		s.AddRowCost(s.table.EstimateFacetNanoseconds(&s.facets[i]))
 	}
 	return nil
 }
@@ -159,7 +160,7 @@ func (s *facetScan) selectCounts() (FacetResult, error) {
 	result := FacetResult{Count: s.matchCount, Facets: make([]fieldindex.FacetCounts, len(s.counters))}
 	for i, counter := range s.counters {
 		for isDone := false; !isDone; {
-			if err := s.runSlice(func() { result.Facets[i], isDone = counter.SelectCounts() }); err != nil {
+			if err := s.RunSlice(func() { result.Facets[i], isDone = counter.SelectCounts() }); err != nil {
 				return FacetResult{}, err
 			}
 		}

@@ -114,7 +114,7 @@ func TestFacetsStayExactWhileKeywordIDsChange(t *testing.T) {
 				changes = append(changes, change, newSellerRow(next%3000, "c", fmt.Sprint("renamed", next)))
 			}
 			require.NoError(t, x.Apply(changes))
-			require.NoError(t, x.runExclusive(func() error {
+			require.NoError(t, x.rows.RunExclusive(func() error {
 				for range 500 {
 					x.table.CompactKeywords(1, 0)
 				}

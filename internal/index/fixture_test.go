@@ -19,6 +19,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 	"github.com/lagbound/lagbound/internal/index/itemlog/itemlogtest"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 )
 
 // The IDs of the default fields, which are assigned in name order.
@@ -289,4 +290,11 @@ func (m *model) requireSameNeighbors(t *testing.T, x *Index, scope Scope, matche
 		delete(distances, candidate.Key)
 	}
 	require.Empty(t, distances)
+}
+
+// openReader returns a reader that is closed at the end of the test.
+func openReader(ctx context.Context, t testing.TB, x *Index) *rowtable.Reader {
+	r := x.rows.OpenUnchargedReader(ctx)
+	t.Cleanup(r.Close)
+	return r
 }

@@ -39,7 +39,7 @@ func TestGraphAnswersQueriesAtClusterEdgeWithoutCells(t *testing.T) {
 	queries := slices.DeleteFunc(embeddings[:queryCount], func(query []float32) bool { return !f.isAtClusterEdge(query) })
 	for _, query := range queries {
 		if s, complete := f.searchGraph(query); complete {
-			require.Equal(t, scanAllMatches(t, f.index, *s.request), s.results.compact())
+			require.Equal(t, scanAllMatches(t, f.index, *s.request), s.results.Compact())
 		} else {
 			scanCount++
 		}
@@ -74,7 +74,7 @@ func TestSearchWithoutCellsFindsEarlySmallClusters(t *testing.T) {
 	for _, query := range queries {
 		// A search that the graph does not answer measures every match.
 		s, complete := f.searchGraph(query)
-		if complete && s.results.compact()[0] != scanAllMatches(t, f.index, *s.request)[0] {
+		if complete && s.results.Compact()[0] != scanAllMatches(t, f.index, *s.request)[0] {
 			missedCount++
 		}
 	}

@@ -62,7 +62,7 @@ func (s *search) startGrouping() error {
 	if grouping.Limit < 1 || grouping.SpareLimit < 0 || s.request.After != nil {
 		return fmt.Errorf("grouping is %+v, expected a limit of at least 1, a spare limit of at least 0, and no After", *grouping)
 	}
-	reader, err := s.matcher.NewGroupReader(grouping.Field, grouping.Seed)
+	reader, err := s.Matcher.NewGroupReader(grouping.Field, grouping.Seed)
 	if err != nil {
 		return err
 	}
@@ -76,16 +76,16 @@ func (s *search) startGrouping() error {
 		Grouping: grouping, resultLimit: s.request.Limit, maxGroupCount: maxGroupCount, reader: reader,
 		counts: make(map[record.Group]int, s.request.Limit), maxDistances: map[record.Group]float32{},
 	}
-	s.results.selectItems = s.groups.selectCandidates
+	s.results.SelectItems = s.groups.selectCandidates
 	// A row that changes its group stays in both, so a group that has rejected a row remains full.
-	s.results.getKey = func(candidate Candidate) record.Key {
+	s.results.GetKey = func(candidate Candidate) record.Key {
 		binary.BigEndian.PutUint64(candidate.Key[:], candidate.Key.Hash()^uint64(candidate.Group))
 		return candidate.Key
 	}
 	return nil
 }
 
-// selectCandidates is topN.selectItems.
+// selectCandidates is rowtable.TopN.SelectItems.
 func (g *groupSelector) selectCandidates(candidates []Candidate) (_ []Candidate, isFull bool) {
 	clear(g.counts)
 	clear(g.maxDistances)
@@ -130,8 +130,8 @@ func (s *search) offerGroupedRow(row uint32, distance float32) {
 		return
 	}
 	candidate := Candidate{Key: s.index.table.GetKey(row), Distance: distance, Group: g.groups[0]}
-	if s.results.accepts(candidate) {
-		s.results.add(candidate)
+	if s.results.Accepts(candidate) {
+		s.results.Add(candidate)
 	}
 }
 
@@ -141,7 +141,7 @@ func (s *search) offerGroupedBeam(beam *planner.Beam, neighbors, matches []hnsw.
 	rows := s.listFirstRows(matches[:min(len(matches), 2*s.request.Limit)])
 	s.index.table.PrefetchKeys(rows)
 	s.groups.groups = s.groups.reader.AppendGroups(s.groups.groups[:0], rows) // This fills the reader's cache.
-	remainingRows := s.limitStepRows(maxSharedRows) + len(matches)
+	remainingRows := s.LimitStepRows(maxSharedRows) + len(matches)
 	for _, match := range matches {
 		if match.Distance > s.getMaxDistance() {
 			break
@@ -154,9 +154,9 @@ func (s *search) offerGroupedBeam(beam *planner.Beam, neighbors, matches []hnsw.
 			return false
 		}
 	}
-	s.results.compact()
+	s.results.Compact()
 	beam.MatchCount, beam.ResultEnd = len(s.groups.countedDistances), 0
-	if s.results.getLast() == nil {
+	if s.results.GetLast() == nil {
 		return beam.Length == beam.Width
 	}
 	maxDistance := s.getMaxDistance()
@@ -176,8 +176,8 @@ func (c *cellSearch) dropCandidatesOfFullGroups() {
 		return
 	}
 	g.screenedCellCount, g.screenedGroupCount = cellCount, groupCount
-	*c.rows = c.cursor.AppendCandidateRows((*c.rows)[:0])
-	g.groups = g.reader.AppendGroups(g.groups[:0], *c.rows)
+	*c.Rows = c.cursor.AppendCandidateRows((*c.Rows)[:0])
+	g.groups = g.reader.AppendGroups(g.groups[:0], *c.Rows)
 	c.distances = c.distances[:0]
 	for _, group := range g.groups {
 		c.distances = append(c.distances, g.getMaxDistance(group))

@@ -14,8 +14,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
@@ -23,11 +21,18 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
-// ErrClosed reports a call after Close, or after a writer method panicked.
-var ErrClosed = errors.New("index is closed")
+// The errors of reads that callers distinguish.
+var (
+	ErrClosed       = rowtable.ErrClosed
+	ErrRepeatAsLong = rowtable.ErrRepeatAsLong
+)
+
+// Scope selects the rows of a read.
+type Scope = rowtable.Scope
 
 // Config holds the parameters of an index.
 type Config struct {
@@ -51,26 +56,11 @@ type Index struct {
 	config Config
 	graph  *hnsw.Graph
 
-	// mutex guards the next six fields. The writer reads them without it.
-	mutex    sync.RWMutex
-	table    *fieldindex.Table
-	links    slotLinks
-	edits    editLog
-	rowMoves *moveLog
-	cells    cellIndex
-	// isInconsistent is true during a change, and stays true if the change panics.
-	isInconsistent bool
-
-	priority writerPriority
-	// lifetime is held for the whole of each read, so that Close can wait for it.
-	lifetime sync.RWMutex
-	isClosed atomic.Bool
-	// longScratch limits the part of Config.ScanBudget that long or large reads hold.
-	longScratch *memory.Budget
-	// scanHelperCount counts the goroutines that searches have added for their scans.
-	scanHelperCount atomic.Int64
-	// skippedRows has a set for each running count.
-	skippedRows rowSetRegistry
+	rows *rowtable.Table
+	// The lock of rows guards the next three fields. table is rows.Columns.
+	table *fieldindex.Table
+	links slotLinks
+	cells cellIndex
 
 	// fieldSequences holds, for each indexed field, the sequence of the first checkpoint that began after it was added.
 	fieldSequences     map[record.FieldID]uint32
@@ -96,6 +86,7 @@ func New(config Config) (*Index, error) {
 		return nil, err
 	}
 	if x.graph, err = hnsw.New(x.getGraphConfig()); err == nil {
+		x.graph.SetWorkerPool(x.GetWorkerPool())
 		err = x.SetFields(config.Schema.Fields)
 	}
 	if err != nil {
@@ -109,14 +100,15 @@ func newWithoutGraph(config Config) (*Index, error) {
 	if config.Schema == nil || config.Budget == nil {
 		return nil, errors.New("index config needs a Schema and a Budget")
 	}
-	config.ScanBudget = cmp.Or(config.ScanBudget, memory.NewBudget("scan memory", defaultScanBudgetBytes))
-	x := &Index{config: config, rowMoves: &moveLog{}, longScratch: newLongScratchBudget(config.ScanBudget)}
-	var err error
-	if x.table, err = fieldindex.NewTable(config.Budget, x.getMaxRows()); err != nil {
+	x := &Index{config: config}
+	rows, err := rowtable.New(rowtable.Config{
+		Budget: config.Budget, ScanBudget: config.ScanBudget, MaxRows: x.getMaxRows(), Workers: config.Workers,
+	})
+	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(x.links.initialize(config.Budget, x.getMaxRows(), x.getMaxSlots()),
-		x.edits.initialize(config.Budget), x.cells.moves.initialize(config.Budget))
+	x.rows, x.table = rows, rows.Columns
+	err = errors.Join(x.links.initialize(config.Budget, x.getMaxRows(), x.getMaxSlots()), x.cells.moves.Initialize(config.Budget))
 	if err != nil {
 		x.Close()
 		return nil, err
@@ -134,70 +126,34 @@ func (x *Index) getGraphConfig() hnsw.Config {
 // Close waits for the running reads, which it ends at their next slice, and
 // releases all memory. No writer method may be running. Close is idempotent.
 func (x *Index) Close() {
-	if x.isClosed.Swap(true) {
-		return
-	}
-	x.lifetime.Lock()
-	defer x.lifetime.Unlock()
-	if x.graph != nil {
-		x.graph.Close()
-	}
-	x.table.Close()
-	x.links.close()
-	x.edits.rows.Close()
-	x.cells.partition.Close()
-	x.cells.moves.rows.Close()
-}
-
-// runExclusive runs change while no reader is in a slice.
-func (x *Index) runExclusive(change func() error) error {
-	x.priority.isWriterWaiting.Store(true)
-	x.mutex.Lock()
-	x.priority.isWriterWaiting.Store(false)
-	defer x.mutex.Unlock()
-	if x.isInconsistent || x.isClosed.Load() {
-		return ErrClosed
-	}
-	x.isInconsistent = true
-	err := change()
-	x.isInconsistent = false
-	return err
-}
-
-// runShared runs one slice of a read. The caller holds lifetime.
-func (x *Index) runShared(read func() error) error {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	if x.isInconsistent || x.isClosed.Load() {
-		return ErrClosed
-	}
-	return read()
-}
-
-// runShortRead runs a read that consists of one slice.
-func (x *Index) runShortRead(read func() error) error {
-	x.lifetime.RLock()
-	defer x.lifetime.RUnlock()
-	return x.runShared(read)
+	x.rows.Close(func() {
+		if x.graph != nil {
+			x.graph.Close()
+		}
+		x.links.close()
+		x.cells.partition.Close()
+		x.cells.moves.Close()
+	})
 }
 
 // Reclaim runs one slice of the graph's repair sweep, and starts a sweep if
 // there are tombstones. It reports whether the sweep is complete.
 func (x *Index) Reclaim(maxDuration time.Duration) (done bool) {
-	return x.isClosed.Load() || x.graph.Reclaim(maxDuration)
+	return x.rows.IsClosed() || x.graph.Reclaim(maxDuration)
 }
 
 // ReclaimUntil is like Reclaim, and also returns soon after shouldStop, which
 // several goroutines call, reports true.
 func (x *Index) ReclaimUntil(maxDuration time.Duration, shouldStop func() bool) (done bool) {
-	return x.isClosed.Load() || x.graph.ReclaimUntil(maxDuration, shouldStop)
+	return x.rows.IsClosed() || x.graph.ReclaimUntil(maxDuration, shouldStop)
 }
 
 // SetWorkerCount replaces Config.Workers. It is a writer method.
 func (x *Index) SetWorkerCount(count int) error {
-	return x.runExclusive(func() error {
+	return x.rows.RunExclusive(func() error {
 		x.config.Workers = count
-		x.graph.SetWorkerCount(count)
+		x.rows.SetWorkerCount(count)
+		x.graph.SetWorkerPool(x.GetWorkerPool())
 		if x.cells.partition != nil {
 			x.cells.partition.SetWorkerPool(x.GetWorkerPool())
 		}
@@ -206,7 +162,7 @@ func (x *Index) SetWorkerCount(count int) error {
 }
 
 // GetWorkerPool returns the writer's workers until the next SetWorkerCount. Other goroutines may run urgent loops on them.
-func (x *Index) GetWorkerPool() *concurrent.WorkerPool { return x.graph.GetWorkerPool() }
+func (x *Index) GetWorkerPool() *concurrent.WorkerPool { return x.rows.GetWorkerPool() }
 
 // CountListChanges returns a count that rises with each list element that is added or removed. Only the writer may call it.
 func (x *Index) CountListChanges() int { return x.table.CountListChanges() }
@@ -215,7 +171,7 @@ func (x *Index) CountListChanges() int { return x.table.CountListChanges() }
 // Apply supplies its values, and a dropped field frees its memory. On an error
 // nothing changes.
 func (x *Index) SetFields(fields []record.Field) error {
-	return x.runExclusive(func() error {
+	return x.rows.RunExclusive(func() error {
 		if err := x.table.SetFields(fields); err != nil {
 			return fmt.Errorf("set indexed fields: %w", err)
 		}
@@ -232,9 +188,11 @@ func (x *Index) SetFields(fields []record.Field) error {
 	})
 }
 
-// GetFields returns the indexed fields in order of ID.
-func (x *Index) GetFields() []record.Field {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	return x.table.GetFields()
+// GetFields returns the indexed fields in order of ID. A closed index has none.
+func (x *Index) GetFields() (fields []record.Field) {
+	_ = x.rows.RunShared(func() error {
+		fields = x.table.GetFields()
+		return nil
+	})
+	return fields
 }

@@ -205,11 +205,12 @@ func TestReclaimBesideRowWritesGivesExactState(t *testing.T) {
 		require.NoError(t, x.Apply(m.generateChanges(2000, 10)))
 		changes, applied := m.generateChanges(4000, 10), make(chan error)
 		// A reader holds up the row writer until the sweep has started.
-		x.mutex.RLock()
-		require.Positive(t, x.graph.GetStats().TombstoneCount)
-		go func() { applied <- x.ApplyAndReclaim(changes) }()
-		assert.Eventually(t, func() bool { stats := x.graph.GetStats(); return stats.SweepInProgress || stats.TombstoneCount == 0 }, time.Minute, time.Millisecond)
-		x.mutex.RUnlock()
+		require.NoError(t, x.rows.RunShortRead(func() error {
+			require.Positive(t, x.graph.GetStats().TombstoneCount)
+			go func() { applied <- x.ApplyAndReclaim(changes) }()
+			assert.Eventually(t, func() bool { stats := x.graph.GetStats(); return stats.SweepInProgress || stats.TombstoneCount == 0 }, time.Minute, time.Millisecond)
+			return nil
+		}))
 		require.NoError(t, <-applied)
 		requireValidStructure(t, x)
 	}

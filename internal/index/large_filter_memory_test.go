@@ -46,13 +46,13 @@ func TestLargestFilterCompilesToAFewBytesPerValue(t *testing.T) {
 			}
 			scope := newScope(record.Condition{Field: record.OrField, Alternatives: alternatives})
 
-			r, err := x.openReader(context.Background(), &scope, 0)
+			r, err := x.rows.OpenReader(context.Background(), &scope, 0)
 			require.NoError(t, err)
-			defer r.close()
+			defer r.Close()
 			initialHeapBytes := measureLiveHeap()
-			require.NoError(t, r.begin(scope, func() error {
-				r.matcher.Estimate()
-				r.matcher.EstimateScanNanoseconds()
+			require.NoError(t, r.Begin(scope, func() error {
+				r.Matcher.Estimate()
+				r.Matcher.EstimateScanNanoseconds()
 				return nil
 			}))
 			require.Less(t, (measureLiveHeap()-initialHeapBytes)/record.MaxTotalFilterValues, int64(maxBytesPerValue))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 )
 
 func newKeywords(keywords ...string) (values []record.Value) {
@@ -137,7 +138,7 @@ func TestSelectiveFiltersReadFewRows(t *testing.T) {
 			page, err := x.Query(ctx, QueryRequest{Scope: scope, Order: order, Limit: 50})
 			require.NoError(t, err)
 			require.Len(t, page, min(50, matchCount), name)
-			require.Less(t, sliceCount, rowCount/scanRowsPerSlice, name)
+			require.Less(t, sliceCount, rowCount/rowtable.ScanRowsPerSlice, name)
 		}
 		require.Less(t, len(collectProposedKeys(t, x, test.filter)), (matchCount+rowCount/25)/16, name)
 	}

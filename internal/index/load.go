@@ -101,6 +101,7 @@ func (x *Index) loadTableAndGraph(readRows func(*rowParser) error, readGraph fun
 	if err := cmp.Or(tableErr, graphErr); err != nil {
 		return err
 	}
+	x.graph.SetWorkerPool(x.GetWorkerPool())
 	return x.linkLoadedRows()
 }
 

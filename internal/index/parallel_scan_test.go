@@ -14,10 +14,7 @@ func TestParallelScanEqualsSequentialScan(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, parallel, limit)
 
-		require.Equal(t, x.config.Workers, x.acquireScanHelpers(100, 0), "the scan must release its helpers")
-		sequential, err := x.Search(t.Context(), request)
-		require.NoError(t, err)
-		require.Equal(t, sequential, parallel)
-		x.releaseScanHelpers(x.config.Workers, 0)
+		require.Zero(t, x.rows.CountScanHelpers(), "the scan must release its helpers")
+		require.Equal(t, scanAllMatches(t, x, request), parallel)
 	}
 }

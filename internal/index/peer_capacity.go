@@ -21,10 +21,10 @@ type PeerLoad struct {
 // EstimatePeerStats returns the RowCount, RecordCapacity, KeywordBytesAvailable and KeywordReserveBytes
 // that the index of peer has after a compaction. They are zero if this index is closed.
 func (x *Index) EstimatePeerStats(peer PeerLoad) (stats Stats) {
-	err := x.runShortRead(func() error {
+	err := x.rows.RunShortRead(func() error {
 		// The model allocates no array, and serves only the estimates that depend on the budget.
 		model := &Index{
-			config: x.config, table: x.table, graph: x.graph, edits: x.edits, cells: cellIndex{columns: x.cells.columns},
+			config: x.config, table: x.table, graph: x.graph, rows: x.rows, cells: cellIndex{columns: x.cells.columns},
 		}
 		model.config.Budget = memory.NewBudget("peer index", peer.BudgetBytes)
 		model.links.setMaxLinks(model.getMaxRows(), model.getMaxSlots())

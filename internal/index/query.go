@@ -8,10 +8,14 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 )
 
 // matchCost is the cost of offering one match to a query's results, in rows of a walk.
 const matchCost = 1
+
+// positionBytes covers one unit of a query's Limit: two positions, their ranks and a key.
+const positionBytes = 224
 
 // QueryRequest asks for the first Limit rows of a scope that follow After.
 type QueryRequest struct {
@@ -29,43 +33,36 @@ type QueryRequest struct {
 
 // query is the state of one call of Query.
 type query struct {
-	*reader
+	*rowtable.Reader
 	order   *fieldindex.Order
-	results topN[record.Position]
+	results rowtable.TopN[record.Position]
 	// orderedWalk is nil if collecting every match is expected to cost less.
 	orderedWalk *fieldindex.Walk
-	collection  collectionPlan
-}
-
-func checkLimit(limit int) error {
-	if limit < 1 {
-		return fmt.Errorf("limit is %d, expected at least 1", limit)
-	}
-	return nil
+	collection  rowtable.CollectionPlan
 }
 
 // Query returns the positions of the first matches in the requested order.
 func (x *Index) Query(ctx context.Context, request QueryRequest) ([]record.Position, error) {
-	if err := checkLimit(request.Limit); err != nil {
+	if err := rowtable.CheckLimit(request.Limit); err != nil {
 		return nil, err
 	}
-	r, err := x.openReader(ctx, &request.Scope, request.estimateScratchBytes())
+	r, err := x.rows.OpenReader(ctx, &request.Scope, request.estimateQueryBytes())
 	if err != nil {
 		return nil, err
 	}
-	q := query{reader: r, results: topN[record.Position]{
-		limit: request.Limit, compare: request.Order.Compare,
-		getKey: func(position record.Position) record.Key { return position.Key },
+	q := query{Reader: r, results: rowtable.TopN[record.Position]{
+		Limit: request.Limit, Compare: request.Order.Compare,
+		GetKey: func(position record.Position) record.Key { return position.Key },
 	}}
-	defer q.close()
-	err = q.begin(request.Scope, func() error { return q.plan(&request) })
+	defer q.Close()
+	err = q.Begin(request.Scope, func() error { return q.plan(&request) })
 	complete := false
 	if err == nil && q.orderedWalk != nil {
 		// A filter that correlates with the order makes the walk run long.
-		complete, err = q.walkRows(q.orderedWalk, 2*q.collection.cost, request.Limit, q.offerRows)
+		complete, err = q.WalkRows(q.orderedWalk, 2*q.collection.Cost, request.Limit, q.offerRows)
 	}
 	if err == nil && !complete {
-		err = q.collectRows(q.collection, q.offerRows)
+		err = q.CollectRows(q.collection, q.offerRows)
 	}
 	if err != nil {
 		return nil, err
@@ -73,7 +70,7 @@ func (x *Index) Query(ctx context.Context, request QueryRequest) ([]record.Posit
 	if request.Unindexed != nil {
 		q.offerUnindexed(&request)
 	}
-	return q.results.compact(), nil
+	return q.results.Compact(), nil
 }
 
 func (q *query) offerUnindexed(request *QueryRequest) {
@@ -82,42 +79,53 @@ func (q *query) offerUnindexed(request *QueryRequest) {
 			continue
 		}
 		position := request.Order.GetPosition(key, fields)
-		if q.results.accepts(position) && slices.ContainsFunc(request.Ranges, func(keyRange record.Range) bool { return keyRange.Contains(key.Hash()) }) {
-			q.results.add(position)
+		if q.results.Accepts(position) && slices.ContainsFunc(request.Ranges, func(keyRange record.Range) bool { return keyRange.Contains(key.Hash()) }) {
+			q.results.Add(position)
 		}
 	}
 }
 
 func (q *query) plan(request *QueryRequest) (err error) {
-	if q.order, err = q.matcher.NewOrder(request.Order); err != nil {
+	if q.order, err = q.Matcher.NewOrder(request.Order); err != nil {
 		return err
 	}
-	q.results.getRank = q.order.GetRank
+	q.results.GetRank = q.order.GetRank
 	if request.After != nil {
 		after, err := q.order.NormalizePosition(*request.After)
 		if err != nil {
 			return fmt.Errorf("invalid After: %w", err)
 		}
-		q.results.after = &after
+		q.results.After = &after
 	}
-	matchCount := q.matcher.Estimate()
-	q.results.items = make([]record.Position, 0, min(2*min(request.Limit, record.MaxResultCount), matchCount))
-	q.collection = q.planCollection()
-	q.collection.cost += matchCost * matchCount
-	if walk := q.matcher.NewOrderedWalk(q.order, q.results.after, request.Limit, matchCount); walk.Length <= q.collection.cost {
+	matchCount := q.Matcher.Estimate()
+	q.results.Grow(min(2*min(request.Limit, record.MaxResultCount), matchCount))
+	q.collection = q.PlanCollection()
+	q.collection.Cost += matchCost * matchCount
+	if walk := q.Matcher.NewOrderedWalk(q.order, q.results.After, request.Limit, matchCount); walk.Length <= q.collection.Cost {
 		q.orderedWalk = walk
 	}
 	return nil
 }
 
 func (q *query) offerRows(rows []uint32) {
-	for _, row := range q.order.DropRowsAfter(rows, q.results.getLast()) {
-		if position := q.order.GetPosition(row); q.results.accepts(position) {
-			q.results.add(fieldindex.ClonePosition(position))
+	for _, row := range q.order.DropRowsAfter(rows, q.results.GetLast()) {
+		if position := q.order.GetPosition(row); q.results.Accepts(position) {
+			q.results.Add(fieldindex.ClonePosition(position))
 		}
 	}
-	q.results.compactIfFillable()
-	if last := q.results.getLast(); last != nil && q.orderedWalk != nil {
+	q.results.CompactIfFillable()
+	if last := q.results.GetLast(); last != nil && q.orderedWalk != nil {
 		q.orderedWalk.SetEnd(*last)
 	}
+}
+
+func (r *QueryRequest) estimateQueryBytes() int {
+	if r.IsMaintenance {
+		return 0
+	}
+	resultBytes := positionBytes
+	if r.Order.HasField {
+		resultBytes += 2 * record.MaxKeywordBytes
+	}
+	return r.Scope.EstimateScratchBytes() + r.Limit*resultBytes
 }

@@ -35,7 +35,7 @@ func newRecallFixture(t *testing.T, metric vector.Metric, embeddings [][]float32
 }
 
 func (f *recallFixture) planSearch(query []float32) *search {
-	s := newSearch(f.index.newUnlockedReader(f.t.Context()), &SearchRequest{
+	s := f.index.newSearch(openReader(f.t.Context(), f.t, f.index), &SearchRequest{
 		Scope: fullScope, Embedding: query, Limit: rerankCount,
 	})
 	require.NoError(f.t, s.makePlans())

@@ -62,7 +62,7 @@ func (x *Index) writeParallelSlice(slice []netChange) error {
 	for group := range slices.Chunk(slice, changesPerSlice) {
 		x.prefetchLinks(group)
 	}
-	return x.runExclusive(func() (err error) {
+	return x.rows.RunExclusive(func() (err error) {
 		writes.Perform(x.GetWorkerPool(), func() { x.unlinkDeletedRows(slice) }, func() { err = x.writeEachRow(slice) })
 		return err
 	})
@@ -76,7 +76,7 @@ func (x *Index) writeSlice(slice []netChange) error {
 	}
 	x.prefetchLinks(slice)
 	x.table.PrefetchWrites(x.planWrites(slice))
-	return x.runExclusive(func() error {
+	return x.rows.RunExclusive(func() error {
 		x.unlinkDeletedRows(slice)
 		return x.writeEachRow(slice)
 	})
@@ -161,7 +161,7 @@ func (x *Index) writeRow(net netChange) error {
 	}
 	x.batch.changedFieldCount += bits.OnesCount64(uint64(changedFields))
 	if hasNewSlot := net.lastEmbedding >= 0 && x.moveRow(net.row, net.slot); hasNewSlot || changedFields != 0 {
-		x.edits.add(net.row)
+		x.rows.Edits.Add(net.row)
 		x.updateRowInCells(net.row, changedFields, hasNewSlot)
 	}
 	return nil
@@ -174,7 +174,7 @@ func (x *Index) createRow(change *Change, slot uint32) error {
 	row, err := x.table.Insert(change.Key, change.Version, change.Fields)
 	if err == nil {
 		x.links.changedRows.Add(row)
-		x.skippedRows.addCreatedRow(row)
+		x.rows.RecordCreatedRow(row)
 		x.updateRowInCells(row, 0, x.moveRow(row, slot))
 	}
 	return err

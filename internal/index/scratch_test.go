@@ -13,10 +13,11 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 )
 
 // scanRowCount rows of 64 dimensions make a scan add two goroutines.
-const scanRowCount = 3*scanRowsPerTask + 1000
+const scanRowCount = 3*rowtable.ScanRowsPerTask + 1000
 
 // newScanIndex returns an index of scanRowCount rows, and one of their embeddings.
 func newScanIndex(t *testing.T, scanBudget *memory.Budget) (*Index, []float32) {
@@ -122,12 +123,12 @@ func TestReadsReserveTheirScratchMemory(t *testing.T) {
 }
 
 func TestReadsRunAloneInASmallScanBudgetAndFailInAFullOne(t *testing.T) {
-	budget := memory.NewBudget("scan memory", readerBytes)
+	budget := memory.NewBudget("scan memory", rowtable.ReaderBytes)
 	x, embedding := newScanIndex(t, budget)
 	for name, read := range listLargeReads(x, embedding) {
 		var maxHelperCount int64
 		require.NoError(t, read(&sliceObserver{Context: t.Context(), observe: func() {
-			maxHelperCount = max(maxHelperCount, x.scanHelperCount.Load())
+			maxHelperCount = max(maxHelperCount, x.rows.CountScanHelpers())
 		}}), name)
 		require.Zero(t, maxHelperCount, name)
 
@@ -141,7 +142,7 @@ func TestReadsRunAloneInASmallScanBudgetAndFailInAFullOne(t *testing.T) {
 }
 
 func TestMaintenanceQueryIgnoresAFullScanBudget(t *testing.T) {
-	budget := memory.NewBudget("scan memory", readerBytes)
+	budget := memory.NewBudget("scan memory", rowtable.ReaderBytes)
 	x, _ := newScanIndex(t, budget)
 	require.NoError(t, budget.TryReserve(budget.Limit()))
 	positions, err := x.Query(t.Context(), QueryRequest{Scope: fullScope, Limit: 10, IsMaintenance: true})
@@ -151,7 +152,7 @@ func TestMaintenanceQueryIgnoresAFullScanBudget(t *testing.T) {
 }
 
 func TestOnlyLongReadsAreReported(t *testing.T) {
-	x, c := newIndex(t, newConfig(t, 4, 64<<20)), newCatalog(longReadSlice*walkRowsPerSlice/2+10_000, 4)
+	x, c := newIndex(t, newConfig(t, 4, 64<<20)), newCatalog(rowtable.LongReadSlice*rowtable.WalkRowsPerSlice/2+10_000, 4)
 	c.fillIndex(t, x, false)
 	scope := Scope{Ranges: fullScope.Ranges, OnLongRead: func() error { return context.DeadlineExceeded }}
 	_, err := x.Query(t.Context(), QueryRequest{Scope: scope, Limit: 1000})

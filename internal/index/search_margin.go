@@ -9,7 +9,7 @@ const marginSampleSize = 3
 // ones, among the last of candidates and the rows that follow them. candidates is a result of Search.
 func (x *Index) EstimateErrorMargin(embedding []float32, candidates []Candidate) (float32, error) {
 	margins := make([]float32, 0, marginSampleSize)
-	err := x.runShortRead(func() error {
+	err := x.rows.RunShortRead(func() error {
 		searcher := x.graph.AcquireSearcher(embedding)
 		defer searcher.Release()
 		for i := len(candidates) - 1; i >= 0 && len(margins) < marginSampleSize; i-- {

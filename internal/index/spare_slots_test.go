@@ -39,11 +39,11 @@ func newFullIndex(t *testing.T) (*Index, *catalog) {
 	return x, c
 }
 
-func runUntilIdle(t *testing.T, runSlice func() (bool, error)) {
+func runUntilIdle(t *testing.T, RunSlice func() (bool, error)) {
 	t.Helper()
 	for hasWorked := true; hasWorked; {
 		var err error
-		hasWorked, err = runSlice()
+		hasWorked, err = RunSlice()
 		require.NoError(t, err)
 	}
 }

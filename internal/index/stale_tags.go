@@ -20,7 +20,7 @@ func (x *Index) markTagsStale(fields record.FieldSet) {
 		return
 	}
 	if fields&^c.staleTags.fields != 0 {
-		c.moves.invalidateReaders()
+		c.moves.InvalidateReaders()
 	}
 	c.staleTags = staleTags{fields: c.staleTags.fields | fields, rowLimit: x.table.GetRowLimit()}
 }
@@ -32,7 +32,7 @@ func (x *Index) RefreshTags() (hasWorked bool, err error) {
 	if stale.fields == 0 {
 		return false, nil
 	}
-	return true, x.runExclusive(func() error {
+	return true, x.rows.RunExclusive(func() error {
 		end := min(stale.rowLimit, x.table.GetRowLimit())
 		stale.rowLimit = max(0, end-tagRowsPerSlice)
 		for row := stale.rowLimit; row < end; row++ {

@@ -35,30 +35,30 @@ func TestCompactionOfFrequentKeywordsHasBoundedSlices(t *testing.T) {
 	scope := newScope(newInCondition(tagsField, keywords[keywordCount-1]))
 	searchCells := func(edit func()) (isComplete bool) {
 		request := SearchRequest{Scope: scope, Embedding: make([]float32, 4), Limit: rowCount}
-		s := newSearch(editFixture{index: x}.beginReadWithEdit(t, scope, edit), &request)
+		s := x.newSearch(editFixture{index: x}.beginReadWithEdit(t, scope, edit), &request)
 		s.plan = planner.Search{Dimensions: 4, RowCount: rowCount, MatchCount: rowCount, Limit: rowCount}
 		searcher := x.graph.AcquireSearcher(request.Embedding)
 		defer searcher.Release()
 		isComplete, err := s.searchCells(searcher, nil)
 		require.NoError(t, err)
 		if isComplete {
-			resultCount := len(s.results.compact())
+			resultCount := len(s.results.Compact())
 			require.Equal(t, rowCount-deletedCount, resultCount)
 		}
 		return isComplete
 	}
 	hasMoreWork := true
-	runSlice := func() {
-		editPosition := x.edits.position
+	RunSlice := func() {
+		editPosition := x.rows.Edits.GetPosition()
 		hasMoreWork = forceCompaction(t, x, 1)
-		require.Less(t, x.edits.position-editPosition, uint64(rowCount-deletedCount))
+		require.Less(t, x.rows.Edits.GetPosition()-editPosition, uint64(rowCount-deletedCount))
 	}
 	for sliceCount := 0; hasMoreWork; sliceCount++ {
 		if sliceCount%10 == 0 {
-			searchCells(runSlice)
+			searchCells(RunSlice)
 			requireValidStructure(t, x)
 		}
-		runSlice()
+		RunSlice()
 	}
 	require.True(t, searchCells(func() {}))
 	requireValidStructure(t, x)

@@ -27,7 +27,7 @@ func (x *Index) Compare(key record.Key, version uint64, fields record.Fields, em
 		return Different, fmt.Errorf("embedding has %d bytes, expected %d", len(embedding), 4*dimensions)
 	}
 	comparison := Different
-	err := x.runShortRead(func() error {
+	err := x.rows.RunShortRead(func() error {
 		row := x.table.FindRow(key)
 		if row == noRow {
 			comparison = Missing

@@ -1,4 +1,4 @@
-package index
+package rowtable
 
 import (
 	"context"
@@ -17,7 +17,7 @@ const (
 	maxPause = time.Second
 )
 
-// writerPriority leaves most of the time to a busy writer. Index.mutex alone admits one slice of every read between
+// writerPriority leaves most of the time to a busy writer. Table.mutex alone admits one slice of every read between
 // two slices of the writer, so the writer's rate would fall with the duration of those slices.
 type writerPriority struct {
 	isWriterWaiting atomic.Bool
@@ -47,21 +47,21 @@ func (p *writerPriority) recordSlice(duration time.Duration) {
 	}
 }
 
-// runCostlySlice is runShared outside the pauses. It returns the duration of read.
-func (x *Index) runCostlySlice(ctx context.Context, read func() error) (duration time.Duration, err error) {
+// runCostlySlice is RunShared outside the pauses. It returns the duration of read.
+func (t *Table) runCostlySlice(ctx context.Context, read func() error) (duration time.Duration, err error) {
 	for isPaused := true; isPaused && err == nil; {
-		if pause := x.priority.getRemainingPause(); pause > 0 && !concurrent.Sleep(ctx, pause) {
+		if pause := t.priority.getRemainingPause(); pause > 0 && !concurrent.Sleep(ctx, pause) {
 			return 0, ctx.Err()
 		}
-		err = x.runShared(func() error {
+		err = t.RunShared(func() error {
 			// A pause may have begun during the wait for the lock.
-			if isPaused = x.priority.getRemainingPause() > 0; isPaused {
+			if isPaused = t.priority.getRemainingPause() > 0; isPaused {
 				return nil
 			}
 			start := time.Now()
 			err := read()
 			duration = time.Since(start)
-			x.priority.recordSlice(duration)
+			t.priority.recordSlice(duration)
 			return err
 		})
 	}

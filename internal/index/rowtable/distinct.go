@@ -1,34 +1,34 @@
-package index
+package rowtable
 
 import (
 	"slices"
 	"sync"
 )
 
-// beginDistinct is begin for a read that calls collectDistinctRows. Its scratch memory must include
-// estimateRowSetBytes.
-func (r *reader) beginDistinct(scope Scope, plan func() error) error {
-	return r.begin(scope, func() error {
-		r.skippedRows = r.index.skippedRows.openSet(r.rowLimit)
+// BeginDistinct is begin for a read that calls CollectDistinctRows. Its scratch memory must include
+// EstimateRowSetBytes.
+func (r *Reader) BeginDistinct(scope Scope, plan func() error) error {
+	return r.Begin(scope, func() error {
+		r.skippedRows = r.table.skippedRows.openSet(r.rowLimit)
 		return plan()
 	})
 }
 
-// collectDistinctRows passes on each key at most once, and every key that matches throughout the read. It skips
+// CollectDistinctRows passes on each key at most once, and every key that matches throughout the read. It skips
 // the rows that were created since the read began, because it may have passed on their keys before a delete.
-func (r *reader) collectDistinctRows(plan collectionPlan, consume rowConsumer) error {
-	if plan.walk == nil {
+func (r *Reader) CollectDistinctRows(plan CollectionPlan, consume RowConsumer) error {
+	if plan.Walk == nil {
 		// A scan repeats no row, so it need not remember them.
-		return r.scanRows(func(rows []uint32) { consume(r.skippedRows.filterNewRows(rows)) })
+		return r.ScanRows(func(rows []uint32) { consume(r.skippedRows.filterNewRows(rows)) })
 	}
-	return r.collectRows(plan, func(rows []uint32) { consume(r.skippedRows.addNewRows(rows)) })
+	return r.CollectRows(plan, func(rows []uint32) { consume(r.skippedRows.addNewRows(rows)) })
 }
 
-// estimateRowSetBytes runs under the lock.
-func (x *Index) estimateRowSetBytes() int { return x.table.GetRowLimit() / 8 }
+// EstimateRowSetBytes runs under the lock.
+func (t *Table) EstimateRowSetBytes() int { return t.Columns.GetRowLimit() / 8 }
 
 // rowSetRegistry holds the sets that the writer updates when it creates or moves a row. It does so under
-// Index.mutex, under which the readers use their sets.
+// Table.mutex, under which the readers use their sets.
 type rowSetRegistry struct {
 	// mutex guards the slice, which concurrent readers change.
 	mutex sync.Mutex

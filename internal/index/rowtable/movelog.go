@@ -1,4 +1,4 @@
-package index
+package rowtable
 
 import (
 	"maps"
@@ -8,17 +8,16 @@ import (
 // moveLog is a node in a list of the moves that compactions have made, each from a row number to a lower one.
 // The index holds only the last node, which is empty, so a node lives as long as a reader that began before it.
 type moveLog struct {
-	moves []rowMove
+	moves []Move
 	next  *moveLog
 }
 
-type rowMove struct{ from, to uint32 }
+// Move is the change of a row's number in a compaction. To is below From.
+type Move struct{ From, To uint32 }
 
-func (l *moveLog) add(from, to uint32) { l.moves = append(l.moves, rowMove{from, to}) }
-
-// seal returns the new last node.
-func (l *moveLog) seal() *moveLog {
-	l.next = &moveLog{}
+// seal stores moves in the last node, and returns the new last node.
+func (l *moveLog) seal(moves []Move) *moveLog {
+	l.moves, l.next = moves, &moveLog{}
 	return l.next
 }
 
@@ -31,11 +30,11 @@ func (l *moveLog) appendMovedBelow(rows []uint32, start, end uint32) []uint32 {
 	moved := map[uint32]bool{}
 	for ; l != nil; l = l.next {
 		for _, move := range l.moves {
-			delete(moved, move.to)
-			if move.to < start && (moved[move.from] || move.from >= start && move.from < end) {
-				moved[move.to] = true
+			delete(moved, move.To)
+			if move.To < start && (moved[move.From] || move.From >= start && move.From < end) {
+				moved[move.To] = true
 			}
-			delete(moved, move.from)
+			delete(moved, move.From)
 		}
 	}
 	return append(rows, slices.Sorted(maps.Keys(moved))...)
