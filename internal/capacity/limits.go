@@ -1,0 +1,64 @@
+package capacity
+
+// restoreLoanPercent of the budget covers the records that release 0.3.0 held beyond the capacity without caches.
+const restoreLoanPercent = 1
+
+// Limits is the room that an index offers to writes.
+type Limits struct {
+	// RecordCapacity is the number of records that fit in the budget with the slack for tombstones, the present
+	// values, a reserve for new ones, and the required caches.
+	// It is at least 1, because 0 stands for an index that is not loaded.
+	RecordCapacity int
+	// KeywordBytesAvailable is the room for new values beside the present rows and their required caches.
+	KeywordBytesAvailable int64
+	// ExcessBytes is the memory that the present rows and values may need beyond the budget, even without caches.
+	ExcessBytes int64
+	// KeywordReserveBytes is the reserve that RecordCapacity leaves for new values.
+	KeywordReserveBytes int64
+	// UsedKeywordBytes is the size of the present values. RowBytes is what RecordCapacity allows for each
+	// further row, apart from those.
+	UsedKeywordBytes, RowBytes int64
+}
+
+// ComputeLimits returns limits that leave withheldBytes of the budget unused.
+func (m *Model) ComputeLimits(withheldBytes int64) Limits {
+	_, freeBytes := m.sumValueBytes()
+	reserveBytes := m.GetValueReserveBytes()
+	limits := Limits{
+		RecordCapacity:        max(1, m.ComputeRecordCapacity(RequiredCaches, reserveBytes+withheldBytes)),
+		KeywordBytesAvailable: freeBytes + max(0, m.ComputeUnassignedBytes(RequiredCaches)-withheldBytes),
+		ExcessBytes:           max(0, -freeBytes-m.ComputeUnassignedBytes(NoCaches)),
+		KeywordReserveBytes:   reserveBytes,
+		RowBytes:              m.estimateRowBytes(),
+	}
+	for i := range m.Footprints {
+		limits.UsedKeywordBytes += m.Footprints[i].LiveValueBytes
+	}
+	if freeCount := int64(limits.RecordCapacity - m.RowCount); freeCount > 0 {
+		// Arrays grow in steps, so the remaining rows may take much less than their mean size.
+		limits.RowBytes = max(1, min(limits.RowBytes, (limits.KeywordBytesAvailable-reserveBytes)/freeCount))
+	}
+	return limits
+}
+
+// ComputeRestoreLimits returns higher limits than ComputeLimits, so that the backup of a full node fits on a node of
+// the same size. They reserve no memory for caches. A restore creates no tombstones, so it may also use the size of
+// the value reserve, or restoreLoanPercent of the budget, of their memory, up to half of it.
+func (m *Model) ComputeRestoreLimits() Limits {
+	limits := m.ComputeLimits(0)
+	count := max(m.RowCount, limits.RecordCapacity)
+	slackBytes := m.estimateCompactBytes(count) - m.sumArrayBytes(count, count)
+	loanBytes := min(max(limits.KeywordReserveBytes, m.BudgetBytes*restoreLoanPercent/100), slackBytes/2)
+	_, freeBytes := m.sumValueBytes()
+	limits.RecordCapacity = max(1, m.ComputeRecordCapacity(NoCaches, min(0, limits.KeywordReserveBytes-loanBytes)))
+	limits.KeywordBytesAvailable = freeBytes + max(0, m.ComputeUnassignedBytes(NoCaches)+loanBytes)
+	return limits
+}
+
+// estimateRowBytes returns the mean size of many rows, because arrays grow in steps.
+func (m *Model) estimateRowBytes() int64 {
+	count := m.getMaxEntryCount()/2 + 1
+	size := m.estimateCompactBytes(2*count) - m.estimateCompactBytes(count) +
+		m.estimateCacheBytes(2*count, RequiredCaches) - m.estimateCacheBytes(count, RequiredCaches)
+	return max(size/int64(count), MinRowBytes)
+}
