@@ -11,6 +11,11 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
+var errCursorExpired = apierror.New(apierror.CursorExpired,
+	"the changes after the cursor are past retention (--change-retention, --change-retention-size) "+
+		"on every replica, or precede a recovery, or the cluster has returned to older copies of its directories: "+
+		"get a new cursor, then read all records again")
+
 // readLastSequence returns a page without changes for the end of a shard's log, or records the shard's outage.
 func (c *Coordinator) readLastSequence(
 	ctx context.Context, table *routing.Table, keyRange record.Range,
@@ -37,6 +42,10 @@ func (c *Coordinator) scanAnyReplica(
 	failures := router.CallAnyReplica(ctx, shard, changeScanTimeout,
 		func(ctx context.Context, node transport.NodeID) (_ *peerpb.Refusal, err error) {
 			page, err = peerpb.NewChangeLogClient(router.GetConnection(node)).ScanChanges(ctx, message)
+			if err == nil && page.Refusal == nil && message.AfterEpoch != 0 && page.LastEpoch == 0 {
+				// A node of release 0.5.0 ignores AfterEpoch. It can run again only after a rollback of the upgrade.
+				page = &peerpb.ScanChangesResponse{Refusal: &peerpb.Refusal{Error: errCursorExpired.ToProto()}}
+			}
 			if refusal := page.GetRefusal(); refusal != nil &&
 				isExpired(routing.GetRefusalError(refusal)) && slices.Contains(shard.Voters, node) {
 				expiredVoterCount++
@@ -60,10 +69,7 @@ func selectChangeFailure(failures []*apierror.Error) *apierror.Error {
 	others := slices.DeleteFunc(slices.Clone(failures), isExpired)
 	switch len(others) {
 	case 0:
-		return apierror.New(apierror.CursorExpired,
-			"the changes after the cursor are past retention (--change-retention, --change-retention-size) "+
-				"on every replica, or precede a recovery, or the cluster has returned to older copies of its directories: "+
-				"get a new cursor, then read all records again")
+		return errCursorExpired
 	case len(failures):
 		return others[0]
 	default:

@@ -114,12 +114,13 @@ func (r *changeReader) pollShards(ctx context.Context, deadline time.Time) error
 }
 
 // splitPositions gives each shard of table its own position. Both halves of a
-// split continue from the sequence of the whole.
+// split continue from the sequence and epoch of the whole.
 func (r *changeReader) splitPositions(table *routing.Table) {
 	positions := make([]request.ChangePosition, 0, len(table.Shards))
 	for _, position := range r.cursor.Positions {
 		for _, part := range table.SplitRanges(position.Range) {
-			positions = append(positions, request.ChangePosition{Range: part, Sequence: position.Sequence})
+			position.Range = part
+			positions = append(positions, position)
 		}
 	}
 	r.cursor.Positions = positions
@@ -155,7 +156,9 @@ func (r *changeReader) readShards(ctx context.Context, table *routing.Table) err
 		}
 		hasChanges := make([]bool, count)
 		for i := range count {
-			hasChanges[i] = failures[i] == nil && r.request.Cursor != "" && pages[i].LastSequence != positions[getIndex(i)].Sequence
+			position := positions[getIndex(i)]
+			hasChanges[i] = failures[i] == nil && r.request.Cursor != "" &&
+				(pages[i].LastSequence != position.Sequence || pages[i].LastEpoch != position.Epoch)
 		}
 		if slices.Contains(hasChanges, true) && !r.isFull() {
 			if err := r.reservePage(ctx); err != nil {
@@ -227,7 +230,7 @@ func (r *changeReader) scanShard(ctx context.Context, table *routing.Table, posi
 		Limit: uint32((r.limit - len(r.changes) + shareCount - 1) / shareCount), MaxBytes: uint32((changePageBytes-r.byteCount)/shareCount + 1),
 	}
 	if r.request.Cursor != "" {
-		message.AfterSequence = &position.Sequence
+		message.AfterSequence, message.AfterEpoch = &position.Sequence, position.Epoch
 	}
 	return r.coordinator.scanAnyReplica(ctx, table.FindShard(position.Range.First), message)
 }
@@ -252,8 +255,8 @@ func (r *changeReader) addPage(position *request.ChangePosition, page *peerpb.Sc
 		})
 		r.byteCount += len(logged.Id) + len(logged.Fields) + len(logged.Embedding) + len(logged.Payload) +
 			base.Fields.MeasureMessageOverhead()
-		position.Sequence = logged.Sequence
+		position.Sequence, position.Epoch = logged.Sequence, logged.Epoch
 	}
-	position.Sequence = page.LastSequence
+	position.Sequence, position.Epoch = page.LastSequence, page.LastEpoch
 	return nil
 }

@@ -17,9 +17,6 @@ A cursor in a skipped range or beyond the end expires. Versions skip too, so an 
 **Cost.** Up to 16 branches in a shard's state. A cursor from before the last 16 expires. After a start on copies, the first election takes another
 round, and [L71](L71-rollback-across-upgrade.md) adds a marker and a wait.
 
-**Limits.** It needs every node to run 0.5.0, and a [copy that the node recognizes](../../docs/guarantees.md#copied-data-directories). After any other rollback,
-a cursor expires only while it is beyond the end.
-
-**Open remainder.** `l57_cursor_after_volume_rollback.py` shows a rollback in place. No node can tell it from a restart, as in [L25](L25-volume-snapshot-votes.md).
-That does not prove that the cursor cannot be protected: a branch at every election would do it, but needs a history without the limit of 16, and was not attempted.
-[L71](L71-rollback-across-upgrade.md) covers mixed releases, and fixes the restart before an election.
+**Rollback in place.** That fix needed a copy that the node recognized, and no node can tell a rollback in place from a restart.
+Release 0.6.0 gives [each leadership an epoch](../leadership-epochs.md) instead. `TestRollbackInPlaceExpiresUndoneCursorsAndRepeatsNoVersion`
+fails without epochs. [L71](L71-rollback-across-upgrade.md) covers mixed releases.

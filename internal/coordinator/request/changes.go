@@ -2,6 +2,7 @@ package request
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -38,6 +39,8 @@ func ParseChanges(clusterID uint64, message *lagboundv1.ReadChangesRequest, maxP
 type ChangePosition struct {
 	Range    record.Range
 	Sequence uint64
+	// Epoch is that of the change at Sequence. It is 0 for a change from before the shard's first epoch.
+	Epoch uint64
 }
 
 // ChangeCursor is a consumer's position in every shard.
@@ -48,21 +51,36 @@ type ChangeCursor struct {
 	Next int
 }
 
-// Encode returns the text that parseChangeCursor reads.
+// Encode returns the text that parseChangeCursor reads. Release 0.5.0 reads it too, unless a position has an epoch.
 func (c ChangeCursor) Encode(clusterID uint64) string {
+	format := byte(changeCursorFormat)
+	if slices.ContainsFunc(c.Positions, func(position ChangePosition) bool { return position.Epoch != 0 }) {
+		format = epochChangeCursorFormat
+	}
 	content := binary.AppendUvarint(nil, uint64(c.Next))
 	for _, position := range c.Positions {
 		content = binary.AppendUvarint(binary.BigEndian.AppendUint64(content, position.Range.Last), position.Sequence)
+		if format == epochChangeCursorFormat {
+			content = binary.BigEndian.AppendUint64(content, position.Epoch)
+		}
 	}
-	return encodeToken(changeCursorFormat, clusterID, content)
+	return encodeToken(format, clusterID, content)
 }
 
 // parseChangeCursor is the inverse of ChangeCursor.Encode.
 func parseChangeCursor(clusterID uint64, text string, maxPositionCount int) (cursor ChangeCursor, err error) {
-	err = decodeToken(changeCursorFormat, clusterID, text, func(decoder *wire.Decoder) {
+	format := byte(changeCursorFormat)
+	if data, isValid := decodeWithChecksum(text); isValid && data[0] == epochChangeCursorFormat {
+		format = epochChangeCursorFormat
+	}
+	err = decodeToken(format, clusterID, text, func(decoder *wire.Decoder) {
 		next := decoder.ReadUvarint()
 		for first, isComplete := uint64(0), false; !isComplete && decoder.Err() == nil; {
-			position := ChangePosition{record.Range{First: first, Last: decoder.ReadUint64()}, decoder.ReadUvarint()}
+			position := ChangePosition{Range: record.Range{First: first, Last: decoder.ReadUint64()}}
+			position.Sequence = decoder.ReadUvarint()
+			if format == epochChangeCursorFormat {
+				position.Epoch = decoder.ReadUint64()
+			}
 			if position.Range.Last < first || len(cursor.Positions) == maxPositionCount {
 				decoder.Fail()
 			}

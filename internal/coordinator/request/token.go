@@ -16,6 +16,8 @@ const (
 	// A search cursor has whole keys, or their hashes while a node cannot read those.
 	hashSearchCursorFormat = 0x83
 	keySearchCursorFormat  = 0x84
+	// epochChangeCursorFormat adds an epoch to each position of changeCursorFormat.
+	epochChangeCursorFormat = 0x85
 )
 
 func encodeToken(format byte, clusterID uint64, content []byte) string {

@@ -32,6 +32,8 @@ type ScanChangesRequest struct {
 	MaxBytes      uint32 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	WithEmbedding bool   `protobuf:"varint,5,opt,name=with_embedding,json=withEmbedding,proto3" json:"with_embedding,omitempty"`
 	WithPayload   bool   `protobuf:"varint,6,opt,name=with_payload,json=withPayload,proto3" json:"with_payload,omitempty"`
+	// The epoch of the change at after_sequence.
+	AfterEpoch    uint64 `protobuf:"fixed64,7,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +110,13 @@ func (x *ScanChangesRequest) GetWithPayload() bool {
 	return false
 }
 
+func (x *ScanChangesRequest) GetAfterEpoch() uint64 {
+	if x != nil {
+		return x.AfterEpoch
+	}
+	return 0
+}
+
 // LoggedChange is a store.Change, with the payload if it is still stored.
 type LoggedChange struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -120,8 +129,10 @@ type LoggedChange struct {
 	Embedding        []byte                 `protobuf:"bytes,7,opt,name=embedding,proto3" json:"embedding,omitempty"`
 	Payload          []byte                 `protobuf:"bytes,8,opt,name=payload,proto3" json:"payload,omitempty"`
 	Superseded       bool                   `protobuf:"varint,9,opt,name=superseded,proto3" json:"superseded,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// 0 for a change from before the shard's first epoch.
+	Epoch         uint64 `protobuf:"fixed64,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoggedChange) Reset() {
@@ -217,12 +228,21 @@ func (x *LoggedChange) GetSuperseded() bool {
 	return false
 }
 
+func (x *LoggedChange) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type ScanChangesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Changes []*LoggedChange        `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The last sequence examined, which may belong to a key outside the range.
-	LastSequence  uint64 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	LastSequence uint64 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// The epoch of the change at last_sequence.
+	LastEpoch     uint64 `protobuf:"fixed64,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,19 +298,28 @@ func (x *ScanChangesResponse) GetLastSequence() uint64 {
 	return 0
 }
 
+func (x *ScanChangesResponse) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
+	}
+	return 0
+}
+
 var File_lagbound_peer_v1_changelog_proto protoreflect.FileDescriptor
 
 const file_lagbound_peer_v1_changelog_proto_rawDesc = "" +
 	"\n" +
-	" lagbound/peer/v1/changelog.proto\x12\x10lagbound.peer.v1\x1a\x1blagbound/peer/v1/data.proto\"\xff\x01\n" +
+	" lagbound/peer/v1/changelog.proto\x12\x10lagbound.peer.v1\x1a\x1blagbound/peer/v1/data.proto\"\xa0\x02\n" +
 	"\x12ScanChangesRequest\x12-\n" +
 	"\x05range\x18\x01 \x01(\v2\x17.lagbound.peer.v1.RangeR\x05range\x12*\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04H\x00R\rafterSequence\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\x12%\n" +
 	"\x0ewith_embedding\x18\x05 \x01(\bR\rwithEmbedding\x12!\n" +
-	"\fwith_payload\x18\x06 \x01(\bR\vwithPayloadB\x11\n" +
-	"\x0f_after_sequence\"\x8b\x02\n" +
+	"\fwith_payload\x18\x06 \x01(\bR\vwithPayload\x12\x1f\n" +
+	"\vafter_epoch\x18\a \x01(\x06R\n" +
+	"afterEpochB\x11\n" +
+	"\x0f_after_sequence\"\xa1\x02\n" +
 	"\fLoggedChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
@@ -302,11 +331,14 @@ const file_lagbound_peer_v1_changelog_proto_rawDesc = "" +
 	"\apayload\x18\b \x01(\fR\apayload\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\t \x01(\bR\n" +
-	"superseded\"\xa9\x01\n" +
+	"superseded\x12\x14\n" +
+	"\x05epoch\x18\x0f \x01(\x06R\x05epoch\"\xc8\x01\n" +
 	"\x13ScanChangesResponse\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.lagbound.peer.v1.RefusalR\arefusal\x128\n" +
 	"\achanges\x18\x02 \x03(\v2\x1e.lagbound.peer.v1.LoggedChangeR\achanges\x12#\n" +
-	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence2g\n" +
+	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\x04 \x01(\x06R\tlastEpoch2g\n" +
 	"\tChangeLog\x12Z\n" +
 	"\vScanChanges\x12$.lagbound.peer.v1.ScanChangesRequest\x1a%.lagbound.peer.v1.ScanChangesResponseB:Z8github.com/lagbound/lagbound/internal/replication/peerpbb\x06proto3"
 

@@ -60,6 +60,12 @@ func measureChange(change *peerpb.LoggedChange) int {
 		record.Fields(change.Fields).MeasureMessageOverhead()
 }
 
+// getFeedPosition returns what a cursor holds for sequence, whose epoch state must know.
+func getFeedPosition(state *store.ShardState, sequence uint64) (feedSequence, epoch uint64) {
+	epoch, _ = state.Epochs.FindEpoch(sequence)
+	return state.ToFeedSequence(sequence), epoch
+}
+
 func (c *changeScan) run(view *store.View, shardID uint64) error {
 	// The halves of a split number their changes independently, so the range and
 	// the sequence must come from one view.
@@ -77,25 +83,26 @@ func (c *changeScan) run(view *store.View, shardID uint64) error {
 	}
 	response, size := c.response, 0
 	if c.request.AfterSequence == nil {
-		response.LastSequence = state.ToFeedSequence(state.Sequence)
+		response.LastSequence, response.LastEpoch = getFeedPosition(state, state.Sequence)
 		return nil
 	}
 	after, exists := state.FromFeedSequence(c.request.GetAfterSequence())
-	if !exists {
-		return apierror.New(apierror.CursorExpired, "the cursor follows changes that a recovery or a return to copies has undone")
+	if epoch, isKnown := state.Epochs.FindEpoch(after); !exists || !isKnown || epoch != c.request.GetAfterEpoch() {
+		return apierror.New(apierror.CursorExpired, "the cursor follows changes that a recovery or a rollback has undone")
 	}
 	after, err = view.ScanChanges(state, after, func(change *store.Change) bool {
 		logged := &peerpb.LoggedChange{
-			Sequence: state.ToFeedSequence(change.Sequence), Id: bytes.Clone(change.ID), Version: change.Version,
+			Id: bytes.Clone(change.ID), Version: change.Version,
 			Deleted: change.Deleted, Fields: bytes.Clone(change.Fields), EmbeddingChanged: change.EmbeddingChanged,
 		}
+		logged.Sequence, logged.Epoch = getFeedPosition(state, change.Sequence)
 		if c.request.GetWithEmbedding() {
 			logged.Embedding = bytes.Clone(change.Embedding)
 		}
 		response.Changes, size = append(response.Changes, logged), size+measureChange(logged)
 		return len(response.Changes) < int(c.request.GetLimit()) && size < c.maxBytes
 	})
-	response.LastSequence = state.ToFeedSequence(after)
+	response.LastSequence, response.LastEpoch = getFeedPosition(state, after)
 	if errors.Is(err, store.ErrChangesMissing) {
 		if len(response.Changes) == 0 {
 			return apierror.New(apierror.CursorExpired, "the changes after the cursor are no longer retained")
@@ -127,7 +134,8 @@ func (c *changeScan) readPayloads(view *store.View) error {
 			}
 		}
 		if size += measureChange(change); size >= c.maxBytes {
-			c.response.Changes, c.response.LastSequence = c.response.Changes[:i+1], change.Sequence
+			c.response.Changes = c.response.Changes[:i+1]
+			c.response.LastSequence, c.response.LastEpoch = change.Sequence, change.Epoch
 			return nil
 		}
 	}

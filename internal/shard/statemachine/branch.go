@@ -9,17 +9,6 @@ import (
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
-// MaxRestoredVersion is the highest version that a backup may have. It leaves half of the range below 2^53 for later versions.
-const MaxRestoredVersion = 1 << 52
-
-const (
-	// maxSkippedVersion leaves 2^48 restorable versions for writes.
-	maxSkippedVersion = MaxRestoredVersion - 1<<48
-	// Near maxSkippedVersion, a gap shrinks to 1/gapShareDivisor of the remaining versions, but not below minVersionGap.
-	gapShareDivisor = 16
-	minVersionGap   = 1 << 24
-)
-
 // computeBranchGap spreads the random part of a term or a seed over the numbers below recoveryGap.
 func computeBranchGap(random uint64) uint64 {
 	return xxhash.Sum64(binary.BigEndian.AppendUint64(nil, random)) % recoveryGap
@@ -30,11 +19,13 @@ func BeginsBranch(state *store.ShardState, term uint64) bool {
 	return term >= state.ClockTerm+lineage.BranchTermGap
 }
 
-// advanceBranch keeps the histories that continue one state from giving out the same versions and feed sequences.
+// advanceBranch does for entries of Version4 what an Epoch does for later ones, but only after a recognized copy.
 // It precedes advanceClock. Versions skip only when commands may give one out, because a skip ends a restore.
 func (t *transaction) advanceBranch(commands []Command) {
+	if t.header.Version != Version4 {
+		return
+	}
 	switch {
-	case t.header.Version < Version4:
 	case BeginsBranch(t.state, t.header.Term):
 		t.state.AddBranch(computeBranchGap(t.header.Term))
 	case t.setsSeed() && t.state.Sequence > 0:
@@ -53,12 +44,4 @@ func (t *transaction) advanceBranch(commands []Command) {
 			last.VersionGap = 0
 		}
 	}
-}
-
-// skipVersions raises the shard's version by gap, or by less if its backups would become unrestorable.
-func (t *transaction) skipVersions(gap uint64) {
-	for gap >= 2*minVersionGap && t.state.Version+gapShareDivisor*gap > maxSkippedVersion {
-		gap /= 2
-	}
-	t.state.Version += gap
 }

@@ -39,6 +39,7 @@ func TestRecoveriesKeepVersionsRestorable(t *testing.T) {
 
 func TestBranchSkipsVersionsOnceAtItsFirstWrite(t *testing.T) {
 	s := newTestShard(t)
+	s.header.Version = statemachine.Version4
 	put := newPriceOperation(record.Put, "a", 1)
 	s.write("", put)
 	s.header.Term += lineage.BranchTermGap - 1
@@ -80,7 +81,7 @@ func TestUpgradesOfOneStateSkipDifferentVersionsOnce(t *testing.T) {
 
 func TestSeedOfANewShardBeginsNoBranch(t *testing.T) {
 	s := newTestShard(t)
-	s.header.ResultSeed = 1
+	s.header.Version, s.header.ResultSeed = statemachine.Version4, 1
 	require.Equal(t, []uint64{1}, s.write("", newPriceOperation(record.Put, "a", 1)).Versions)
 	require.Empty(t, s.state.Branches)
 }

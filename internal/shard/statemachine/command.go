@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -55,6 +56,8 @@ type Header struct {
 	KeywordsFull, DiskFull bool
 	// ResultSeed is from NewResultSeed. The first that is not 0 becomes the shard's. Only Version4 holds it.
 	ResultSeed uint64
+	// Epoch is the same in all entries of one leadership. Entries before Version5 omit it.
+	Epoch Epoch
 }
 
 // Command is one request in a log entry: *Write, *Purge, *Restore, *Recovery, *Split or *Checksum.
@@ -136,6 +139,9 @@ func EncodeEntry(header Header, commands []Command) []byte {
 	buffer := append(make([]byte, 0, size), version)
 	buffer = wire.AppendUvarints(buffer, header.Term, header.ElapsedMillis, header.RecordLimit)
 	buffer = wire.AppendBool(wire.AppendBool(buffer, header.KeywordsFull), header.DiskFull)
+	if version >= Version5 {
+		buffer = wire.AppendUvarints(binary.BigEndian.AppendUint64(buffer, header.Epoch.ID), header.Epoch.VersionGap)
+	}
 	if header.ResultSeed != 0 && header.Version >= Version4 {
 		buffer = wire.AppendUvarints(append(buffer, resultSeedKind), header.ResultSeed)
 	}
@@ -151,7 +157,13 @@ func decodeEntry(data []byte) (Header, []Command, error) {
 	if version == 0 || version > EntryVersion {
 		return Header{}, nil, fmt.Errorf("%w: a log entry has version %d, and this build reads versions 1 to %d", safefile.ErrUnsupportedVersion, version, EntryVersion)
 	}
-	header := Header{version, decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadBool(), decoder.ReadBool(), 0}
+	header := Header{
+		Version: version, Term: decoder.ReadUvarint(), ElapsedMillis: decoder.ReadUvarint(),
+		RecordLimit: decoder.ReadUvarint(), KeywordsFull: decoder.ReadBool(), DiskFull: decoder.ReadBool(),
+	}
+	if version >= Version5 {
+		header.Epoch = Epoch{ID: decoder.ReadUint64(), VersionGap: decoder.ReadUvarint()}
+	}
 	var commands []Command
 	for decoder.HasMore() {
 		switch decoder.ReadUint8() {

@@ -114,6 +114,7 @@ func (t *transaction) applyEntry(entry Entry) ([]Result, error) {
 		}
 	}
 	t.header, t.state.AppliedIndex, t.entryTerm, t.entryFieldBytes = header, entry.Index, entry.Term, 0
+	t.inferEpoch()
 	t.advanceBranch(commands)
 	t.advanceClock()
 	t.prefetchRows(commands...)

@@ -31,7 +31,7 @@ func (t *transaction) applyOperation(operation *record.Operation) (outcome, *api
 			"the patched fields of record %q would have %d bytes, above the limit of %d",
 			operation.ID, len(fields), record.MaxFieldsBytes)
 	}
-	t.state.Version++
+	t.advanceVersion()
 	applied := outcome{version: t.state.Version, found: target.exists}
 	switch {
 	case operation.Kind != record.Delete:
@@ -143,7 +143,7 @@ func (t *transaction) addRemovalWeight(previous, current record.Fields) {
 }
 
 func (t *transaction) logChange(change *store.Change) {
-	t.state.Sequence++
+	t.advanceSequence()
 	change.Sequence = t.state.Sequence
 	t.changes.Append(change)
 }

@@ -101,7 +101,7 @@ func (p *Purge) applyTo(t *transaction) (Result, error) {
 			return Result{}, err
 		}
 		if target := t.getRow(key); target.exists && filter.Matches(key, target.record.Fields) {
-			t.state.Version++
+			t.advanceVersion()
 			t.deleteRow(target)
 			progress.DeletedCount++
 		}

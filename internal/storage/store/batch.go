@@ -140,7 +140,7 @@ func (b *Batch) SetResults(generation Generation, key record.Key, results []byte
 
 // SetState writes a shard's state.
 func (b *Batch) SetState(state *ShardState) {
-	b.edit.states = append(b.edit.states, stateChange{state.ID, state.encode()})
+	b.edit.states = append(b.edit.states, stateChange{state.ID, newStoredState(state)})
 }
 
 // DeleteState removes a shard's state.

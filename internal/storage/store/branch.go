@@ -8,8 +8,8 @@ const (
 	maxBranchCount = 16
 )
 
-// Branch is a point from which another history of the shard may have continued, as the original of a copy does.
-// The feed adds Offset to the later sequences, so that it can tell a cursor of that history from its own.
+// Branch is what shards used before they had an EpochTable. It is a point from which another history of the shard
+// may have continued. The feed adds Offset to the later sequences, to tell a cursor of that history from its own.
 type Branch struct {
 	AfterSequence, Offset uint64
 	// VersionGap has yet to be added to ShardState.Version.

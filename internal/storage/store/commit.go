@@ -104,6 +104,7 @@ func (s *Store) encodeBatch(b *Batch, frame *datalog.Frame) error {
 	if err := s.encodeDigests(b); err != nil {
 		return err
 	}
+	b.edit.collectEpochChanges(&s.current.states)
 	slices.SortFunc(b.edit.updates, func(a, b update) int { return cmp.Compare(a.hash, b.hash) })
 	frame.StartMetadata()
 	frame.Data = b.edit.appendTo(frame.Data)
@@ -179,9 +180,7 @@ func (b *Batch) replacePart(w *write, index int, stored *part) {
 func (s *Store) publishEdit(e *edit, end datalog.Position, replaced *replacement) {
 	next := s.current
 	next.number, next.end, next.replacement = next.number+1, end, cmp.Or(replaced, next.replacement)
-	for _, change := range e.states {
-		next.states.setState(change.id, change.encoded)
-	}
+	next.states = e.applyStates(&s.current.states)
 	if len(e.chunks)+len(e.truncations) > 0 && !e.isStaged {
 		s.writer.usage.addBlobUses(next.logs, e)
 		next.logs = editChangeLogs(next.logs, e)

@@ -35,11 +35,11 @@ func (d Digest) appendTo(buffer []byte) []byte {
 
 // getDigest returns a nil state if the version has no replica of shardID.
 func (v *version) getDigest(shardID uint64) (*ShardState, Digest, error) {
-	if v.states.getState(shardID) == nil {
+	stored := v.states.getState(shardID)
+	if stored.encoded == nil {
 		return nil, Digest{}, nil
 	}
-	decoder := wire.NewDecoder(v.states.getState(shardID))
-	state, err := readShardState(&decoder)
+	state, decoder, err := stored.decode()
 	if err != nil || !decoder.HasMore() || decoder.ReadUint8() != digestVersion {
 		return state, Digest{}, err
 	}
@@ -133,7 +133,9 @@ func (s *Store) encodeDigests(b *Batch) error {
 	state, digest, err := s.current.getDigest(b.digest.shardID)
 	if state != nil {
 		b.digest.update(&digest)
-		b.edit.states = append(b.edit.states, stateChange{state.ID, digest.appendTo(state.encode())})
+		stored := newStoredState(state)
+		stored.encoded = digest.appendTo(stored.encoded)
+		b.edit.states = append(b.edit.states, stateChange{state.ID, stored})
 	}
 	return err
 }

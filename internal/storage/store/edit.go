@@ -21,9 +21,11 @@ type edit struct {
 	blobHashes []uint64
 	// blobBytes is the change in each segment's live blob bytes.
 	blobBytes map[datalog.Slot]int64
-	// blobSamples and blobUses end the encoding, and are omitted if both are empty.
+	// blobSamples, blobUses and epochChanges end the encoding, and are omitted if all are empty.
 	blobSamples []blobSample
 	blobUses    []blobUse
+	// epochChanges is omitted if empty, which release 0.5.0 requires. The encoding of states has no epochs.
+	epochChanges []epochChange
 
 	chunks      []loggedChunk
 	truncations []truncation
@@ -56,8 +58,38 @@ type truncation struct{ shardID, sequence uint64 }
 
 // stateChange deletes a state if encoded is empty.
 type stateChange struct {
-	id      uint64
-	encoded []byte
+	id uint64
+	storedState
+}
+
+// epochChange replaces the epochs of a shard that is in edit.states.
+type epochChange struct {
+	shardID uint64
+	epochs  EpochTable
+}
+
+// collectEpochChanges sets epochChanges to the epochs in states that differ from those in previous.
+func (e *edit) collectEpochChanges(previous *stateTable) {
+	for _, change := range e.states {
+		if len(change.encoded) > 0 && change.epochs != previous.getState(change.id).epochs {
+			e.epochChanges = append(e.epochChanges, epochChange{change.id, change.epochs})
+		}
+	}
+}
+
+// applyStates returns the table that follows previous.
+func (e *edit) applyStates(previous *stateTable) stateTable {
+	next := *previous
+	for _, change := range e.states {
+		epochs := previous.getState(change.id).epochs
+		for _, replacement := range e.epochChanges {
+			if replacement.shardID == change.id {
+				epochs = replacement.epochs
+			}
+		}
+		next.setState(change.id, storedState{change.encoded, epochs})
+	}
+	return next
 }
 
 type savedResult struct {
@@ -111,14 +143,20 @@ func (e *edit) appendTo(buffer []byte) []byte {
 	buffer = appendList(buffer, e.deletedGroups, func(buffer []byte, g resultstore.Group) []byte { return append(buffer, g[:]...) })
 	buffer = appendList(buffer, e.replacedRanges, func(buffer []byte, r record.Range) []byte { return wire.AppendUvarints(buffer, r.First, r.Last) })
 	buffer = wire.AppendUvarints(buffer, e.install.shardID, e.install.tableID, e.install.entryCount)
-	if len(e.blobSamples)+len(e.blobUses) == 0 {
+	if len(e.blobSamples)+len(e.blobUses)+len(e.epochChanges) == 0 {
 		return buffer
 	}
 	buffer = appendList(buffer, e.blobSamples, func(buffer []byte, s blobSample) []byte {
 		return appendUint64(wire.AppendUvarints(buffer, uint64(s.slot)), s.hash)
 	})
-	return appendList(buffer, e.blobUses, func(buffer []byte, u blobUse) []byte {
+	buffer = appendList(buffer, e.blobUses, func(buffer []byte, u blobUse) []byte {
 		return wire.AppendUvarints(buffer, uint64(u.slot), u.shardID, u.lastSequence)
+	})
+	if len(e.epochChanges) == 0 {
+		return buffer
+	}
+	return appendList(buffer, e.epochChanges, func(buffer []byte, c epochChange) []byte {
+		return c.epochs.appendTo(wire.AppendUvarints(buffer, c.shardID))
 	})
 }
 
@@ -139,7 +177,9 @@ func (e *edit) decode(data []byte) error {
 		return loggedChunk{d.ReadUvarint(), chunkRun{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), last}}
 	})
 	e.truncations = readList(d, nil, func() truncation { return truncation{d.ReadUvarint(), d.ReadUvarint()} })
-	e.states = readList(d, nil, func() stateChange { return stateChange{d.ReadUvarint(), d.ReadBytes()} })
+	e.states = readList(d, nil, func() stateChange {
+		return stateChange{d.ReadUvarint(), storedState{encoded: d.ReadBytes()}}
+	})
 	e.results = readList(d, nil, func() (result savedResult) {
 		copy(result.key[:], d.ReadFixed(uint64(len(result.key))))
 		result.value = d.ReadBytes()
@@ -156,6 +196,9 @@ func (e *edit) decode(data []byte) error {
 		e.blobUses = readList(d, nil, func() blobUse {
 			return blobUse{datalog.Slot(d.ReadUvarint()), d.ReadUvarint(), d.ReadUvarint()}
 		})
+	}
+	if d.HasMore() {
+		e.epochChanges = readList(d, nil, func() epochChange { return epochChange{d.ReadUvarint(), readEpochTable(d)} })
 	}
 	if d.Finish() != nil {
 		return fmt.Errorf("%w: the %d bytes of a frame's metadata are malformed", ErrCorrupt, len(data))

@@ -41,8 +41,11 @@ type ShardState struct {
 	PurgeFloor uint64
 	// Splits are the entries of this shard's log that have split it, oldest first. Release 0.3.0 records none.
 	Splits []SplitEntry
-	// Branches are the last maxBranchCount, oldest first.
+	// Branches are the last maxBranchCount, oldest first. Only log entries of version 4 add one.
 	Branches []Branch
+	// Epochs has the epoch of each change, and VersionEpoch is that of the last version that a write or purge took.
+	Epochs       EpochTable
+	VersionEpoch uint64
 }
 
 // SplitEntry identifies a Raft log entry that split a shard.
@@ -127,6 +130,13 @@ func (s *ShardState) listScalars() []*uint64 {
 }
 
 func (s *ShardState) encode() []byte {
+	if s.Epochs == (EpochTable{}) {
+		return s.encodeWithoutEpochs()
+	}
+	return s.Epochs.appendTo(append(s.encodeWithoutEpochs(), epochTableTag))
+}
+
+func (s *ShardState) encodeWithoutEpochs() []byte {
 	buffer := wire.AppendBytes(make([]byte, 0, 256), s.Raft)
 	for _, scalar := range s.listScalars() {
 		buffer = wire.AppendUvarints(buffer, *scalar)
@@ -150,7 +160,15 @@ func (s *ShardState) encode() []byte {
 	for _, branch := range s.Branches {
 		buffer = wire.AppendUvarints(append(buffer, branchTag), branch.AfterSequence, branch.Offset, branch.VersionGap)
 	}
+	if s.VersionEpoch != 0 {
+		buffer = binary.BigEndian.AppendUint64(append(buffer, versionEpochTag), s.VersionEpoch)
+	}
 	return buffer
+}
+
+// skipTag consumes the next byte if it equals tag, and reports whether it did.
+func skipTag(decoder *wire.Decoder, tag byte) bool {
+	return decoder.Err() == nil && decoder.HasMore() && decoder.Remaining()[0] == tag && decoder.ReadUint8() == tag
 }
 
 func decodeShardState(data []byte) (*ShardState, error) {
@@ -175,13 +193,17 @@ func readShardState(decoder *wire.Decoder) (*ShardState, error) {
 			Cursor: record.ReadKey(decoder), Done: decoder.ReadBool(),
 		})
 	}
-	for decoder.Err() == nil && decoder.HasMore() && decoder.Remaining()[0] == splitsTag {
-		decoder.ReadUint8()
+	for skipTag(decoder, splitsTag) {
 		state.Splits = append(state.Splits, SplitEntry{decoder.ReadUvarint(), decoder.ReadUvarint()})
 	}
-	for decoder.Err() == nil && decoder.HasMore() && decoder.Remaining()[0] == branchTag {
-		decoder.ReadUint8()
+	for skipTag(decoder, branchTag) {
 		state.Branches = append(state.Branches, Branch{decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()})
+	}
+	if skipTag(decoder, versionEpochTag) {
+		state.VersionEpoch = decoder.ReadUint64()
+	}
+	if skipTag(decoder, epochTableTag) {
+		state.Epochs = readEpochTable(decoder)
 	}
 	if decoder.Err() != nil || len(state.Generations) == 0 || state.Range.First > state.Range.Last {
 		return nil, fmt.Errorf("%w: the state of shard %d is malformed", ErrCorrupt, state.ID)

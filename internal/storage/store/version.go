@@ -78,17 +78,17 @@ func (s *Store) pinCurrent() *pin {
 // pinShard is pinCurrent with only the state and the change logs of one shard. Each commit copies those of all shards,
 // so whole versions for every shard would take quadratic memory. The caller must hold writer.mutex.
 func (s *Store) pinShard(shardID uint64) (*pin, *ShardState, error) {
-	encoded := s.current.states.getState(shardID)
-	if encoded == nil {
+	stored := s.current.states.getState(shardID)
+	if stored.encoded == nil {
 		return nil, nil, fmt.Errorf("the node has no replica of shard %d", shardID)
 	}
-	state, err := decodeShardState(encoded)
+	state, _, err := stored.decode()
 	if err != nil {
 		return nil, nil, err
 	}
 	pinned := &pin{version: s.current}
 	pinned.states, pinned.logs = stateTable{}, map[uint64]changeLog{}
-	pinned.states.setState(shardID, encoded)
+	pinned.states.setState(shardID, stored)
 	for _, log := range state.listLogs() {
 		pinned.logs[log.ShardID] = s.current.logs[log.ShardID]
 	}
@@ -152,7 +152,7 @@ func undoUpdates(entries []keydir.Entry, node, latest *undoNode, keyRange record
 
 func (v *version) listStates() (states []*ShardState, err error) {
 	for _, id := range v.states.listIDs() {
-		state, err := decodeShardState(v.states.getState(id))
+		state, _, err := v.states.getState(id).decode()
 		if err != nil {
 			return nil, err
 		}

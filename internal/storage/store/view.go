@@ -152,8 +152,9 @@ func (v *View) GetResults(generation Generation, key record.Key) ([]byte, error)
 
 // GetState returns a shard's state, or nil if the node has no replica of it.
 func (v *View) GetState(id uint64) (*ShardState, error) {
-	if encoded := v.pin.states.getState(id); encoded != nil {
-		return decodeShardState(encoded)
+	if stored := v.pin.states.getState(id); stored.encoded != nil {
+		state, _, err := stored.decode()
+		return state, err
 	}
 	return nil, nil
 }

@@ -74,6 +74,7 @@ func NewVersion4Write(t testing.TB, idempotencyKey string, operations ...record.
 // GenerateLog returns entryCount entries of random writes to idCount ids, with
 // indexes from 1. Some entries repeat an earlier write, as a retry does.
 func GenerateLog(t testing.TB, seed uint64, entryCount, idCount int) []statemachine.Entry {
+	const entriesPerEpoch = 16
 	random := rand.New(rand.NewPCG(seed, 1))
 	var writes []statemachine.Command
 	entries := make([]statemachine.Entry, entryCount)
@@ -87,7 +88,9 @@ func GenerateLog(t testing.TB, seed uint64, entryCount, idCount int) []statemach
 		if random.IntN(5) == 0 {
 			commands = append(commands, writes[random.IntN(len(writes))])
 		}
-		entries[i] = statemachine.Entry{Index: uint64(i + 1), Data: statemachine.EncodeEntry(Unlimited, commands)}
+		header := Unlimited
+		header.Epoch = statemachine.Epoch{ID: uint64(1 + i/entriesPerEpoch), VersionGap: 1 << 31}
+		entries[i] = statemachine.Entry{Index: uint64(i + 1), Data: statemachine.EncodeEntry(header, commands)}
 	}
 	return entries
 }
