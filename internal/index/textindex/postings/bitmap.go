@@ -23,6 +23,20 @@ func (s *Segment) AppendLiveRows(rows []uint32, matches Bitmap) []uint32 {
 	return rows
 }
 
+// RetainRows reduces matches to the documents of keptRows, which is a subsequence of what AppendLiveRows appends.
+func (s *Segment) RetainRows(matches Bitmap, keptRows []uint32) {
+	keptCount := 0
+	for i, word := range matches {
+		var keptWord uint64
+		for ; word != 0 && keptCount < len(keptRows); word &= word - 1 {
+			bit := bits.TrailingZeros64(word) % 64
+			isKept := toInt(s.rows[64*i+bit] == keptRows[keptCount])
+			keptWord, keptCount = keptWord|uint64(isKept)<<bit, keptCount+isKept
+		}
+		matches[i] = keptWord
+	}
+}
+
 func addDocuments[T uint16 | int32](bitmap Bitmap, documents []T) {
 	for _, document := range documents {
 		bitmap[document>>6] |= 1 << (document & 63)

@@ -41,6 +41,7 @@ type Evaluator struct {
 	// active has the clauses that can match in segment, cheapest first.
 	active     []*clause
 	candidates candidateSet
+	work       int
 
 	// The remaining fields serve clauses with several terms. bestScores is zero between two clauses.
 	alternativeCandidates candidateSet
@@ -70,6 +71,12 @@ func NewEvaluator(query textquery.Query) *Evaluator {
 func (e *Evaluator) Close() {
 	e.segment, e.entries = nil, nil
 	evaluators.Put(e)
+}
+
+// TakeWork returns about how many postings the lists had that were evaluated since the last call.
+func (e *Evaluator) TakeWork() (postingCount int) {
+	postingCount, e.work = e.work, 0
+	return postingCount
 }
 
 // ComputeBound returns an upper bound of the scores in a segment. It is 0 only if nothing can match.
@@ -114,7 +121,7 @@ func (e *Evaluator) bindSegment(segment *Segment, entries []*Entry) (bound int) 
 		if e.bindClause(current); current.bound == 0 {
 			continue
 		}
-		bound += current.bound
+		bound, e.work = bound+current.bound, e.work+listWork*len(current.alternatives)+current.cost
 		e.active = append(e.active, current)
 		for j := len(e.active) - 1; j > 0 && e.active[j-1].cost > current.cost; j-- {
 			e.active[j-1], e.active[j] = current, e.active[j-1]

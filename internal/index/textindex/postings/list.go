@@ -107,3 +107,21 @@ func (s *Segment) ReadPostings(entry *Entry, buffer *[]uint16) (documents []uint
 	decoded := s.decodeList(entry)
 	return decoded.expandDocuments(buffer), decoded.impacts
 }
+
+// CountPostings returns how many documents of a list are in bitmap. It may overwrite buffer.
+func (s *Segment) CountPostings(entry *Entry, bitmap Bitmap, buffer *[]uint16) (count int) {
+	decoded := s.decodeList(entry)
+	if decoded.bitmap != nil {
+		return decoded.bitmap.CountIntersection(bitmap)
+	}
+	for _, document := range decoded.expandDocuments(buffer) {
+		count += toInt(bitmap.Contains(int(document)))
+	}
+	return count
+}
+
+// GetListBytes returns the size of a list's postings.
+func (s *Segment) GetListBytes(entry *Entry) int {
+	decoded := s.decodeList(entry)
+	return len(decoded.impacts) + 2*len(decoded.documents) + bytesPerBitmapWord*len(decoded.bitmap)
+}

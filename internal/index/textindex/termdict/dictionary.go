@@ -20,14 +20,12 @@ const (
 	// minTermBytes is the memory of a term of one byte.
 	minTermBytes = 15
 	maxTermCount = math.MaxInt32
-	noID         = math.MaxUint32
+	// suspensionReference is added to the reference count of a term whose removal is suspended.
+	suspensionReference = 1 << 31
 )
 
 // termState is indexed by ID.
-type termState struct {
-	// pageNumber is the next ID in the list of withheld ones, if referenceCount is 0.
-	pageNumber, referenceCount uint32
-}
+type termState struct{ pageNumber, referenceCount uint32 }
 
 // Dictionary is safe for concurrent use. A term has at most 100 bytes.
 type Dictionary struct {
@@ -37,9 +35,8 @@ type Dictionary struct {
 	terms     *memory.Array[termState]
 	ids       memory.Allocator
 	termCount int
-	// While suspensionCount is positive, the IDs of removed terms are in a list that begins at firstWithheldID.
-	suspensionCount int
-	firstWithheldID uint32
+	// suspendedTermCount counts the terms that have suspensionReference.
+	suspensionCount, suspendedTermCount int
 }
 
 // New returns an empty dictionary whose memory is charged to budget.
@@ -54,7 +51,7 @@ func New(budget *memory.Budget) (*Dictionary, error) {
 		terms.Close()
 		return nil, err
 	}
-	return &Dictionary{pages: pages, terms: terms, firstWithheldID: noID}, nil
+	return &Dictionary{pages: pages, terms: terms}, nil
 }
 
 // Close releases the dictionary's memory.
@@ -68,6 +65,13 @@ func (d *Dictionary) GetStats() (termCount int, chargedBytes int64) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	return d.termCount, d.pages.ChargedBytes() + d.terms.ChargedBytes()
+}
+
+// GetIDLimit returns a number above every present ID.
+func (d *Dictionary) GetIDLimit() int {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.ids.GetLimit()
 }
 
 // runLocked calls step for each index below count, until it fails. It returns the number of successful calls.
@@ -124,12 +128,7 @@ func (d *Dictionary) RetainIDs(ids []uint32) {
 // ReleaseIDs drops a reference to each of the terms, and removes those that have no other. It needs no memory.
 func (d *Dictionary) ReleaseIDs(ids []uint32) {
 	_, _ = d.runLocked(len(ids), func(i int) error {
-		state := d.getState(ids[i])
-		if state.referenceCount--; state.referenceCount == 0 {
-			d.removeTerm(ids[i])
-			state.pageNumber, d.firstWithheldID = d.firstWithheldID, ids[i]
-			d.freeWithheldIDs()
-		}
+		d.releaseReference(ids[i], 1)
 		return nil
 	})
 }
@@ -142,10 +141,15 @@ func (d *Dictionary) getState(id uint32) *termState {
 	return state
 }
 
-func (d *Dictionary) freeWithheldIDs() {
-	for d.suspensionCount == 0 && d.firstWithheldID != noID {
-		id := d.firstWithheldID
-		d.firstWithheldID = d.terms.Items[id].pageNumber
+func (d *Dictionary) releaseReference(id, reference uint32) {
+	state := d.getState(id)
+	switch state.referenceCount -= reference; {
+	case state.referenceCount > 0:
+	case d.suspensionCount > 0:
+		state.referenceCount = suspensionReference
+		d.suspendedTermCount++
+	default:
+		d.removeTerm(id)
 		d.freeID(id)
 	}
 }
@@ -156,16 +160,28 @@ func (d *Dictionary) freeID(id uint32) {
 	d.terms.Shrink(d.ids.GetLimit())
 }
 
-// SuspendIDReuse makes each ID stand for at most one term until the call of resume, as a checkpoint needs.
-func (d *Dictionary) SuspendIDReuse() (resume func()) {
-	changeCount := func(change int) {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.suspensionCount += change
-		d.freeWithheldIDs()
+// SuspendRemovals keeps every term and its ID until the call of resume, also without references.
+func (d *Dictionary) SuspendRemovals() (resume func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.suspensionCount++
+	return d.resumeRemovals
+}
+
+func (d *Dictionary) resumeRemovals() {
+	d.mutex.Lock()
+	idLimit := 0
+	if d.suspensionCount--; d.suspendedTermCount > 0 {
+		idLimit = d.ids.GetLimit()
 	}
-	changeCount(1)
-	return func() { changeCount(-1) }
+	d.mutex.Unlock()
+	_, _ = d.runLocked(idLimit, func(id int) error {
+		if id < d.ids.GetLimit() && d.terms.Items[id].referenceCount >= suspensionReference {
+			d.suspendedTermCount--
+			d.releaseReference(uint32(id), suspensionReference)
+		}
+		return nil
+	})
 }
 
 // FindID returns the present ID of term.
@@ -211,7 +227,7 @@ func (d *Dictionary) visitPage(prefix, start []byte, visit func(Term) bool) (nex
 	current := d.getPage(at.pageIndex)
 	for i := at.entryIndex; i < current.getCount(); i++ {
 		text, id := current.getTerm(i), current.getID(i)
-		if !bytes.HasPrefix(text, prefix) || !visit(Term{text, id, d.terms.Items[id].referenceCount}) {
+		if !bytes.HasPrefix(text, prefix) || !visit(Term{text, id, d.terms.Items[id].referenceCount % suspensionReference}) {
 			return nil
 		}
 	}

@@ -113,16 +113,16 @@ func TestExhaustedBudgetLeavesNoReference(t *testing.T) {
 	assert.Zero(t, budget.Used())
 }
 
-func TestSuspensionWithholdsIDs(t *testing.T) {
+func TestSuspensionKeepsTermsAndIDs(t *testing.T) {
 	dictionary, _ := newTestDictionary(t, 1<<20)
 	ids, _ := acquireTerms(dictionary, "a", "b", "c")
 	dictionary.RetainIDs(ids[2:])
-	resume := dictionary.SuspendIDReuse()
+	resume := dictionary.SuspendRemovals()
 	dictionary.ReleaseIDs(ids)
-	_, _ = acquireTerms(dictionary, "d")
+	_, _ = acquireTerms(dictionary, "d", "b")
 	resume()
 	_, _ = acquireTerms(dictionary, "e", "f")
-	requireTerms(t, map[string]uint32{"c": 2, "d": 3, "e": 0, "f": 1}, dictionary)
+	requireTerms(t, map[string]uint32{"b": 1, "c": 2, "d": 3, "e": 0, "f": 4}, dictionary)
 }
 
 func TestLoadKeepsIDs(t *testing.T) {

@@ -1,0 +1,100 @@
+package textindex
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/index/textindex/bm25"
+	"github.com/lagbound/lagbound/internal/index/textindex/postings"
+)
+
+// An inverter is full at this many postings or documents. That keeps its buffers near 1 MiB, and in the CPU cache.
+const maxInverterPostings, maxInverterDocuments = 1 << 14, 1 << 12
+
+// inverter turns the postings of some documents into the lists of one segment.
+type inverter struct {
+	batch *bm25.Batch
+	// postingCounts is indexed by document, and termIDs and listEnds by the batch's term index.
+	postingCounts     []int
+	termIDs, listEnds []uint32
+	// sortedTerms has a term's key in the high half of each element, and its index in the low half.
+	sortedTerms []uint64
+	documents   []uint16
+	impacts     []uint8
+}
+
+func resizeSlice[T any](values []T, length int) []T { return slices.Grow(values[:0], length)[:length] }
+
+func (v *inverter) addDocument(document Document) (number, postingCount int) {
+	postingCount = v.batch.AddDocument(document)
+	v.postingCounts = append(v.postingCounts, postingCount)
+	return len(v.postingCounts) - 1, postingCount
+}
+
+func (v *inverter) isFull() bool {
+	return len(v.batch.GetPostings()) >= maxInverterPostings || len(v.postingCounts) == maxInverterDocuments
+}
+
+// buildSegment empties the inverter, also if it fails.
+func (v *inverter) buildSegment(x *Index) (*segment, error) {
+	defer func() {
+		v.batch.Reset()
+		v.postingCounts = v.postingCounts[:0]
+	}()
+	if segmentCount := x.openSegmentCount.Load(); segmentCount >= maxSegments {
+		return nil, fmt.Errorf("%w: the text index has %d segments, and must merge them", memory.ErrExhausted, segmentCount)
+	}
+	shape := postings.Shape{
+		DocumentCount: len(v.postingCounts), ListCount: v.batch.GetTermCount(), PostingCount: len(v.batch.GetPostings()),
+	}
+	v.termIDs = resizeSlice(v.termIDs, shape.ListCount)
+	if err := x.dictionary.AcquireTerms(v.batch.GetTerm, v.termIDs); err != nil {
+		return nil, err
+	}
+	builder, err := postings.NewBuilder(x.pool, shape)
+	if err != nil {
+		x.dictionary.ReleaseIDs(v.termIDs)
+		return nil, err
+	}
+	v.sortTerms()
+	v.distributePostings()
+	var start uint32
+	for _, term := range v.sortedTerms {
+		end := v.listEnds[uint32(term)]
+		builder.AppendList(v.termIDs[uint32(term)], v.documents[start:end], v.impacts[start:end])
+		start = end
+	}
+	return x.wrapSegment(builder.Finish(), shape.PostingCount), nil
+}
+
+func (v *inverter) sortTerms() {
+	v.sortedTerms = resizeSlice(v.sortedTerms, len(v.termIDs))
+	for i, id := range v.termIDs {
+		v.sortedTerms[i] = uint64(postings.ComputeTermKey(id))<<32 | uint64(i)
+	}
+	slices.Sort(v.sortedTerms)
+}
+
+// distributePostings is a counting sort of the postings into the order of sortedTerms.
+func (v *inverter) distributePostings() {
+	remaining := v.batch.GetPostings()
+	cursors := resizeSlice(v.listEnds, len(v.termIDs))
+	clear(cursors)
+	for _, posting := range remaining {
+		cursors[posting.TermIndex]++
+	}
+	var start uint32
+	for _, term := range v.sortedTerms {
+		cursors[uint32(term)], start = start, start+cursors[uint32(term)]
+	}
+	documents, impacts := resizeSlice(v.documents, len(remaining)), resizeSlice(v.impacts, len(remaining))
+	for document, postingCount := range v.postingCounts {
+		for _, posting := range remaining[:postingCount] {
+			index := cursors[posting.TermIndex]
+			documents[index], impacts[index], cursors[posting.TermIndex] = uint16(document), posting.Impact, index+1
+		}
+		remaining = remaining[postingCount:]
+	}
+	v.listEnds, v.documents, v.impacts = cursors, documents, impacts
+}

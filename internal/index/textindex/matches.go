@@ -1,0 +1,148 @@
+package textindex
+
+import (
+	"slices"
+	"sync"
+	"unsafe"
+
+	"github.com/lagbound/lagbound/internal/index/textindex/postings"
+)
+
+type bitmapWords [(postings.MaxDocuments + 63) / 64]uint64
+
+var bitmaps = sync.Pool{New: func() any { return new(bitmapWords) }}
+
+// matchSet holds the matching documents of a segment. Its lists never change, so no delete or move outdates the set.
+type matchSet struct {
+	segment *segment
+	// words is nil if nothing matches.
+	words *bitmapWords
+	// matchCount was the number of live matches when the segment had liveCount documents.
+	matchCount, liveCount int
+}
+
+func (m *matchSet) getBitmap() postings.Bitmap { return m.words[:len(m.segment.GetLiveBitmap())] }
+
+func (m *matchSet) countLiveMatches() {
+	m.matchCount, m.liveCount = m.getBitmap().CountIntersection(m.segment.GetLiveBitmap()), m.segment.GetLiveCount()
+}
+
+func (m *matchSet) release() {
+	if m.words != nil {
+		bitmaps.Put(m.words)
+	}
+	*m = matchSet{}
+}
+
+func (r *Reader) releaseMatchSets() {
+	for i := range r.matchSets {
+		r.matchSets[i].release()
+	}
+	r.matchSets = r.matchSets[:0]
+}
+
+// EstimateReaderBytes returns the most memory that a reader allocates at present. Only CountMatches and FilterRows
+// keep match sets. It needs no lock.
+func (x *Index) EstimateReaderBytes(keepsMatchSets bool) int64 {
+	const bufferBytes = postings.MaxEvaluatorBytes + 8*maxPlannedEntries + 5*postings.MaxDocuments
+	if !keepsMatchSets {
+		return bufferBytes
+	}
+	return bufferBytes + int64(x.openSegmentCount.Load())*int64(unsafe.Sizeof(bitmapWords{}))
+}
+
+// resetMatchSet returns the empty set for current.
+func (r *Reader) resetMatchSet(current *segment) *matchSet {
+	r.matchSets = append(r.matchSets, make([]matchSet, len(r.index.slots)-len(r.matchSets))...)
+	set := &r.matchSets[current.slot]
+	set.release()
+	set.segment = current
+	return set
+}
+
+func (r *Reader) findMatches(current plannedSegment) *matchSet {
+	set := r.resetMatchSet(current.segment)
+	set.words = bitmaps.Get().(*bitmapWords)
+	clear(set.getBitmap())
+	r.evaluator.FindMatches(current.Segment, current.entries, set.getBitmap())
+	return set
+}
+
+// listRows returns the rows of set that are in scope. The next call overwrites them.
+func (r *Reader) listRows(set *matchSet, scope Scope) []uint32 {
+	r.rows = set.segment.AppendLiveRows(r.rows[:0], set.getBitmap())
+	r.sliceWork += workPerRow * len(r.rows)
+	if scope.FilterRows == nil || len(r.rows) == 0 {
+		return r.rows
+	}
+	return scope.FilterRows(r.rows)
+}
+
+// VisitMatches passes each row that matches throughout the call to visit at least once, under the lock. A caller that
+// needs each row once, as facets do, collects them in a row bitmap. visit may overwrite rows.
+func (r *Reader) VisitMatches(scope Scope, visit func(rows []uint32)) error {
+	return r.visitSegments(scope, segmentVisitor{visit: func(current plannedSegment) bool {
+		set := r.findMatches(current)
+		rows := r.listRows(set, scope)
+		set.release()
+		if len(rows) > 0 {
+			visit(rows)
+		}
+		return true
+	}})
+}
+
+// CountMatches returns the number of rows whose text matches at the end of the call, and that were in scope at some
+// time during it. So it counts no record twice, however the index changes.
+func (r *Reader) CountMatches(scope Scope) (count int, err error) {
+	r.releaseMatchSets()
+	defer r.releaseMatchSets()
+	countSegment := func(current plannedSegment) bool {
+		set := r.findMatches(current)
+		if scope.FilterRows != nil {
+			r.restrictToScope(set, scope)
+		}
+		set.countLiveMatches()
+		return true
+	}
+	err = r.visitSegments(scope, segmentVisitor{visit: countSegment, finish: func() { count = r.sumMatchCounts() }})
+	return count, err
+}
+
+func (r *Reader) restrictToScope(set *matchSet, scope Scope) {
+	if keptRows := r.listRows(set, scope); len(keptRows) < len(r.rows) {
+		set.segment.RetainRows(set.getBitmap(), keptRows)
+	}
+}
+
+// sumMatchCounts omits the segments that were merged since their visit, and the documents that were deleted.
+func (r *Reader) sumMatchCounts() (count int) {
+	for i := range r.matchSets {
+		if set := &r.matchSets[i]; set.matchCount > 0 && set.segment.slot != 0 {
+			if set.liveCount != set.segment.GetLiveCount() {
+				set.countLiveMatches()
+			}
+			count += set.matchCount
+		}
+	}
+	return count
+}
+
+// FilterRows compacts rows to those whose present text matches. It evaluates the query on a segment when it first meets
+// one of its rows. It requires the shared lock.
+func (r *Reader) FilterRows(rows []uint32) []uint32 {
+	return slices.DeleteFunc(rows, func(row uint32) bool {
+		entry := &r.index.rows.Items[row]
+		if entry.slot == 0 {
+			return true
+		}
+		if owner := r.index.slots[entry.slot]; int(entry.slot) >= len(r.matchSets) || r.matchSets[entry.slot].segment != owner {
+			r.resetMatchSet(owner)
+			for _, current := range r.planSegments(owner) {
+				r.findMatches(current)
+			}
+		}
+		words := r.matchSets[entry.slot].words
+		return words == nil || !postings.Bitmap(words[:]).Contains(int(entry.document))
+	})
+}
