@@ -17,6 +17,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/ports/porttest"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestNewRejectsInvalidEndpoints(t *testing.T) {
@@ -40,6 +41,7 @@ func TestReadsRotateAndPermanentErrorsAreNotRetried(t *testing.T) {
 }
 
 func TestCallsBypassPausedEndpoint(t *testing.T) {
+	testtier.RequireIntegration(t)
 	calls := map[string]func(*Client) error{
 		"Put": func(client *Client) error {
 			_, err := client.Put(t.Context(), &lagboundv1.PutRequest{Id: "a"})
@@ -133,6 +135,7 @@ func TestHedgeReadsBypassesPausedEndpointWithoutRetries(t *testing.T) {
 }
 
 func TestSlowVerifyOutlivesTimeout(t *testing.T) {
+	testtier.RequireIntegration(t)
 	node := (&fakeNode{store: newFakeStore(), onVerify: func(ctx context.Context) error {
 		concurrent.Sleep(ctx, 2*initialSilenceTimeout)
 		return ctx.Err()

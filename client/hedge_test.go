@@ -10,9 +10,11 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestRefusalOfHedgedWriteIsFinalOnlyIfEveryCopyFails(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for name, test := range map[string]struct {
 		// hedgeCode is 0 if the hedge succeeds.
 		hedgeCode, expectedCode        Code

@@ -9,9 +9,11 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/ports/porttest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestCreatePurgeOutlastsAShortPauseOfItsEndpoint(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	// The server answers no other call, health checks included.
 	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
@@ -32,6 +34,7 @@ func TestCreatePurgeOutlastsAShortPauseOfItsEndpoint(t *testing.T) {
 }
 
 func TestCreatePurgeLeavesEndpointsThatNeverConnect(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	// These listeners accept nothing, like paused nodes. gRPC alone would wait probeTimeout for each.
 	first, second, node := porttest.Listen(t), porttest.Listen(t), (&fakeNode{}).start(t)
@@ -47,6 +50,7 @@ func TestCreatePurgeLeavesEndpointsThatNeverConnect(t *testing.T) {
 }
 
 func TestCallReachesTheEndpointBetweenTwoSilentOnes(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	first, second, node := porttest.Listen(t), porttest.Listen(t), (&fakeNode{store: newFakeStore()}).start(t)
 	endpoints := []string{first.Addr().String(), node.address, second.Addr().String()}

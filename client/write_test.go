@@ -18,6 +18,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight/edgetest"
 	"github.com/lagbound/lagbound/internal/frontend/httpapi"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestWriteAppliesOnceAndInOrderDespiteFailures(t *testing.T) {
@@ -70,6 +71,7 @@ func TestWriteSplitsByBytes(t *testing.T) {
 }
 
 func TestWriteSplitsByDecodedSize(t *testing.T) {
+	testtier.RequireIntegration(t)
 	servers := edgetest.Start(t, httpapi.Config{Service: &edgetest.Service{}})
 	client := newTestClient(t, Config{Timeout: MaxWriteTimeout}, servers.GRPCAddress)
 	fields := Fields{}
@@ -112,6 +114,7 @@ func TestRetryResendsEveryOperationOfAffectedIDOnly(t *testing.T) {
 }
 
 func TestRefusalAfterUnknownOutcomeStaysUnknown(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, code := range []Code{Overloaded, VersionConflict, CapacityExceeded} {
 		node := (&fakeNode{store: newFakeStore(), onWrite: func(_ context.Context, attempt int64, _ *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
 			if attempt == 1 {

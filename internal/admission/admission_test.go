@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const (
@@ -124,6 +126,7 @@ func (s *simulation) offer(rate float64, duration time.Duration, elastic bool) f
 }
 
 func TestBurstKeepsGoodputAndLag(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, factor := range []float64{3, 10} {
 		s := newSimulation(100_000, 100_000, 97_000)
 		require.InDelta(t, 70_000, s.offer(70_000, 10*time.Second, false), 1)
@@ -169,6 +172,7 @@ func (s *simulation) pause(rate float64, duration time.Duration) {
 }
 
 func TestPausedReplicaServesWithinItsPausePlusTenSeconds(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, rate := range []float64{70_000, 300_000} {
 		for _, duration := range []time.Duration{3 * time.Second, 8 * time.Second, 20 * time.Second, time.Minute} {
 			s := newSimulation(100_000, 100_000, 100_000)
@@ -214,6 +218,7 @@ func TestLaggingReplicaGainsDespiteAnOverestimatedRate(t *testing.T) {
 }
 
 func TestReplicaAtATenthOfTheRateGains(t *testing.T) {
+	testtier.RequireIntegration(t)
 	s := newSimulation(100_000, 100_000, 100_000)
 	s.pause(300_000, 20*time.Second)
 	s.replicas[2].rate = 10_000

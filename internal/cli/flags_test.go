@@ -12,6 +12,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/ports/porttest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // minorityNode never reaches a majority of the metadata group.
@@ -28,6 +29,7 @@ func (n *minorityNode) Status(_ context.Context, request *lagboundv1.StatusReque
 }
 
 func TestUnconfirmedStatusIsNotThatOfAnIsolatedNode(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	isolated := &lagboundv1.StatusResponse{MissingShards: []uint64{1}}
 	connected := &lagboundv1.StatusResponse{Expiry: &lagboundv1.Expiry{Field: "expires_at"}}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 type partRow struct {
@@ -20,6 +22,7 @@ func writePart(t *testing.T, path string, rows ...partRow) {
 }
 
 func TestImportParquetDirectory(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	startDev(t, "--nodes", "1", "--dimensions", "2")
 	directory := t.TempDir()

@@ -9,6 +9,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const (
@@ -33,6 +34,7 @@ func requireExport(t *testing.T, contents ...string) {
 }
 
 func TestImportModes(t *testing.T) {
+	testtier.RequireIntegration(t)
 	startDev(t, "--nodes", "1", "--dimensions", "2")
 	const prices, repriced = "id,price\na,2\nb,3\nb,4\n", `"fields":{"price":2,"seller":"s"}` + storedEmbedding + storedPayload
 	for _, test := range []struct {

@@ -9,6 +9,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/cli/bench"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestFacetsArePrintedAsEscapedText(t *testing.T) {
@@ -25,6 +26,7 @@ func TestFacetsArePrintedAsEscapedText(t *testing.T) {
 }
 
 func TestBenchChecksPagesGroupsAndFacets(t *testing.T) {
+	testtier.RequireIntegration(t)
 	result := runCommand("", strings.Fields("bench --nodes 1 --records 15000 --mix churn --rate 500 --duration 0 "+
 		"--search-only-duration 0 --recall-queries 4 --pages-duration 100ms --json")...)
 	require.Zero(t, result.status, result.stderr)

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const processTimeout = time.Minute
@@ -90,6 +91,7 @@ func requireSuccess(t *testing.T, commandLine string) string {
 }
 
 func TestDevSampleServesCommandsAndSurvivesNodeLoss(t *testing.T) {
+	testtier.RequireIntegration(t)
 	dev := startDev(t, "--sample")
 	example := regexp.MustCompile(`curl -s -X POST (\S+) .* -d '(.*)'`).FindStringSubmatch(dev.waitForOutput(t, "curl"))
 	response, err := http.Post(example[1], "application/json", strings.NewReader(example[2]))
@@ -199,6 +201,7 @@ func TestRestoreComparesOnlyAnExplicitLagBound(t *testing.T) {
 }
 
 func TestDevRefusesAMinorityOfTheStoredNodes(t *testing.T) {
+	testtier.RequireIntegration(t)
 	directory := t.TempDir()
 	startDev(t, "--data-dir", directory).stop(t, syscall.SIGTERM)
 	result := runCommand("", "dev", "--base-port", "0", "--nodes", "1", "--data-dir", directory)

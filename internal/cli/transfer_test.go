@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func exportWithoutVersions(t *testing.T) string {
@@ -15,6 +17,7 @@ func exportWithoutVersions(t *testing.T) string {
 }
 
 func TestExportThenImportRestoresRecords(t *testing.T) {
+	testtier.RequireIntegration(t)
 	startDev(t, "--nodes", "1", "--dimensions", "2")
 	directory := t.TempDir()
 	t.Setenv("XDG_CACHE_HOME", directory)

@@ -14,6 +14,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const staleCount = peerpb.MaxCandidateCount + 500
@@ -46,6 +47,7 @@ func (f *fixture) runAfterLongestScan(action func(*fakeData, fakeCall) error) {
 }
 
 func TestLongScanFindsRecordThatMovesBehindItsEnd(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for name, listFirstIDs := range map[string]func(*fixture) []string{
 		"exact search": func(f *fixture) []string { return f.searchOrigin(&lagboundv1.SearchRequest{Exact: true}) },
 		"sorted query": func(f *fixture) []string {
@@ -73,6 +75,7 @@ func TestLongScanFindsRecordThatMovesBehindItsEnd(t *testing.T) {
 }
 
 func TestLongScanFailsOverToAReplicaWithOtherLowerBounds(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newStaleFixture(t)
@@ -95,6 +98,7 @@ func TestLongScanFailsOverToAReplicaWithOtherLowerBounds(t *testing.T) {
 func (f *fixture) limitRequestMemory() { f.budget = memory.NewBudget("requests", 1<<20) }
 
 func TestDividedQueryPagesListEveryRecordOnce(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const deletedCount, recordCount = 6000, 6025
@@ -110,6 +114,7 @@ func TestDividedQueryPagesListEveryRecordOnce(t *testing.T) {
 }
 
 func TestExactSearchAmongTiesNeedsBoundedMemory(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, ids := newFixture(t, 1), listIDs(0, 25_000)
@@ -126,6 +131,7 @@ func TestExactSearchAmongTiesNeedsBoundedMemory(t *testing.T) {
 
 // Each seller's first listings are deleted, so its group needs many spares, also on later pages.
 func TestGroupedPagesWithManySparesNeedBoundedMemory(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const sellerCount, listingsPerSeller, deletedCount = 30, 300, 200
@@ -151,6 +157,7 @@ func TestGroupedPagesWithManySparesNeedBoundedMemory(t *testing.T) {
 
 // A node of release 0.3.0 limits no group, so a page that cannot fill reads every match.
 func TestGroupedSearchOfOutdatedNodesNeedsBoundedMemory(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1)
@@ -162,6 +169,7 @@ func TestGroupedSearchOfOutdatedNodesNeedsBoundedMemory(t *testing.T) {
 }
 
 func TestLongScanIsRefusedEarlyOrFinishes(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1)
@@ -192,6 +200,7 @@ func TestLongScanIsRefusedEarlyOrFinishes(t *testing.T) {
 }
 
 func TestConcurrentLongScansAllFinish(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const searchCount = 8

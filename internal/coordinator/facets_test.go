@@ -16,6 +16,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func newSellerFacet(limit uint32) *lagboundv1.FacetsRequest {
@@ -25,6 +26,7 @@ func newSellerFacet(limit uint32) *lagboundv1.FacetsRequest {
 }
 
 func TestFacetsAreExactAcrossNodes(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for name, test := range map[string]struct {
 		recordCount, sellerCount, roundCount int
 		isIncomplete                         bool
@@ -200,6 +202,7 @@ func TestFacetsSurviveRefusals(t *testing.T) {
 }
 
 func TestFacetsWithLongKeywordsFitInRequestMemory(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const recordCount, limit = 24000, 1000
 	for name, test := range map[string]struct {
 		budgetBytes  int64

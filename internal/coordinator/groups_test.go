@@ -13,6 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // searchAllPages calls afterPage with the ids of each page, and returns those of all.
@@ -106,6 +107,7 @@ func TestSearchCursorBelongsToItsRequest(t *testing.T) {
 
 // The index misses deletes that empty whole groups of candidates. Nodes of release 0.3.0 limit no group.
 func TestGroupedPagesEqualTheReference(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for seed := range 12 {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -12,6 +12,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 var byPrice = &lagboundv1.OrderBy{Field: "price"}
@@ -108,6 +109,7 @@ func TestRescanFindsRowThatMovedBehindScanPosition(t *testing.T) {
 }
 
 func TestPagingReturnsEachUnchangedRecordOnce(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()

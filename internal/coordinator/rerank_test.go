@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // takeSearchCost returns the records that node 1 was asked for, and whether it ran an exact scan.
@@ -23,6 +24,7 @@ func (f *fixture) takeSearchCost() (readCount int, hasExactScan bool) {
 }
 
 func TestOnlyUnrankedSearchesBecomeExact(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for name, test := range map[string]struct {
 		getDistance  func(index int) float32
 		noise        float32

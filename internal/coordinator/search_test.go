@@ -13,6 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 var origin = make([]float32, 4)
@@ -146,6 +147,7 @@ func TestExactSearchReadsPastLooseLowerBounds(t *testing.T) {
 }
 
 func TestScansContinueBeyondMaxCandidateCount(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1)

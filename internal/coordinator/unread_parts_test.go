@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestFeedMarksAnUnreadPayload(t *testing.T) {
@@ -35,6 +36,7 @@ func (f *fixture) writeAndSetConditions(operations ...*lagboundv1.Operation) {
 }
 
 func TestConditionalPutsOfManyShardsShareOneRead(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 24)

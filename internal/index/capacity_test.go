@@ -10,6 +10,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // The expected capacities are those that an empty node of release 0.3.0 reports.
@@ -30,6 +31,7 @@ func TestRestoreHasTheCapacityOfRelease030(t *testing.T) {
 }
 
 func TestMeanRecordSizePredictsTheFinalCapacity(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	x, c := newIndex(t, newConfig(t, 16, 28<<20)), newCatalog(1000, 16)
 	expectedCount := 0
@@ -50,6 +52,7 @@ func TestMeanRecordSizePredictsTheFinalCapacity(t *testing.T) {
 }
 
 func TestIndexThatKeywordsFillOffersNoMissingMemoryAndHasACapacity(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	config := newConfig(t, 64, 28<<20)
 	var err error

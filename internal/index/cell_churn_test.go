@@ -7,11 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // Between the slices of a read, matches get new values and embeddings, while the other rows
 // grow and shrink in number, which splits, dissolves, reuses and compacts cells.
 func TestLastingMatchesAreFoundWhileCellsGrowAndShrink(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const baseCount, matchCount, batchSize, batchesPerPhase = 3000, 200, 300, 40
 	x, c := newIndex(t, newConfig(t, 8, 64<<20)), newCatalog(baseCount, 8)

@@ -10,6 +10,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/cells"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func putEmbedding(t *testing.T, x *Index, number int, values []float32) {
@@ -42,6 +43,7 @@ func TestHugeFirstEmbeddingDoesNotMoveTheOrigin(t *testing.T) {
 
 // Release 0.4.0 saved such cells.
 func TestCellsWithDistantOriginAnswerAndAreReplaced(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for _, metric := range []vector.Metric{vector.Dot, vector.L2} {
 		x, c := newIndexWithMetric(t, metric), newCatalog(8000, 64)
@@ -66,6 +68,7 @@ func TestCellsWithDistantOriginAnswerAndAreReplaced(t *testing.T) {
 }
 
 func TestLargeEmbeddingsDoNotHideTheirCells(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for _, metric := range []vector.Metric{vector.L2, vector.Dot} {
 		for _, factor := range []float64{1e6, 1e30} {

@@ -13,6 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/cells"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // searchWithCells runs the steps of a search that the planner sends to the cells, as it does on a large index.
@@ -76,6 +77,7 @@ func scaleVector(values []float32, factor float64) {
 }
 
 func TestCellsKeepRecallForEachMetricAndScale(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for name, test := range map[string]struct {
 		metric    vector.Metric
 		transform func(random *rand.Rand, values []float32)
@@ -113,6 +115,7 @@ func TestCellsKeepRecallForEachMetricAndScale(t *testing.T) {
 }
 
 func TestCellsFollowAChangeOfModel(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	x, c := newIndex(t, newConfig(t, 64, 64<<20)), newCatalog(20_000, 64)
 	c.fillIndex(t, x, true)
@@ -135,6 +138,7 @@ func TestCellsFollowAChangeOfModel(t *testing.T) {
 
 // With a limit above the number of matches, the cells must return every one.
 func TestTagsExcludeNoMatch(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	config := newListConfig(t, 8, 64<<20)
 	x, m := newIndex(t, config), newModel(7, config.Schema, 6000)
@@ -188,6 +192,7 @@ func TestEqualEmbeddingsFillSeveralCells(t *testing.T) {
 }
 
 func TestCellsGiveWayToRecordsAndReturn(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	config := newConfig(t, 16, 12<<20)
 	x, c := newIndex(t, config), newCatalog(1000, 16)

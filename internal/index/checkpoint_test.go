@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/index/itemlog/itemlogtest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // useSmallSlices makes slices and segments hold at most 8 KiB. The test must not be parallel.
@@ -21,6 +22,7 @@ func useSmallSlices(t *testing.T) {
 
 // Each round saves a checkpoint during changes. Some abandon one first, and some restart from it.
 func TestFuzzyCheckpointAndReplayGiveExactState(t *testing.T) {
+	testtier.RequireIntegration(t)
 	useSmallSlices(t)
 	for seed, keyCount := range []int{1500, 1500, 300, 40, 1500, 6000} {
 		config, directory := newListConfig(t, 8, 64<<20), itemlogtest.NewDirectory()

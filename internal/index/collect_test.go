@@ -7,9 +7,11 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestIntersectedWalksYieldEveryMatchDespiteEdits(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const rowCount, divisor, editedCount = 300_000, 10, 50
 	x, c := newIndex(t, newConfig(t, 4, 64<<20)), newCatalog(rowCount, 4)

@@ -13,6 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/index/itemlog/itemlogtest"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // forceCompaction runs up to sliceCount slices, whether or not a compaction is due. It reports whether work is left.
@@ -33,6 +34,7 @@ func compactAndReclaim(t testing.TB, x *Index) {
 
 // Rounds alternately fill and purge the index. Compactions stop at any point, and are also attempted during checkpoints.
 func TestCompactionKeepsExactStateAcrossCheckpoints(t *testing.T) {
+	testtier.RequireIntegration(t)
 	useSmallSlices(t)
 	for seed, keyCount := range []int{40, 700, 5000, 16000} {
 		config, directory := newListConfig(t, 8, 64<<20), itemlogtest.NewDirectory()
@@ -69,6 +71,7 @@ func TestCompactionKeepsExactStateAcrossCheckpoints(t *testing.T) {
 
 // A compaction changes no record, so every answer is exact and every structure check finds nothing.
 func TestRandomReadsAndChecksAreExactDuringCompaction(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for seed := range uint64(3) {
 		config := newListConfig(t, 8, 64<<20)
@@ -92,6 +95,7 @@ func TestRandomReadsAndChecksAreExactDuringCompaction(t *testing.T) {
 }
 
 func TestCompactedIndexIsAsSmallAsANewOne(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const rowCount = 30000
 	config, newIndexConfig, c := newConfig(t, 16, 32<<20), newConfig(t, 16, 32<<20), newCatalog(rowCount, 16)
@@ -144,6 +148,7 @@ func newFragmentedFixture(t *testing.T) editFixture {
 }
 
 func TestRowsMovedBetweenSlicesAreReturnedOnce(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for _, sliceCount := range []int{1, 3, 11} {
 		f, hasMoreWork := newFragmentedFixture(t), true
@@ -174,6 +179,7 @@ func (f editFixture) beginReadWithEdit(t *testing.T, scope Scope, edit func()) *
 }
 
 func TestWalkDoesNotCountMovedRowsTwice(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFragmentedFixture(t)
 	r := f.beginReadWithEdit(t, newScope(newRangeCondition(expiresField, 0, stableCount/2)), func() {
@@ -185,6 +191,7 @@ func TestWalkDoesNotCountMovedRowsTwice(t *testing.T) {
 }
 
 func TestCellSearchFindsRowsWhoseKeywordMoves(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFragmentedFixture(t)
 	request := SearchRequest{Embedding: []float32{-editedOffset, 0, 0, 0}, Limit: editedCount}
@@ -199,6 +206,7 @@ func TestCellSearchFindsRowsWhoseKeywordMoves(t *testing.T) {
 }
 
 func TestScanFollowsRowsThatMoveBehindIt(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFragmentedFixture(t)
 	r := f.beginReadWithEdit(t, fullScope, func() { compactAndReclaim(t, f.index) })
@@ -214,6 +222,7 @@ func TestScanFollowsRowsThatMoveBehindIt(t *testing.T) {
 }
 
 func TestConcurrentReadsAndCompaction(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFragmentedFixture(t)
 	var readers sync.WaitGroup
@@ -231,6 +240,7 @@ func TestConcurrentReadsAndCompaction(t *testing.T) {
 
 // The graph's slices run beside the writer, so the abort may come at any moment.
 func TestCheckpointAfterAnAbortedOneIsExact(t *testing.T) {
+	testtier.RequireIntegration(t)
 	useSmallSlices(t)
 	const keyCount = 5000
 	config, directory := newListConfig(t, 8, 64<<20), itemlogtest.NewDirectory()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // editingContext runs edit whenever a reader checks for cancellation, which is
@@ -108,6 +109,7 @@ func (f editFixture) checkReads(ctx context.Context, t *testing.T) {
 }
 
 func TestRowsEditedBetweenSlicesAreReturnedOnce(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newEditFixture(t)
 	for range 3 {
@@ -119,6 +121,7 @@ func TestRowsEditedBetweenSlicesAreReturnedOnce(t *testing.T) {
 }
 
 func TestReadsSurviveEditLogOverflow(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newEditFixture(t)
 	f.checkReads(editingContext{t.Context(), func() {
@@ -131,6 +134,7 @@ func TestReadsSurviveEditLogOverflow(t *testing.T) {
 }
 
 func TestConcurrentEditsAndClose(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newEditFixture(t)
 	var checkers, scanners sync.WaitGroup

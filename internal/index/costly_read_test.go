@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const longListRowCount = 8192
@@ -50,6 +51,7 @@ func newWideCondition() record.Condition {
 }
 
 func TestSlicesOfAWideFilterHaveFewRows(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const maxRowsPerSlice = 256
 	x := newLongListIndex(t)

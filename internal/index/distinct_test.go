@@ -11,6 +11,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // A relistFixture has the prices from 0 up to relistRowCount. Those below relistedEnd are relisted, those
@@ -59,6 +60,7 @@ func runWithAndWithoutCompaction(t *testing.T, check func(*testing.T, relistFixt
 }
 
 func TestCountIncludesARecreatedKeyAtMostOnce(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runWithAndWithoutCompaction(t, func(t *testing.T, f relistFixture) {
 		// The filter matches half of the relisted keys, and a row without values, which only a scan finds.
 		require.NoError(t, f.index.Apply([]Change{{Key: getKey(relistRowCount)}}))
@@ -78,6 +80,7 @@ func TestCountIncludesARecreatedKeyAtMostOnce(t *testing.T) {
 }
 
 func TestFacetsIncludeARecreatedKeyAtMostOnceAndEveryOtherKey(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runWithAndWithoutCompaction(t, func(t *testing.T, f relistFixture) {
 		facet := Facet{Field: priceField}
 		for price := range int64(relistedEnd) {
@@ -93,6 +96,7 @@ func TestFacetsIncludeARecreatedKeyAtMostOnceAndEveryOtherKey(t *testing.T) {
 }
 
 func TestWalkIncludesARecreatedKeyAtMostOnceAndEveryOtherKey(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runWithAndWithoutCompaction(t, func(t *testing.T, f relistFixture) {
 		r, err := f.index.rows.OpenReader(f.ctx, &fullScope, 0)
 		require.NoError(t, err)

@@ -7,11 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // Each stable seller has several rows. Between the slices of the count, the sellers with one row are deleted,
 // and compactions move the stable ones to lower IDs, within a part and between parts.
 func TestFacetAboveTheScanBudgetIsExactWhileKeywordIDsChange(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const sellerCount, stableInterval = 24000, 40
 	var rows, stableRows []Change

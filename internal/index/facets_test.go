@@ -16,6 +16,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/process"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // computeFacetCounts is the reference implementation of a facet.
@@ -89,6 +90,7 @@ func newSellerRow(number int, category, seller string) Change {
 
 // Between the slices of a count, sellers lose their only row, new ones take their IDs, and compactions renumber the rest.
 func TestFacetsStayExactWhileKeywordIDsChange(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const transientCount, stableCount = 70000, 15000
 	for name, scope := range map[string]Scope{
@@ -165,6 +167,7 @@ func TestListFacetsAreEqualWithAndWithoutBitmaps(t *testing.T) {
 }
 
 func TestFacetsRespectTheScanBudgetAndTheLongQueue(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	config := newConfig(t, 4, 64<<20)
 	config.ScanBudget = memory.NewBudget("scan memory", 1<<20)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // readDuringChanges changes and compacts x before each slice of read. It returns the keys that matched at some time.
@@ -40,6 +41,7 @@ func (m *model) readDuringChanges(
 }
 
 func TestRandomFiltersKeepTheirMatchesDuringChanges(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	config := newListConfig(t, 8, 64<<20)
 	x, m := newIndex(t, config), newModel(13, config.Schema, 7000)

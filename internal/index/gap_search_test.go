@@ -7,9 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestSearchKeepsRecallBetweenWideClusters(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	c := newCatalog(30_000, 18)
 	centers := c.centers[:6]
@@ -31,6 +33,7 @@ func TestSearchKeepsRecallBetweenWideClusters(t *testing.T) {
 }
 
 func TestGraphAnswersQueriesAtClusterEdgeWithoutCells(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const queryCount = 1000
 	c := newCatalog(20_000, 64)
@@ -68,6 +71,7 @@ func generateEarlySmallClusters(rowCount int) (embeddings, queries [][]float32) 
 }
 
 func TestSearchWithoutCellsFindsEarlySmallClusters(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	embeddings, queries := generateEarlySmallClusters(10_000)
 	f, missedCount := newRecallFixture(t, vector.L2, embeddings), 0
@@ -82,6 +86,7 @@ func TestSearchWithoutCellsFindsEarlySmallClusters(t *testing.T) {
 }
 
 func TestSearchWithCellsFindsEarlySmallClusters(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	// At the default ef, the minimum work of a scan would cover most cells of so small an index.
 	const ef = 8

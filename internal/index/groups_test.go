@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func newGrouping(field record.FieldID, limit, spareLimit int) *Grouping {
@@ -56,6 +57,7 @@ func (m *model) requireSameGroups(t *testing.T, x *Index, scope Scope, matches [
 }
 
 func TestGroupsKeepRecallWhereFewSellersOwnTheNeighborhood(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const rowCount, dimensions, resultCount = 40000, 64, 10
 	x, c := newIndex(t, newConfig(t, dimensions, 64<<20)), newCatalog(rowCount, dimensions)

@@ -13,9 +13,11 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestRecallBySelectivity(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	x, c := newIndex(t, newConfig(t, 16, 64<<20)), newCatalog(24000, 16)
 	c.fillIndex(t, x, true)
@@ -25,6 +27,7 @@ func TestRecallBySelectivity(t *testing.T) {
 }
 
 func TestRowsSharingOneSlot(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const sharedCount = 2 * maxSharedRows
 	x, c := newIndex(t, newConfig(t, 4, 64<<20)), newCatalog(8000, 4)
@@ -122,6 +125,7 @@ func TestSetFieldsDropsAndBackfills(t *testing.T) {
 }
 
 func TestCapacityHoldsAndExhaustionIsRetryable(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	config := newConfig(t, 16, 6<<20)
 	x, c := newIndex(t, config), newCatalog(1000, 16)
@@ -151,6 +155,7 @@ func TestCapacityHoldsAndExhaustionIsRetryable(t *testing.T) {
 }
 
 func TestRetryAfterBudgetExhaustionGivesExactState(t *testing.T) {
+	testtier.RequireIntegration(t)
 	config := newListConfig(t, 8, 32<<20)
 	x, m, failureCount := newIndex(t, config), newModel(2, config.Schema, 30000), 0
 	for range 25 {
@@ -171,6 +176,7 @@ func TestRetryAfterBudgetExhaustionGivesExactState(t *testing.T) {
 
 // The graph and the rows compete for the last bytes, in any chunk of the pipeline.
 func TestExhaustionInsideThePipelineGivesExactState(t *testing.T) {
+	testtier.RequireIntegration(t)
 	checkExhaustionInsideThePipeline(t, 2)
 	checkExhaustionInsideThePipeline(t, minParallelWorkers)
 }
@@ -198,6 +204,7 @@ func checkExhaustionInsideThePipeline(t *testing.T, workerCount int) {
 }
 
 func TestReclaimBesideRowWritesGivesExactState(t *testing.T) {
+	testtier.RequireIntegration(t)
 	config := newListConfig(t, 8, 32<<20)
 	x, m := newIndex(t, config), newModel(4, config.Schema, 6000)
 	require.NoError(t, x.Apply(m.generateChanges(6000, 10)))
@@ -269,6 +276,7 @@ func TestCheckStructureFindsPlantedDamage(t *testing.T) {
 }
 
 func TestCheckStructureAllowsWritesDuringYield(t *testing.T) {
+	testtier.RequireIntegration(t)
 	config := newListConfig(t, 8, 32<<20)
 	x, m := newIndex(t, config), newModel(3, config.Schema, 9000)
 	require.NoError(t, x.Apply(m.generateChanges(9000, 0)))
@@ -280,6 +288,7 @@ func TestCheckStructureAllowsWritesDuringYield(t *testing.T) {
 }
 
 func TestSearchInsideDeletedRegionKeepsRecall(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const rowCount, deletedCount = 12_000, 4000
 	x, c := newIndex(t, newConfig(t, 32, 64<<20)), newCatalog(rowCount, 32)
 	c.fillIndex(t, x, true)

@@ -10,10 +10,12 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // The largest filter exceeds the whole scan budget of a small node, so the rest of that node's memory must hold it.
 func TestLargestFilterCompilesToAFewBytesPerValue(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const (
 		conditionCount   = record.MaxAlternatives * record.MaxFieldCount
 		valueCount       = record.MaxTotalFilterValues / conditionCount

@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func newKeywords(keywords ...string) (values []record.Value) {
@@ -48,6 +49,7 @@ func collectProposedKeys(t *testing.T, x *Index, filter record.Filter) map[recor
 }
 
 func TestCellsProposeEveryMatchAfterCompactionAndLoad(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	config := newListConfig(t, 8, 64<<20)
 	x, m := newIndex(t, config), newModel(11, config.Schema, 9000)
@@ -87,6 +89,7 @@ func newTaggedIndex(t *testing.T, rowCount int) *Index {
 }
 
 func TestSelectiveFiltersReadFewRows(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const rowCount = 200_000
 	x, key, otherKey := newTaggedIndex(t, rowCount), getKey(160), getKey(rowCount-1)
@@ -153,6 +156,7 @@ func TestSelectiveFiltersReadFewRows(t *testing.T) {
 
 // Admission relies on both bounds, and on KeywordBytesAvailable.
 func TestListsOfNewKeywordsStayWithinTheirCost(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const marginBytes = 256 << 10
 	for _, length := range []int{1, 2, record.MaxListLength} {

@@ -10,10 +10,12 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // Each row that a search misses among the nearest 1,000 is one that page 100 lacks.
 func TestCellsKeepRecallOfDeepPages(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const queryCount, pageLength, depth, dimensions = 30, 10, 1000, 512
 	c := newCatalog(20_000, dimensions)
@@ -34,6 +36,7 @@ func TestCellsKeepRecallOfDeepPages(t *testing.T) {
 }
 
 func TestCellsKeepRecallOfDistantQueries(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	c, origin := newCatalog(60_000, 64), [][]float32{make([]float32, 64)}
 	embeddings := c.generateAround(origin, 1, c.rowCount)
@@ -65,6 +68,7 @@ func measureSearchRecall(t *testing.T, x *Index, queries [][]float32) float64 {
 }
 
 func TestSearchFindsLongEmbeddings(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for name, test := range map[string]struct {
 		metric     vector.Metric
 		dimensions int
@@ -87,6 +91,7 @@ func setNorms(embeddings [][]float32, norm float64) {
 }
 
 func TestDotSearchFindsSlightlyLongerEmbeddings(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for norm, count := range map[float64]int{1.25: 100, 1.5: 40} {
 		t.Run(fmt.Sprint(norm), func(t *testing.T) {
 			t.Parallel()
@@ -103,6 +108,7 @@ func TestDotSearchFindsSlightlyLongerEmbeddings(t *testing.T) {
 }
 
 func TestSearchKeepsRecallBetweenClusters(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, metric := range []vector.Metric{vector.L2, vector.Cosine, vector.Dot} {
 		t.Run(metric.String(), func(t *testing.T) {
 			t.Parallel()
@@ -119,6 +125,7 @@ func TestSearchKeepsRecallBetweenClusters(t *testing.T) {
 }
 
 func TestNearlySparseQueryMeasuresEveryMatchAmongPlainCodes(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for year, expected := range map[float32]planner.Method{0: planner.Collect, 2020: planner.Traverse} {
 		embeddings := newCatalog(10_000, 64).generateAround([][]float32{make([]float32, 64)}, 1, 10_000)
@@ -132,6 +139,7 @@ func TestNearlySparseQueryMeasuresEveryMatchAmongPlainCodes(t *testing.T) {
 }
 
 func TestSmallIndexFindsOutlierThatTraversalMisses(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const dimensions, intrinsicDimensions = 64, 8
 	config, c := newConfig(t, dimensions, 64<<20), newCatalog(4000, dimensions)

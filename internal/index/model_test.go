@@ -6,9 +6,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestIndexAgreesWithModel(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for seed, keyCount := range []int{3, 150, 700, 12000} {
 		t.Run(fmt.Sprintf("%d keys", keyCount), func(t *testing.T) {
 			t.Parallel()

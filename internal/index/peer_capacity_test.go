@@ -7,9 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestPeerEstimateMatchesAnIndexWithAPartOfTheRecords(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const recordCount, peerBudgetBytes = 20_000, 28 << 20
 	for _, test := range []struct{ keywordCount, divisor int }{{recordCount, 1}, {recordCount, 4}, {recordCount / 5, 4}, {10, 4}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/cli/workload"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // recallFixture is an index that is large enough for a search to start with a traversal.
@@ -103,6 +104,7 @@ func (c *catalog) generateInSubspace(centers [][]float32, deviation float64, cou
 }
 
 func TestNearAndDistantQueriesKeepRecall(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const queryCount, limitedEf = 100, 20
 	for _, metric := range []vector.Metric{vector.Cosine, vector.L2} {
@@ -156,6 +158,7 @@ func (f *recallFixture) requireFewScans(queries [][]float32) {
 }
 
 func TestHighIntrinsicDimensionKeepsRecall(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	c := newCatalog(20_000, 64)
 	embeddings := c.generateAround(c.centers[:2], 0.5, c.rowCount)
@@ -164,6 +167,7 @@ func TestHighIntrinsicDimensionKeepsRecall(t *testing.T) {
 
 // Most clusters of this dataset are too small to be found by one traversal.
 func TestSearchFindsEachInsertedEmbedding(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	source := workload.NewGenerator(workload.Config{Seed: 1, Dataset: workload.NewClusteredDataset(1, 256), PartitionCount: 1})
 	embeddings := make([][]float32, 30_000)

@@ -14,6 +14,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // scanRowCount rows of 64 dimensions make a scan add two goroutines.
@@ -152,6 +153,7 @@ func TestMaintenanceQueryIgnoresAFullScanBudget(t *testing.T) {
 }
 
 func TestOnlyLongReadsAreReported(t *testing.T) {
+	testtier.RequireIntegration(t)
 	x, c := newIndex(t, newConfig(t, 4, 64<<20)), newCatalog(rowtable.LongReadSlice*rowtable.WalkRowsPerSlice/2+10_000, 4)
 	c.fillIndex(t, x, false)
 	scope := Scope{Ranges: fullScope.Ranges, OnLongRead: func() error { return context.DeadlineExceeded }}

@@ -8,10 +8,12 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // Every row has the keywords with the highest IDs, and there are more of them than a list has bitmaps.
 func TestCompactionOfFrequentKeywordsHasBoundedSlices(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const rowCount, deletedCount, keywordCount = 6000, 500, 40
 	x, c := newIndex(t, newListConfig(t, 4, 64<<20)), newCatalog(rowCount, 4)

@@ -8,9 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestUnreadableFileRetiresTheIdentity(t *testing.T) {
+	testtier.RequireIntegration(t)
 	d := &dataDirectory{fs: vfs.NewMem(), root: "/data"}
 	require.NoError(t, d.startIdentity("n1"))
 	require.NoError(t, d.saveIdentity())

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // mutationTarget holds one random element of each kind from a history, or a detached one if it has none.
@@ -86,6 +88,7 @@ var mutations = map[string]func(mutationTarget){
 }
 
 func TestFeedCheckAgreesWithOracle(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const seedCount = 4000
 	names, rejectedCounts := slices.Sorted(maps.Keys(mutations)), map[string]int{}
 	for seed := range uint64(seedCount) {

@@ -24,6 +24,7 @@ import (
 	"github.com/lagbound/lagbound/internal/cli"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/test/clustertest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const (
@@ -55,6 +56,7 @@ func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		os.Exit(cli.Run(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 	}
+	testtier.RequireIntegrationPackage()
 	m.Run()
 	if shared.cluster != nil {
 		shared.cluster.Kill()

@@ -18,12 +18,14 @@ import (
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/test/clustertest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const dimensions = 4
 
 func TestMain(m *testing.M) {
 	clustertest.RunSubcommand()
+	testtier.RequireIntegrationPackage()
 	os.Exit(m.Run())
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/test/clustertest"
 	"github.com/lagbound/lagbound/test/driver"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const (
@@ -31,7 +32,6 @@ const (
 )
 
 var (
-	isLong = flag.Bool("long", false, "run more and longer random phases, and count stalls of the machine as lag")
 	binary = flag.String("binary", "", "path of the nodes' executable, instead of this build")
 	seeds  = driver.SeedRange{First: 1, Last: 1}
 )
@@ -39,6 +39,7 @@ var (
 func TestMain(m *testing.M) {
 	clustertest.RunSubcommand()
 	flag.Var(&seeds, "seeds", "a seed, or a range such as 1-50")
+	testtier.RequireIntegrationPackage()
 	os.Exit(m.Run())
 }
 
@@ -61,7 +62,7 @@ func TestAbruptChangesOfTheWorkload(t *testing.T) {
 	seeds.RunSubtests(t, func(t *testing.T, seed uint64) {
 		r := newRun(t, rand.New(rand.NewPCG(seed, 0)))
 		phaseCount, phaseDuration := 8, time.Second
-		if *isLong {
+		if testtier.IsLong {
 			phaseCount, phaseDuration = 14, longPhaseDuration
 		}
 		r.runAndCheckPhases(func(yield func(phase) bool) {
@@ -103,7 +104,7 @@ func (r *run) runAndCheckPhases(phases iter.Seq[phase], phaseDuration time.Durat
 	observers.Wait()
 
 	t.Logf("%d stalls of the machine, last error of a search: %v", len(stalls), r.probes.lastSearchError)
-	if *isLong {
+	if testtier.IsLong {
 		stalls = nil
 	}
 	require.NotEmpty(t, r.probes.lags)

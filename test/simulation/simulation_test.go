@@ -23,6 +23,7 @@ import (
 	"github.com/lagbound/lagbound/test/driver"
 	"github.com/lagbound/lagbound/test/overlay"
 	"github.com/lagbound/lagbound/test/simulation/scheduler"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const repositoryRoot = "../.."
@@ -40,7 +41,7 @@ var (
 
 func TestMain(m *testing.M) {
 	flag.Var(&seeds, "seeds", "the seeds, as N or FIRST-LAST")
-	flag.Parse()
+	testtier.RequireIntegrationPackage()
 	var err error
 	buildDirectory = *outputDirectory
 	if buildDirectory != "" {

@@ -3,9 +3,16 @@
 //	go test ./...                    the default tier
 //	go test -tags integration ./...  what CI runs
 //	go test -tags long ./...         what runs before a release
+//
+// A test of the integration tier also runs without the tag if -run selects it.
 package testtier
 
-import "testing"
+import (
+	"flag"
+	"fmt"
+	"os"
+	"testing"
+)
 
 const (
 	defaultTier = iota
@@ -23,9 +30,22 @@ const (
 // RequireIntegration skips the test in the default tier. It is for tests that take seconds of CPU time.
 func RequireIntegration(t testing.TB) {
 	t.Helper()
-	if selectedTier < integrationTier {
+	if !isIntegrationRequested() {
 		t.Skip("needs -tags integration")
 	}
+}
+
+// RequireIntegrationPackage ends the process in the default tier. TestMain calls it after defining its flags.
+func RequireIntegrationPackage() {
+	flag.Parse()
+	if !isIntegrationRequested() {
+		fmt.Println("skipped: this package needs -tags integration")
+		os.Exit(0)
+	}
+}
+
+func isIntegrationRequested() bool {
+	return selectedTier >= integrationTier || flag.Lookup("test.run").Value.String() != ""
 }
 
 // RequireLong skips the test outside the long tier.

@@ -8,9 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestOnlyALastingReadErrorOfAnAvailableVolumeIsDamage(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for name, test := range map[string]struct {
 		failureCount   int
 		syncError      error

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // unconditionalBucket ignores If-None-Match, and applies its clients' requests in a seeded order.
@@ -89,6 +91,7 @@ func (b *unconditionalBucket) serveRequest(writer http.ResponseWriter, request *
 }
 
 func TestObjectIsCreatedOnceWithoutConditionalWrites(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for seed := range uint64(500) {
 		synctest.Test(t, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))

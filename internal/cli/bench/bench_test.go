@@ -20,6 +20,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/workload"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func newTestConfig(t *testing.T, cluster *fakeCluster) Config {
@@ -37,6 +38,7 @@ func newTestConfig(t *testing.T, cluster *fakeCluster) Config {
 }
 
 func TestCorrectClusterHasNoViolation(t *testing.T) {
+	testtier.RequireIntegration(t)
 	cluster := startFakeCluster(t, noDefect)
 	// The second benchmark deletes the records of the first.
 	for _, byClient := range []bool{false, true} {
@@ -77,6 +79,7 @@ func TestCorrectClusterHasNoViolation(t *testing.T) {
 }
 
 func TestPlantedDefectsAreViolations(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for defect, expected := range map[defect]string{
 		losesEdits: "stale", ignoresDeletes: "deleted", omitsFromIndex: "lag bound exceeded", exceedsMemoryLimit: "peak RSS", failsVerify: "inconsistent",
 	} {
@@ -91,6 +94,7 @@ func TestPlantedDefectsAreViolations(t *testing.T) {
 }
 
 func TestPartitionsShareTotalsAndMeasureRecall(t *testing.T) {
+	testtier.RequireIntegration(t)
 	cluster := startFakeCluster(t, skipsNearest)
 	reports := make([]*Report, 2)
 	config := newTestConfig(t, cluster)
@@ -137,6 +141,7 @@ func TestDriversExchangeValuesAboveThePayloadLimitAndShareFindings(t *testing.T)
 }
 
 func TestEventsArePeriodsAndStepsRaiseTheSearchRate(t *testing.T) {
+	testtier.RequireIntegration(t)
 	config := newTestConfig(t, startFakeCluster(t, noDefect))
 	config.Events = make([]Event, 1)
 	require.ErrorContains(t, config.Events[0].UnmarshalText([]byte("slow@1s")), "NAME@START-END")
@@ -168,6 +173,7 @@ func TestCPUPerChangeExcludesEarlierPhases(t *testing.T) {
 }
 
 func TestRecallUnderLoadDetectsSkippedNeighbors(t *testing.T) {
+	testtier.RequireIntegration(t)
 	config := newTestConfig(t, startFakeCluster(t, skipsNearest))
 	config.RecallQueryCount, config.Traffic.Rates = 20, workload.Rates{Changes: 100, Searches: 400}
 	report, err := Run(t.Context(), config)
@@ -176,6 +182,7 @@ func TestRecallUnderLoadDetectsSkippedNeighbors(t *testing.T) {
 }
 
 func TestModelFileReusesTheListings(t *testing.T) {
+	testtier.RequireIntegration(t)
 	cluster := startFakeCluster(t, noDefect)
 	config := newTestConfig(t, cluster)
 	config.ModelFile = filepath.Join(t.TempDir(), "model")

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/frontend/httpapi"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // startHTTP serves the cluster through the real HTTP handler.
@@ -42,6 +43,7 @@ func runTestMatrix(t *testing.T, defect defect) *Report {
 }
 
 func TestMatrixMeasuresEveryCell(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	report := runTestMatrix(t, noDefect)
 	require.Empty(t, report.Violations)
@@ -70,6 +72,7 @@ func TestMatrixMeasuresEveryCell(t *testing.T) {
 }
 
 func TestMatrixFindsPlantedDefects(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for defect, expected := range map[defect]string{miscountsPrices: "count of class", skipsAfterCursor: "lowest prices"} {
 		t.Run(string(defect), func(t *testing.T) {

@@ -5,9 +5,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestSearchClassesHaveTheSharesInTheirNames(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const listingCount, searchCount = 50_000, 20
 	for name, sellerShare := range map[string]float64{"clustered": 0.06, "hard": 0.03, "isotropic": 0.03} {
 		dataset, err := NewSyntheticDataset(name, 1, 8)

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func newTestGenerator(config Config, dimensions int) *Generator {
@@ -70,6 +71,7 @@ func TestEmbeddingsHaveDuplicatesAndCorrelateWithCategory(t *testing.T) {
 }
 
 func TestFilterClassesHaveTheirSelectivity(t *testing.T) {
+	testtier.RequireIntegration(t)
 	generator := newTestGenerator(Config{Seed: 1}, 8)
 	const listingCount = 1_000_000
 	classes := generator.BuildFilterClasses(0.0001, 0.001, 0.01, 0.1, 0.5)

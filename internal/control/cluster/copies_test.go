@@ -11,6 +11,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // adoptModifiedState makes a modified copy of base the local state of n.
@@ -23,6 +24,7 @@ func (n *testNode) adoptModifiedState(base *State, modify func(*State)) {
 }
 
 func TestEmptyNodeWaitsForALostNodeThatTheSurvivorSeeksByHostName(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for seed, isRefused := range map[string]bool{"n2.example:1": false, "other.example:1": true} {
 		synctest.Test(t, func(t *testing.T) {

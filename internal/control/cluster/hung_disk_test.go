@@ -14,6 +14,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // blockStateWrites makes the node store no further state, and report its present replicas as not serving.
@@ -46,6 +47,7 @@ func (c *testCluster) listFollowers() []*testNode {
 }
 
 func TestDecommissionDoesNotWaitForANodeThatStoresNoState(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for _, leavingIndex := range []int{0, 1} {
 		t.Run(fmt.Sprint(leavingIndex), func(t *testing.T) {
@@ -62,6 +64,7 @@ func TestDecommissionDoesNotWaitForANodeThatStoresNoState(t *testing.T) {
 }
 
 func TestUpdateReturnsBeforeItsDeadlineOnAHungDisk(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
@@ -75,6 +78,7 @@ func TestUpdateReturnsBeforeItsDeadlineOnAHungDisk(t *testing.T) {
 }
 
 func TestDecommissionNamesTheHungDiskThatBlocksIt(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 4).initialize()
@@ -91,6 +95,7 @@ func TestDecommissionNamesTheHungDiskThatBlocksIt(t *testing.T) {
 }
 
 func TestMetadataGroupDoesNotShrinkToAHungDisk(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for index := range 4 {
 		hungIndex, commitsAfterPoll := index%2, index >= 2
@@ -114,6 +119,7 @@ func TestMetadataGroupDoesNotShrinkToAHungDisk(t *testing.T) {
 }
 
 func TestNewLeaderMovesNoReplicaBackToAHungDisk(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 5)
@@ -139,6 +145,7 @@ func TestNewLeaderMovesNoReplicaBackToAHungDisk(t *testing.T) {
 }
 
 func TestUpdateSucceedsIfASwapTakesLongerThanOneCall(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3)

@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestMemberFollowsANodeThatHasMovedAgain(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
@@ -35,6 +37,7 @@ func TestMemberFollowsANodeThatHasMovedAgain(t *testing.T) {
 }
 
 func TestOriginalIgnoresARecoveredCopyInItsJoin(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
@@ -56,6 +59,7 @@ func TestOriginalIgnoresARecoveredCopyInItsJoin(t *testing.T) {
 }
 
 func TestRecoveredCopyInvitesNoOriginalAtALearnedAddress(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
@@ -98,6 +102,7 @@ func TestEmptyNodeWaitsForALostNodeOnlyIfTheRecoveredClusterSeeksIt(t *testing.T
 }
 
 func TestNodeThatEntersAnIncarnationNeverListsItsFormerAddresses(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
@@ -139,6 +144,7 @@ func TestFetchingAStampDoesNotCountAsAnAcceptedStream(t *testing.T) {
 }
 
 func TestOriginalIgnoresAPeerThatIsSettingItsDataAside(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()

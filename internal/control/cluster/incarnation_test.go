@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func (c *testCluster) crashAll() {
@@ -58,6 +59,7 @@ func runWithCopy(t *testing.T, test func(t *testing.T, original, staging *testCl
 }
 
 func TestNodeThatJoinsACopyNeverDialsTheOriginals(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	runWithCopy(t, func(t *testing.T, original, staging *testCluster) {
 		added := staging.addNode()
@@ -68,6 +70,7 @@ func TestNodeThatJoinsACopyNeverDialsTheOriginals(t *testing.T) {
 }
 
 func TestRecoveredCopyNeverDialsTheOriginals(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	runWithCopy(t, func(t *testing.T, original, staging *testCluster) {
 		survivor, lost := staging.nodes[0], original.nodes[2].self
@@ -78,6 +81,7 @@ func TestRecoveredCopyNeverDialsTheOriginals(t *testing.T) {
 }
 
 func TestClusterAndItsCopyRefuseEachOtherWhileTheCounterpartsAreDown(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
@@ -111,6 +115,7 @@ func (n *testNode) recordLoss(lost Node) *State {
 }
 
 func TestOriginalThatWasNotCopiedStaysOutOfTheCopy(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
@@ -132,6 +137,7 @@ func TestOriginalThatWasNotCopiedStaysOutOfTheCopy(t *testing.T) {
 }
 
 func TestLostNodeLearnsOfARecoveryAfterAMove(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
@@ -149,6 +155,7 @@ func TestLostNodeLearnsOfARecoveryAfterAMove(t *testing.T) {
 }
 
 func TestMemberFollowsAMoveThatItMissed(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		address         string
@@ -178,6 +185,7 @@ func TestMemberFollowsAMoveThatItMissed(t *testing.T) {
 }
 
 func TestMovesOfSingleNodesKeepTheIncarnation(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
@@ -230,6 +238,7 @@ func (n *testNode) newIncarnationState() *encodedState {
 }
 
 func TestEnteringAnIncarnationIsAtomic(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for _, address := range []string{"n1:1", "n1:2"} {
 		synctest.Test(t, func(t *testing.T) {

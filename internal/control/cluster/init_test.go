@@ -15,6 +15,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func requireCode(t *testing.T, err error, code apierror.Code, message string) {
@@ -127,6 +128,7 @@ func TestInitRefusesDuplicateNames(t *testing.T) {
 }
 
 func TestConcurrentInitsCreateOneCluster(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 6).start()

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestNewNodeAtAMembersAddressFollowsItsOwnJoin(t *testing.T) {
@@ -40,6 +41,7 @@ func TestNewNodeAtAMembersAddressFollowsItsOwnJoin(t *testing.T) {
 }
 
 func TestReplacementsThatJoinOnlyEachOtherAreInvited(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 5)
@@ -56,6 +58,7 @@ func TestReplacementsThatJoinOnlyEachOtherAreInvited(t *testing.T) {
 }
 
 func TestEmptiedNodeAcceptsNoInvitationFromACopy(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()

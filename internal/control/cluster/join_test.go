@@ -7,9 +7,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestNodeJoinsThroughASeedWithAHungDisk(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
@@ -25,6 +28,7 @@ func TestNodeJoinsThroughASeedWithAHungDisk(t *testing.T) {
 }
 
 func TestNodeJoinsThroughAnotherSeedAfterAFailure(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()

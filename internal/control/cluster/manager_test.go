@@ -18,6 +18,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func incrementPurgeID(state *State) error {
@@ -130,6 +131,7 @@ func TestShardWithoutALeaderHasAWarning(t *testing.T) {
 }
 
 func TestAllAddressesChange(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 5).initialize()
@@ -142,6 +144,7 @@ func TestAllAddressesChange(t *testing.T) {
 }
 
 func TestWipedSeedReplacesItsRetiredID(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
@@ -161,6 +164,7 @@ func TestWipedSeedReplacesItsRetiredID(t *testing.T) {
 }
 
 func TestLiveNodeKeepsItsName(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
@@ -220,6 +224,7 @@ func (c *testCluster) waitForCopysets(copysetCount int) {
 }
 
 func TestClusterGrowsBySplitsAndMoves(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
@@ -246,6 +251,7 @@ func TestSplitSurvivesPowerLoss(t *testing.T) {
 }
 
 func TestLostLeaderIsReplacedAndCleansUpOnReturn(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 4)
@@ -268,6 +274,7 @@ func TestLostLeaderIsReplacedAndCleansUpOnReturn(t *testing.T) {
 }
 
 func TestDecommissionOfTheLeader(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 4).initialize()
@@ -316,6 +323,7 @@ func TestSchemaChangeReachesEveryNodeBeforeUpdateReturns(t *testing.T) {
 }
 
 func TestCollectReportsFetchesAStateThatWasNotPublished(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 6).initialize()

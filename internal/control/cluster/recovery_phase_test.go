@@ -8,6 +8,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/replication/replica"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestRecoveryCancelsRunningPurges(t *testing.T) {
@@ -18,6 +19,7 @@ func TestRecoveryCancelsRunningPurges(t *testing.T) {
 }
 
 func TestNodeThatRecoveredMetadataLacksIsRetired(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()

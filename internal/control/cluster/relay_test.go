@@ -11,6 +11,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // restartWithBrokenLinks restarts a follower of the metadata leader, without a link to the nodes that isCut selects.
@@ -27,6 +28,7 @@ func (c *testCluster) restartWithBrokenLinks(isCut func(*testNode) bool) *testNo
 }
 
 func TestMetadataCallsPassABrokenLinkToTheLeader(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // connectTo lets c's nodes dial the running nodes of other, at their address after prefix.
@@ -21,6 +23,7 @@ func (c *testCluster) connectTo(other *testCluster, prefix string) {
 
 // These copies are like volume snapshots: only their addresses differ from the originals'.
 func TestCopiedNodesNeverDialTheOriginals(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c, staging := newTestCluster(t, 3).initialize(), newTestCluster(t, 2)
@@ -55,6 +58,7 @@ func TestCopiedNodesNeverDialTheOriginals(t *testing.T) {
 }
 
 func TestMovedNodesFindAllMembersThroughOneSeed(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 7).initialize()
@@ -141,6 +145,7 @@ func startClusterAndCopy(t *testing.T) (original, staging *testCluster) {
 }
 
 func TestMemberIgnoresASeedInACopyOfItsCluster(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	// Either of the two nodes that run twice reveals the copy.
 	for name, stopNode := range map[string]func(original, staging *testCluster){
@@ -163,6 +168,7 @@ func TestMemberIgnoresASeedInACopyOfItsCluster(t *testing.T) {
 }
 
 func TestJoinThatNamesAClusterAndItsCopyIsRefused(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c, staging := startClusterAndCopy(t)
@@ -189,6 +195,7 @@ func startSilentListener(t *testing.T) *bufconn.Listener {
 }
 
 func TestMovedNodeIsNotTakenForACopy(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		// The former address either leads to the node itself, or to a paused process that then ends.

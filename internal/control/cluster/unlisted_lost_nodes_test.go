@@ -6,9 +6,12 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestUnlistedPeerIsBannedOnlyIfItMissedARecovery(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const recoveredVersion = recoveryVersionGap + 100
 	for name, scenario := range map[string]struct {

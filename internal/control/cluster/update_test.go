@@ -10,9 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestUpdatesWaitForASilentNodeConcurrently(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()

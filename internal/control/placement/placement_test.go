@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 var threeZones = []string{"a", "b", "c"}
@@ -214,6 +216,7 @@ func TestMetadataHasAtLeastAsManyVotersAsAShard(t *testing.T) {
 // TestRandomHistoriesConverge interrupts moves and splits with membership
 // changes, heals every node, and expects copysets again.
 func TestRandomHistoriesConverge(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			zones := [][]string{nil, threeZones, {"a", "b"}, {"a", "a", "a", "b", "c"}, {"a", "b", "c", "d", "a"}}[seed%5]

@@ -13,6 +13,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const testConnectionLimit = 32
@@ -65,6 +66,7 @@ func TestGracefulStopInterruptsAHandshake(t *testing.T) {
 }
 
 func TestAbandonedHandshakesReleaseTheirSlots(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	_, listener := startServer(t)
 	// The second round evicts the first, and the limiter waits for those to be removed.

@@ -24,6 +24,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const (
@@ -146,6 +147,7 @@ func checkDrain(t *testing.T, serverTLS, clientTLS *tls.Config, windowBytes int3
 }
 
 func TestGoAwayNeverDividesAFrameOfALargeResponse(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	certificateSource := httptest.NewTLSServer(nil)
 	defer certificateSource.Close()

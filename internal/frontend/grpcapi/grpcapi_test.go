@@ -26,6 +26,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight/edgetest"
 	"github.com/lagbound/lagbound/internal/frontend/httpapi"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestChunkedDecodingPreservesRequest(t *testing.T) {
@@ -74,6 +75,7 @@ func encodeField(number protowire.Number, content []byte) []byte {
 }
 
 func TestInvalidEncodingsAreRefused(t *testing.T) {
+	testtier.RequireIntegration(t)
 	servers := edgetest.Start(t, httpapi.Config{Service: &edgetest.Service{}})
 	connection := servers.Dial(t)
 	encodeFilter := func(valueCount int) []byte {
@@ -120,6 +122,7 @@ func TestUnclassifiedErrorNeverClaimsWriteWasNotApplied(t *testing.T) {
 }
 
 func TestCanceledCallsReleaseMemoryAndKeepConnection(t *testing.T) {
+	testtier.RequireIntegration(t)
 	servers := edgetest.Start(t, httpapi.Config{Service: &edgetest.Service{}})
 	connection := servers.Dial(t)
 	client := lagboundv1.NewLagboundClient(connection)
@@ -141,6 +144,7 @@ func TestCanceledCallsReleaseMemoryAndKeepConnection(t *testing.T) {
 }
 
 func TestStalledClientsReleaseMemory(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	servers := edgetest.Start(t, httpapi.Config{Service: &edgetest.Service{}})
 	connection := servers.Dial(t, grpc.WithStaticStreamWindowSize(64<<10))

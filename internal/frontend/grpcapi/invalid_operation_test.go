@@ -13,9 +13,11 @@ import (
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight/edgetest"
 	"github.com/lagbound/lagbound/internal/frontend/httpapi"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestUndecodableOperationFailsAlone(t *testing.T) {
+	testtier.RequireIntegration(t)
 	requests := make(chan *lagboundv1.WriteRequest, 1)
 	servers := edgetest.Start(t, httpapi.Config{Service: &edgetest.Service{
 		OnWrite: func(_ context.Context, request *lagboundv1.WriteRequest) { requests <- request },

@@ -23,6 +23,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight/edgetest"
 	"github.com/lagbound/lagbound/internal/frontend/httpapi"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 type reply struct {
@@ -192,6 +193,7 @@ func TestOversizedRequestIsRefusedBeforeAndAfterItsBody(t *testing.T) {
 }
 
 func TestStalledClientsReleaseMemory(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	servers := edgetest.Start(t, httpapi.Config{Service: &edgetest.Service{}})
 	readBody := `{"ids":["a"` + strings.Repeat(`,"a"`, 199) + `]}`

@@ -8,6 +8,8 @@ import (
 	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func nestInArrays(value string, depth int) string {
@@ -15,6 +17,7 @@ func nestInArrays(value string, depth int) string {
 }
 
 func TestDeepValueFailsOnlyItsOperation(t *testing.T) {
+	testtier.RequireIntegration(t)
 	values := []string{
 		nestInArrays("", 2_000_000),
 		strings.Repeat(`{"a" : [1, `, maxTokenizerDepth) + `"]}"` + strings.Repeat(`], "b":null}`, maxTokenizerDepth),
@@ -41,6 +44,7 @@ func TestDeepValueFailsOnlyItsOperation(t *testing.T) {
 }
 
 func TestDeepValueIsValidatedLikeAShallowOne(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const valid = `[{"a":-1.5,"":[]},{}, "\n",true,false,null]`
 	for offset := range len(valid) {
 		for _, replacement := range append(strings.Split(`[]{}:," 0`, ""), "") {

@@ -8,9 +8,12 @@ import (
 	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestLongValueFailsOnlyItsOperation(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const valueBytes = 2 * maxValueBytes
 	text := `"` + strings.Repeat("x", valueBytes) + `"`
 	members := []string{
@@ -69,6 +72,7 @@ func TestMalformedJSONAroundALongValueFailsTheBatch(t *testing.T) {
 }
 
 func TestLongNumberIsValidatedWhereverItIsInterrupted(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const tailBytes = 8
 	head := `{"operations":[{"op":"put","if_version":` + strings.Repeat("1", maxValueBytes-tailBytes)
 	for suffix, isValid := range map[string]bool{".5e+123": true, "": true, ".": false, "e+": false, ".1.1": false} {

@@ -17,6 +17,7 @@ import (
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const allFields = record.FieldSet(3)
@@ -90,6 +91,7 @@ func TestReadIsVoidIfItsFieldIsDroppedAndAddedMeanwhile(t *testing.T) {
 }
 
 func TestWaitingBackfillDoesNotExhaustTheIndex(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const budgetBytes, recordCount, keywordField = 8 << 20, 20_000, record.FieldSet(2)
 	node := startNodeWithBudget(t, vfs.NewMem(), builder.Retention{}, budgetBytes)
 	defer node.close()
@@ -121,6 +123,7 @@ func (n *testNode) waitUntilBackfillBlocked() {
 }
 
 func TestRebuildOmitsAnUnfinishedFieldThatDoesNotFit(t *testing.T) {
+	testtier.RequireIntegration(t)
 	fs := vfs.NewMem()
 	node := startNode(t, fs)
 	defer node.close()
@@ -174,6 +177,7 @@ func startNodeWithWaitingBackfill(t *testing.T, recordCount int) *testNode {
 }
 
 func TestWaitingBackfillResumesWhenItsValuesShrink(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const recordCount = 14_000
 	node := startNodeWithWaitingBackfill(t, recordCount)
 	defer node.close()
@@ -187,6 +191,7 @@ func TestWaitingBackfillResumesWhenItsValuesShrink(t *testing.T) {
 }
 
 func TestWaitingBackfillResumesWhenItsValuesBecomeEqual(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const recordCount = 14_000
 	node := startNodeWithWaitingBackfill(t, recordCount)
 	defer node.close()
@@ -201,6 +206,7 @@ func TestWaitingBackfillResumesWhenItsValuesBecomeEqual(t *testing.T) {
 
 // A failing attempt would take the memory of writes.
 func TestChangesDoNotRestartABackfillThatCannotFit(t *testing.T) {
+	testtier.RequireIntegration(t)
 	node := startNodeWithWaitingBackfill(t, 20_000)
 	defer node.close()
 	var sliceCount atomic.Int64
@@ -274,6 +280,7 @@ func TestBatchThatSuspendsAListBackfillKeepsTheDrainRate(t *testing.T) {
 
 // A checkpoint may precede the add of a field that is ready, and whose values have since taken the reserve.
 func TestReadyFieldIsBackfilledWithoutAReserve(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const batchSize, admissionMarginBytes = 100, 256 << 10
 	for _, isOtherFieldBuilding := range []bool{false, true} {
 		t.Run(fmt.Sprint("isOtherFieldBuilding=", isOtherFieldBuilding), func(t *testing.T) {

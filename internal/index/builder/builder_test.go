@@ -20,9 +20,11 @@ import (
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
 	"github.com/lagbound/lagbound/internal/storage/store"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestCrashAtEveryFailpoint(t *testing.T) {
+	testtier.RequireIntegration(t)
 	entries := machinetest.GenerateLog(t, 1, 600, 2500)
 	fs := vfs.NewCrashableMem()
 	var mutex sync.Mutex
@@ -149,6 +151,7 @@ func TestCheckpointOlderThanAnInstalledSnapshot(t *testing.T) {
 }
 
 func TestRetentionEndsBySizeOrLowDiskAfterARestart(t *testing.T) {
+	testtier.RequireIntegration(t)
 	ample := builder.Retention{Duration: time.Hour, MaxBytes: 1 << 30}
 	for name, retention := range map[string]builder.Retention{
 		"size":     {Duration: time.Hour, MaxBytes: 1000},

@@ -18,9 +18,11 @@ import (
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestFullIndexRecoversAfterDeletes(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const budgetBytes, keptCount, deletedCount = 4 << 20, 10_000, 16_000
 	for name, complete := range map[string]func(operation *record.Operation, number int){
 		"embeddings": func(operation *record.Operation, number int) {

@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // fillIndex writes records with embeddings, and with keywords out of keywordCount, up to the record capacity.
@@ -35,6 +36,7 @@ func (n *testNode) fillIndex(keywordCount int) {
 }
 
 func TestDroppedIndexOfAFullNodeCanBeAddedAgain(t *testing.T) {
+	testtier.RequireIntegration(t)
 	node := startNodeWithBudget(t, vfs.NewMem(), builder.Retention{}, 12<<20)
 	defer node.close()
 	node.fillIndex(10_000)

@@ -15,6 +15,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/internal/base/safefile/crashtest"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // countReconciledSlices starts a node, checks its index, and returns the slices that it read from the base store.
@@ -33,6 +34,7 @@ func countReconciledSlices(t *testing.T, fs vfs.FS) int64 {
 
 // Power is lost before each operation on the checkpoint's files, some of which also fail.
 func TestPowerLossNeverCostsARebuild(t *testing.T) {
+	testtier.RequireIntegration(t)
 	var (
 		isArmed     atomic.Bool
 		crashes     []*vfs.MemFS
@@ -68,6 +70,7 @@ func TestPowerLossNeverCostsARebuild(t *testing.T) {
 }
 
 func TestInterruptedRebuildResumes(t *testing.T) {
+	testtier.RequireIntegration(t)
 	fs, entries := vfs.NewCrashableMem(), machinetest.GenerateLog(t, 9, 6000, 60_000)
 	node := startNode(t, fs)
 	node.apply(entries[:5800])

@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // startParallelNode has the workers and the memory for several readers.
@@ -17,6 +18,7 @@ func startParallelNode(t *testing.T, fs vfs.FS) *testNode {
 }
 
 func TestParallelReconciliationRepairsEveryKindOfDifference(t *testing.T) {
+	testtier.RequireIntegration(t)
 	entries := machinetest.GenerateLog(t, 10, 9000, 60_000)
 	node := startParallelNode(t, vfs.NewMem())
 	defer node.close()
@@ -32,5 +34,6 @@ func TestParallelReconciliationRepairsEveryKindOfDifference(t *testing.T) {
 }
 
 func TestFeedsAreReadInParallel(t *testing.T) {
+	testtier.RequireIntegration(t)
 	checkSplitWithABacklog(t, startParallelNode(t, vfs.NewMem()), machinetest.GenerateLog(t, 11, 3000, 20_000), 2900)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
 	"github.com/lagbound/lagbound/internal/storage/store"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // Each attempt on a nearly full disk takes the space that the Raft log needs.
@@ -103,6 +104,7 @@ func TestFailingCheckpointsDoNotRetainTheChangeLog(t *testing.T) {
 }
 
 func TestFullIndexDoesNotRetainTheChangeLog(t *testing.T) {
+	testtier.RequireIntegration(t)
 	fs, puts := vfs.NewMem(), newKeywordPuts(20_000)
 	node := startNode(t, fs)
 	node.applyInBatches(puts)

@@ -15,6 +15,7 @@ import (
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestPreloadedIndexIsUsedOrFreed(t *testing.T) {
@@ -48,6 +49,7 @@ func TestPreloadedIndexIsUsedOrFreed(t *testing.T) {
 }
 
 func TestRestartReplaysABacklogOfSeveralLargeBatches(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const budgetBytes, largestBatchChanges = 384 << 20, 16384
 	fs := vfs.NewMem()
 	node := startNode(t, fs)
@@ -67,6 +69,7 @@ func TestRestartReplaysABacklogOfSeveralLargeBatches(t *testing.T) {
 }
 
 func TestReplicaThatNeverCatchesUpDoesNotDeferSweeps(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const recordCount = 2000
 	node := startNode(t, vfs.NewMem())

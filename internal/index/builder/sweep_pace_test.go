@@ -13,6 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestPacedSweepEndsBeforeTheSpareSlots(t *testing.T) {
@@ -55,6 +56,7 @@ func newRunWithFullIndex(t *testing.T) (r *run, puts, deletes []index.Change) {
 }
 
 func TestInsertsOfARecoveryAdvanceTheSweep(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	r, puts, deletes := newRunWithFullIndex(t)
 	require.NoError(t, r.index.Apply(deletes[:len(deletes)/2]))
@@ -67,6 +69,7 @@ func TestInsertsOfARecoveryAdvanceTheSweep(t *testing.T) {
 }
 
 func TestInsertsAfterAPurgeOfAFullIndexAdvanceTheSweep(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	r, _, deletes := newRunWithFullIndex(t)
 	x := r.index

@@ -8,9 +8,11 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestDropReleasesKeywordsInSlices(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const rowCount, keptField, droppedField = 100_000, 0, 1
 	fields := []record.Field{{ID: keptField, Type: record.Keyword}, {ID: droppedField, Type: record.Keyword}}
 	budget := memory.NewBudget("table", 64<<20)

@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 var loadedFields = []record.Field{{ID: 1, Name: "number", Type: record.Int64}, {ID: 2, Name: "keyword", Type: record.Keyword}}
@@ -94,6 +95,7 @@ func drawCondition(random *rand.Rand, field record.Field) record.Condition {
 }
 
 func TestScanAgreesWithFilter(t *testing.T) {
+	testtier.RequireIntegration(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	table, rows := loadTable(t, random, 2*ScanBatchSize+100)
 	for range 1500 {

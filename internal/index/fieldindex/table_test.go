@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 var testFields = []record.Field{{ID: 0, Name: "time", Type: record.Int64}, {ID: 1, Name: "owner", Type: record.Keyword}}
@@ -45,6 +46,7 @@ func requireValidStructure(t *testing.T, table *Table) {
 }
 
 func TestMemoryIsLevelUnderMonotonicChurn(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const rowCount = 20000
 	table := newTestTable(t, rowCount)
 	for number := range 5 * rowCount {

@@ -17,6 +17,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 	"github.com/lagbound/lagbound/internal/index/itemlog/itemlogtest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const itemCount, itemBytes, refreshFactor = 2000, 100, 2
@@ -132,6 +133,7 @@ func TestWritesAndSizeStayBounded(t *testing.T) {
 }
 
 func TestLastManifestSurvivesErrorsAndPowerLossAtEveryOperation(t *testing.T) {
+	testtier.RequireIntegration(t)
 	var a *testArray
 	disk, roundCount, failureCount := vfs.NewCrashableMem(), 0, 0
 	a = newSavedArray(t, faultinject.InterceptFS(disk, func(errorfs.Op) error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // crashAt runs trigger until a node reaches the failpoint, and restarts all nodes
@@ -65,6 +66,7 @@ func TestCrashWhileWriting(t *testing.T) {
 var snapshotFailpoints = []string{"host/after-stage", "host/before-install", "host/after-install"}
 
 func TestCrashWhileMovingReplica(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, name := range append([]string{"host/before-tombstone", "host/before-destroy", "host/after-destroy"},
 		snapshotFailpoints...) {
 		t.Run(name, func(t *testing.T) {
@@ -87,6 +89,7 @@ func TestCrashWhileMovingReplica(t *testing.T) {
 }
 
 func TestCrashWhileReplacingReplicaData(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, name := range snapshotFailpoints {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, threeNodes...)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/wal"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestNewLeaderServesReadsOnFullDisks(t *testing.T) {
@@ -41,6 +42,7 @@ func TestNewLeaderServesReadsOnFullDisks(t *testing.T) {
 }
 
 func TestUnappliedEntriesCountAsUsedDiskSpace(t *testing.T) {
+	testtier.RequireIntegration(t)
 	// A command is larger than an append's limit, so each append holds one.
 	const commandBytes, commandCount, fittingCount = 300 << 10, 12, 3
 	for name, isExhausted := range map[string]bool{"ordinary entries": false, "entries for a new leader": true} {

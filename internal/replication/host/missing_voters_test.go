@@ -7,6 +7,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // waitForProbeTimeout waits until node would have sent several snapshots to a missing voter.
@@ -17,6 +18,7 @@ func (c *cluster) waitForProbeTimeout(node nodeID) {
 }
 
 func TestGroupRecoversFromAMinorityOfCreatedReplicas(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	withLearner := membership.NewInitialState([]nodeID{1, 2, 3, 4})
 	withLearner.Members[3].Learner = true

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/replication/replica"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 var (
@@ -186,6 +187,7 @@ func (c *cluster) injectFaultsAround(random *rand.Rand, nodes []nodeID, node nod
 func TestRandomFaults(t *testing.T) { runSeeds(t, listenOnLoopback, 15, (*cluster).injectFault) }
 
 func TestRandomStallsBeforePowerLoss(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runSeeds(t, listenInMemory, 10, (*cluster).injectStall)
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 var threeNodes = []nodeID{1, 2, 3}
@@ -91,6 +92,7 @@ func TestIsolatedLeaderAnswersNothing(t *testing.T) {
 }
 
 func TestGroupMakesProgressInPartialPartitions(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for name, links := range map[string][][2]nodeID{
 		"leader cannot send":        {{1, 2}, {1, 3}},
 		"leader cannot receive":     {{2, 1}, {3, 1}},

@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // fixedMetadata implements CopyMetadata.
@@ -45,6 +46,7 @@ func (c *cluster) requireAwaitedVoters(node nodeID, expected ...nodeID) {
 }
 
 func TestOldCopyDoesNotVoteWithoutItsWitness(t *testing.T) {
+	testtier.RequireIntegration(t)
 	c := restoreAfterWrite(t)
 	c.copiedNodes = []nodeID{3}
 	c.start(2, 3)
@@ -56,6 +58,7 @@ func TestOldCopyDoesNotVoteWithoutItsWitness(t *testing.T) {
 }
 
 func TestUnconfirmedCopyLeavesItsOriginalUsable(t *testing.T) {
+	testtier.RequireIntegration(t)
 	c := startCluster(t, threeNodes...)
 	c.write("value")
 	c.requireAgreement(threeNodes, "value")
@@ -74,6 +77,7 @@ func TestUnconfirmedCopyLeavesItsOriginalUsable(t *testing.T) {
 }
 
 func TestCopiesOfAllVotersConfirmEachOther(t *testing.T) {
+	testtier.RequireIntegration(t)
 	c := startCluster(t, threeNodes...)
 	c.write("value")
 	c.crash(threeNodes...)
@@ -107,6 +111,7 @@ func TestConfirmedCopyKeepsItsBranchMarkerUntilItHasALeader(t *testing.T) {
 }
 
 func TestCopyStopsWaitingForARemovedVoter(t *testing.T) {
+	testtier.RequireIntegration(t)
 	c := startCluster(t, 1, 2, 3, 4, 5)
 	c.write("value")
 	c.crash(4, 5)
@@ -159,6 +164,7 @@ func TestCopyCountsNoVoterThatHasNewerMetadata(t *testing.T) {
 }
 
 func TestCopyThatARecoveryRemovedAwaitsOnlyTheRemainingVoter(t *testing.T) {
+	testtier.RequireIntegration(t)
 	c := startCluster(t, threeNodes...)
 	c.write("value")
 	c.crash(2, 3)

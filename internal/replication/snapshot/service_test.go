@@ -18,6 +18,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // largestHistory checks the limit on the size of gRPC metadata.
@@ -128,6 +129,7 @@ func (p *testPair) send(t *testing.T, source Source) error {
 }
 
 func TestTransferResumesAfterBrokenConnections(t *testing.T) {
+	testtier.RequireIntegration(t)
 	p, source := startPair(t, methodName), newTestSource(20<<20+5)
 	p.connectionBytes = 5 << 20
 	require.NoError(t, p.send(t, source))

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/replication/wal"
 	"github.com/lagbound/lagbound/test/simulation/disk"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // failedSyncFS models Linux after a writeback error: one fdatasync returns EIO, the pages
@@ -125,6 +126,7 @@ func appendUntilFailure(config wal.Config) (acknowledgedIndex uint64) {
 
 // The failures also hit rotations, directories, and the rewrite of the last frame.
 func TestAcknowledgedEntriesSurviveAnyTwoFailedSyncs(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for processCount := 1; processCount <= 3; processCount++ {
 		disk.VisitSyncFailures(func(filesystem *disk.Disk, failSyncs func(), name string) {
 			config, acknowledgedIndex := wal.Config{FS: filesystem, Directory: "/raft", RetainedBytes: 16 * 4096}, uint64(0)

@@ -16,6 +16,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/safefile/crashtest"
 	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func newConfig(fs vfs.FS, segmentBytes int64) Config {
@@ -85,6 +86,7 @@ func (m *groupModel) requireEqual(t require.TestingT, group *GroupLog) {
 }
 
 func TestLogMatchesModelAcrossCrashes(t *testing.T) {
+	testtier.RequireIntegration(t)
 	rapid.Check(t, func(t *rapid.T) {
 		fs, models := vfs.NewCrashableMem(), make([]groupModel, 3)
 		log := openLog(t, crashtest.FS{MemFS: fs}, 1<<10)

@@ -13,6 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // preparePurge writes recordCount records, and returns a purge of every 100th.
@@ -40,6 +41,7 @@ func (f *splitFixture) preparePurge(recordCount int) *peerpb.StepPurgeRequest {
 }
 
 func TestPurgeAdvancesInSmallerRangesAfterAListingTimesOut(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const recordCount = 8000
 	f := allowWrites(startFixtureWithLagBound(t, time.Hour))
 	request := f.preparePurge(recordCount)

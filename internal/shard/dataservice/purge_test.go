@@ -13,6 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestPurgeStepEndsOnceItsDeletesAreIndexed(t *testing.T) {
@@ -51,6 +52,7 @@ func TestPurgeStepIsRefusedBeforeListingWithoutLeadership(t *testing.T) {
 }
 
 func TestPurgeFinishesWhileTheIndexLagsWithinALongBound(t *testing.T) {
+	testtier.RequireIntegration(t)
 	f := allowWrites(startFixtureWithLagBound(t, time.Hour))
 	ctx, cancel := context.WithTimeout(t.Context(), 4*waitTimeout)
 	defer failpoint.SetHook(func(name string) {

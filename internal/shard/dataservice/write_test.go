@@ -15,6 +15,7 @@ import (
 	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func startWritableFixture(t *testing.T) *splitFixture { return allowWrites(startSplitFixture(t)) }
@@ -79,6 +80,7 @@ func TestAdmittedWriteAfterItsDeadlineIsNotLogged(t *testing.T) {
 }
 
 func TestShardClockOmitsASlowCommit(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const commitDelay = 2 * time.Second
 	f := startWritableFixture(t)
 	applyPut := func() time.Duration {

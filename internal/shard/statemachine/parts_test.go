@@ -16,6 +16,7 @@ import (
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
 	"github.com/lagbound/lagbound/internal/storage/store"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const (
@@ -52,6 +53,7 @@ func newOldEntry(index int, commands ...statemachine.Command) statemachine.Entry
 }
 
 func TestOldEntryCommitsInPartsOfBoundedSize(t *testing.T) {
+	testtier.RequireIntegration(t)
 	puts, commands := generateOldLog(t)
 	replica := newEmptyStore(t)
 	applyLog(t, replica, puts, 10)
@@ -82,6 +84,7 @@ func TestOldEntryCommitsInPartsOfBoundedSize(t *testing.T) {
 }
 
 func TestCrashSnapshotAndDigestSeeNoPartOfAnOldEntry(t *testing.T) {
+	testtier.RequireIntegration(t)
 	puts, commands := generateOldLog(t)
 	entries, fs := append(slices.Clone(puts), newOldEntry(oldEntryIndex, commands...)), vfs.NewCrashableMem()
 	replica := machinetest.OpenStore(t, fs)

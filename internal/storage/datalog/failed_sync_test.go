@@ -8,6 +8,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/test/simulation/disk"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func appendBlobFrame(t *testing.T, log *Log, stream Stream, value []byte) Pointer {
@@ -42,6 +43,7 @@ func appendAndSync(t *testing.T, config Config, synced map[Pointer][]byte) {
 }
 
 func TestSyncedFramesSurviveAnyTwoFailedSyncs(t *testing.T) {
+	testtier.RequireIntegration(t)
 	disk.VisitSyncFailures(func(filesystem *disk.Disk, failSyncs func(), name string) {
 		config, synced := Config{FS: filesystem, Directory: "/log", SegmentBytes: 2000}, map[Pointer][]byte{}
 		require.NoError(t, Create(config))

@@ -8,10 +8,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // A false report of corruption makes a node set its data aside, and a power loss can hit all nodes.
 func TestCrashBeforeAnyFileOperationIsNotCorruption(t *testing.T) {
+	testtier.RequireIntegration(t)
 	type crash struct {
 		disk         *vfs.MemFS
 		operation    errorfs.Op

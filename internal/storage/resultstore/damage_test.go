@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 var separatedValue = bytes.Repeat([]byte{7}, 2*separatedValueBytes)
@@ -134,6 +135,7 @@ func TestScanOfADamagedValueFailsTheStore(t *testing.T) {
 }
 
 func TestUnreadableTableInACompactionFailsTheStore(t *testing.T) {
+	testtier.RequireIntegration(t)
 	var isUnreadable atomic.Bool
 	config := newConfig(safefile.NewDamageReportingFS(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, tableSuffix) && isUnreadable.Load() {
@@ -242,6 +244,7 @@ func TestDamagedOptionsFileIsIgnored(t *testing.T) {
 }
 
 func TestFullDiskDelaysAFlushAndLeavesNoFiles(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const failureCount = 2
 	for name, test := range map[string]struct {
 		suffix      string

@@ -11,11 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // A chunk that repeats a sequence drops the whole run that holds it. Recovery merges runs at
 // other chunks than the commits did, so it can keep the start of a run whose segment was deleted.
 func TestRecoveryKeepsNoRunInADeletedSegment(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const repeatedSequence, checkpointSequence = 100, mergeIntervalCount + 50
 	config := newTestConfig(t, vfs.NewMem())
 	config.SegmentBytes = 1 << 20
@@ -100,6 +102,7 @@ func (m *changeModel) checkStore(t *testing.T, opened *Store) {
 }
 
 func TestMergedRunsSurviveRepetitionsCleaningAndRestarts(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for seed := range uint64(3) {
 		config, random := newTestConfig(t, vfs.NewMem()), rand.New(rand.NewPCG(seed, 0))
 		config.SegmentBytes = 16 << 10 << (seed % 3 * 2)

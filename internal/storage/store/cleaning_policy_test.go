@@ -14,9 +14,11 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/storage/datalog"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestDeletesFreeSpaceOnANearlyFullDisk(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for name, test := range map[string]struct{ recordCount, embeddingBytes, fieldBytes int }{
 		"no blobs":                     {4000, 8, 400},
 		"large blobs":                  {2000, 32 << 10, 0},

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const waitTimeout = 30 * time.Second
@@ -126,6 +127,7 @@ func (r *crashRun) recoverImage(image crashImage) (indexes [2]uint64) {
 }
 
 func TestCrashLeavesAPrefixOfTheCommits(t *testing.T) {
+	testtier.RequireIntegration(t)
 	reached := map[string]bool{}
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -160,6 +162,7 @@ func TestCrashLeavesAPrefixOfTheCommits(t *testing.T) {
 }
 
 func TestViewsAndSnapshotsAreStableAmongCommits(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const stepCount = 1500
 	opened, ranges := openTestStore(t, vfs.NewMem()), record.FullRange.Divide(3)
 	defer opened.Close()

@@ -17,6 +17,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // partPrefixes holds the path prefix of each stored part.
@@ -243,6 +244,7 @@ func (r *copyRun) checkMixes(t *testing.T, base, other *storeCopy, name string, 
 }
 
 func TestMixedFilesAreRefusedOrRecoveredExactly(t *testing.T) {
+	testtier.RequireIntegration(t)
 	r := newCopyRun(t)
 	for _, base := range r.copies {
 		for _, other := range r.copies {

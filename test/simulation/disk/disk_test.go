@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // writeSectors creates a file with one sector for each character of content.
@@ -39,6 +41,7 @@ func describeFiles(t *testing.T, d *Disk) (description string) {
 }
 
 func TestPowerLossHasExactlyTheAllowedOutcomes(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for name, test := range map[string]struct {
 		prepare  func(*Disk)
 		expected []string

@@ -11,6 +11,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // listHeaders returns the headers of two and three columns that have idName and other columns from names.
@@ -112,6 +113,7 @@ func TestRowWithMoreCellsThanTheHeaderIsRejected(t *testing.T) {
 }
 
 func TestRowsThatAreAllPaddedLoadLikeCleanRows(t *testing.T) {
+	testtier.RequireIntegration(t)
 	options := newOptions(t, record.DefaultFieldTypes)
 	const header = "id,price,category\n"
 	for _, rows := range []string{

@@ -13,6 +13,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestColumnFlagsMatchNestedFields(t *testing.T) {
@@ -275,6 +276,7 @@ func TestNullMemberIsDistinguishedFromItsPrefixedField(t *testing.T) {
 // Each edit replaces or deletes one byte, or cuts off the rest of a line or of the file. An emptied line before an
 // object is left out, because that file has only whole and truncated rows.
 func TestNoEditMakesAPayloadLineARow(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const inner, nextRows = `{"id":"other","price":1}`, "{\"id\":\"b\"}\n{\"id\":\"c\"}\n"
 	for _, payload := range []string{"[\n" + inner + "\n]", "{\"k\":\n" + inner + "\n}", "[1,\n" + inner + "\n,\n2]"} {
 		row := `{"id":"a","payload":` + payload + "}\n"

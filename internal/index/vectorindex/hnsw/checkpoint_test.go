@@ -10,6 +10,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 	"github.com/lagbound/lagbound/internal/index/itemlog/itemlogtest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // saveCheckpoint returns the manifest. It calls beforeSlice while the checkpoint is in progress.
@@ -137,6 +138,7 @@ func TestSlotsReusedDuringACheckpointLoadWithoutTheirNewCodes(t *testing.T) {
 
 // Most rows that these changes touch are older in the checkpoint, so each load must restore their edges.
 func TestRepeatedLoadsKeepNewSlotsLinked(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const stepCount = 90
 	f, writer := newFixture(t, newConfig(vector.Cosine, 32)), newLogWriter()
 	f.insertGenerated(3000)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestNewRejectsInvalidConfig(t *testing.T) {
@@ -68,6 +69,7 @@ func TestExtremeEmbeddingsStayReachable(t *testing.T) {
 }
 
 func TestCopiesShareOneSlot(t *testing.T) {
+	testtier.RequireIntegration(t)
 	otherCount := 50_000
 	if isRaceEnabled {
 		otherCount = 5000

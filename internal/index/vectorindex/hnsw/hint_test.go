@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // replicaSet is graphs that each search for a share of the inserts, and take
@@ -74,6 +75,7 @@ func TestHintedInsertsKeepRecall(t *testing.T) {
 
 // Each leader's hints for a new cluster name only its own share of that cluster.
 func TestClusterThatArrivesAtOnceIsConnectedAcrossLeaders(t *testing.T) {
+	testtier.RequireIntegration(t)
 	replicas := newReplicaSet(3, func() *fixture { return newFixture(t, newConfig(vector.Cosine, 32)) })
 	source := newGenerator(32, 10)
 	var queries [][]float32

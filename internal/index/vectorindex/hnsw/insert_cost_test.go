@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // newSerialFixture has one worker, so that its graph is deterministic.
@@ -24,6 +25,7 @@ func (f *fixture) measureMeanVisits(embeddings [][]float32) int {
 }
 
 func TestInsertsAmongTombstonesHaveBoundedCost(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, isSweeping := range []bool{false, true} {
 		f := newSerialFixture(t, 16)
 		f.insertGenerated(10_000)
@@ -42,6 +44,7 @@ func TestInsertsAmongTombstonesHaveBoundedCost(t *testing.T) {
 }
 
 func TestInsertsBetweenClustersHaveBoundedCost(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const dimensions = 64
 	f := newSerialFixture(t, dimensions)
 	generateOutliers := func(count int) (embeddings [][]float32) {

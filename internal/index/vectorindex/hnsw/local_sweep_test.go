@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // countEdgesTo returns the edges from live slots to targets, on all layers.
@@ -93,6 +94,7 @@ func TestSearchDoesNotReadFreeSlot(t *testing.T) {
 }
 
 func TestStaleEdgesKeepInvariantsUnderQueries(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, dimensions := range []int{2, 16} {
 		f := newFixture(t, newConfig(vector.L2, dimensions))
 		f.insertGenerated(3 * maxSlotsPerTombstone)
