@@ -2,6 +2,7 @@ package cells
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/index/tags"
@@ -45,7 +46,43 @@ func (p *Partition) IsRowValid(workerIndex int, row uint32, staleColumnMask uint
 	expected, stored := b.records[:p.recordBytes], b.records[p.recordBytes:]
 	w.loadPoint(row, w.point)
 	w.point.encode(expected, p.cells[id].centroid, p.getCentroidComponents(id))
-	return bytes.Equal(expected, stored)
+	return bytes.Equal(expected, stored) ||
+		w.point.matchesWithinRounding(stored, expected, p.cells[id].centroid, p.getCentroidComponents(id))
+}
+
+// matchesWithinRounding reports whether another processor, whose kernels sum in another order or fuse other
+// operations, may have encoded p as stored. It overwrites expected, which is the result of encode.
+// See journal/bugs/W201-verify-on-another-processor.md.
+func (p *point) matchesWithinRounding(stored, expected []byte, c centroid, components []byte) bool {
+	const (
+		// factorTolerance is one unit in the last place of a factor, which has 8 significant bits.
+		factorTolerance = 0x1p-7
+		// sumTolerance is the worst relative error of a float32 sum of 4,096 terms.
+		sumTolerance = 0x1p-12
+	)
+	// This is 16 units in the last place of the centroid's largest component, which is 127 steps.
+	residualTolerance := float64(c.step) * 0x1p-12
+	var squareSum float64
+	for i, value := range p.values {
+		residual := float64(value) - float64(c.step)*float64(int8(components[i]))
+		if (stored[i/8]^expected[i/8])>>(i%8)&1 != 0 && math.Abs(residual) > residualTolerance {
+			return false
+		}
+		squareSum += residual * residual
+	}
+	isNear := func(actual, expected float32, tolerance float64) bool {
+		smaller := min(math.Abs(float64(actual)), math.Abs(float64(expected)))
+		return actual == expected || math.Abs(float64(actual-expected)) <= factorTolerance*smaller+tolerance
+	}
+	codeBytes := len(stored) - factorBytes
+	offset, scale := readFactors(stored[codeBytes:])
+	_, expectedScale := readFactors(expected[codeBytes:])
+	// The offset depends on the code and the rounded scale, so it is computed from the stored ones.
+	copy(expected, stored)
+	p.encodeFactors(expected, c, components, scale, float32(squareSum))
+	expectedOffset, _ := readFactors(expected[codeBytes:])
+	offsetTolerance := sumTolerance*squareSum + float64(len(p.values))*residualTolerance*(2*float64(scale)+residualTolerance)
+	return isNear(scale, expectedScale, residualTolerance) && isNear(offset, expectedOffset, offsetTolerance)
 }
 
 func (c *cell) hasPosition(position uint32) bool {

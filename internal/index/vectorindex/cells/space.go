@@ -138,6 +138,11 @@ func (p *point) encode(record []byte, c centroid, components []byte) {
 	if absoluteSum > 0 {
 		scale = roundFactor(squareSum / absoluteSum)
 	}
+	p.encodeFactors(record, c, components, scale, squareSum)
+}
+
+// encodeFactors completes a record that has its code. squareSum is |r|².
+func (p *point) encodeFactors(record []byte, c centroid, components []byte, scale, squareSum float32) {
 	factors := record[len(record)-factorBytes:]
 	writeFactors(factors, 0, scale)
 	// The offset is |r|² + 2 * scale * <b, c>.
