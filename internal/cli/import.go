@@ -23,17 +23,20 @@ import (
 type importCommand struct {
 	File string `arg:"" help:"A JSON Lines, CSV or Parquet file, a directory of Parquet files, or - for standard input."`
 	transferFlags
-	Mode           rowformat.Mode           `enum:"upsert,patch,replace" default:"upsert" placeholder:"MODE" help:"upsert (default) keeps what a row does not name, patch also never creates a record, and replace makes each row the whole record."`
-	IgnoreColumns  []string                 `placeholder:"NAME" help:"Columns to drop."`
-	PayloadColumns []string                 `placeholder:"NAME" help:"Columns to store as the members of a JSON object in the payload."`
-	TextPartitions []string                 `placeholder:"NAME" help:"Partitions of a Parquet directory whose values are text, even 77.0 or nan."`
-	ListSeparator  string                   `placeholder:"TEXT" help:"Separates the keywords of a list without brackets. The default is |, and rejects a cell that has commas or semicolons instead."`
-	SameColumns    bool                     `help:"All CSV headers have the same columns, so any other id is a value."`
-	DryRun         bool                     `help:"Check every row, and write nothing."`
-	MaxErrors      uint32                   `default:"1000" placeholder:"N" help:"Stop after more than this many rejected rows (default ${default}). 0 applies no limit."`
-	Checkpoint     string                   `placeholder:"FILE" help:"Where to save progress. The default is in the user's cache directory, and none for a pipe or -."`
-	UncertainRows  transfer.UncertainPolicy `enum:"stop,reject,send" default:"stop" placeholder:"ACTION" help:"stop (default), reject or send the rows that were in flight over 10 minutes before --resume, and whose records differ."`
-	Concurrency    int                      `default:"4" placeholder:"N" help:"Batches in flight (default ${default})."`
+	Mode             rowformat.Mode           `enum:"upsert,patch,replace" default:"upsert" placeholder:"MODE" help:"upsert (default) keeps what a row does not name, patch also never creates a record, and replace makes each row the whole record."`
+	IgnoreColumns    []string                 `placeholder:"NAME" help:"Columns to drop."`
+	PayloadColumns   []string                 `placeholder:"NAME" help:"Columns to store as the members of a JSON object in the payload."`
+	TextPartitions   []string                 `placeholder:"NAME" help:"Partitions of a Parquet directory whose values are text, even 77.0 or nan."`
+	NumberPartitions []string                 `placeholder:"NAME" help:"Partitions of a Parquet directory whose values are numbers, and no durations."`
+	Dialect          *rowformat.Dialect       `enum:"csv,postgres" placeholder:"NAME" help:"csv has quoted cells, and postgres has the backslash escapes of PostgreSQL's text format. The default is csv, but rejects tab-separated cells that may have escapes."`
+	CompleteInput    bool                     `help:"Accept the last row of piped CSV without a line break."`
+	ListSeparator    string                   `placeholder:"TEXT" help:"Separates the keywords of a list without brackets. The default is |, and rejects a cell that has commas or semicolons instead."`
+	SameColumns      bool                     `help:"All CSV headers have the same columns, so any other id is a value."`
+	DryRun           bool                     `help:"Check every row, and write nothing."`
+	MaxErrors        uint32                   `default:"1000" placeholder:"N" help:"Stop after more than this many rejected rows (default ${default}). 0 applies no limit."`
+	Checkpoint       string                   `placeholder:"FILE" help:"Where to save progress. The default is in the user's cache directory, and none for a pipe or -."`
+	UncertainRows    transfer.UncertainPolicy `enum:"stop,reject,send" default:"stop" placeholder:"ACTION" help:"stop (default), reject or send the rows that were in flight over 10 minutes before --resume, and whose records differ."`
+	Concurrency      int                      `default:"4" placeholder:"N" help:"Batches in flight (default ${default})."`
 }
 
 func (c *importCommand) Run(ctx context.Context, streams *streams) error {
@@ -69,6 +72,7 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 		options := rowformat.ReadOptions{
 			Schema: config.Schema, Mode: c.Mode, IgnoredColumns: c.IgnoreColumns, PayloadColumns: c.PayloadColumns,
 			ListSeparator: c.ListSeparator, HasSameColumns: c.SameColumns, TextPartitions: c.TextPartitions,
+			NumberPartitions: c.NumberPartitions, IsComplete: c.CompleteInput, Dialect: getOrDefault(c.Dialect, ""),
 		}
 		if !status.isConfirmed {
 			options.ConfirmSchema = sync.OnceValue(func() error { return confirmSchema(ctx, connection, status.GetSchema()) })

@@ -22,3 +22,7 @@ to 100 cells below `ID` had the class of the earlier ids, and a column gained a 
 two ([L89](L89-repeated-header-hides-first.md)). It also stopped 1 of 300 random valid files, and three written for the purpose, such as
 the models `Golf, ID, ID.3, ID.4` with ids like `m1`. No threshold separates the two: the valid rows `m2,5,ID` and `m3,5,ID.3` have the
 classes of the header `q1,2024,Id` and its row `x7,9,m2`. `TestIDIsAValueWhateverRowsFollow` fails with that commit.
+
+**Final fix.** Both exceptions for the country are deleted, with `TestIDIsAValueWhateverRowsFollow`. Every header has a cell that normalizes to `id`, so such a line stops the import
+unless it repeats the columns or has an embedding. A file with the country `ID` and no embeddings now needs `--same-columns`, which the error names.
+`TestHeaderWithANumberAsANameStopsTheImport` fails on 0.5.0.

@@ -177,6 +177,7 @@
 - [W117: a node without cells misses small clusters that were written before a large one](W117-full-node-misses-early-small-clusters.md)
 - [W118: a node with cells misses small clusters that were written before a large one](W118-cells-miss-early-small-clusters.md)
 - [W121: a partition of `timedelta` objects is stored without its unit](W121-duration-partition-loses-unit.md)
+- [W200: import stored the escapes of a database's tab-separated export](W200-import-stores-tsv-escapes.md)
 - [W201: `verify` reported stale entries after a move to another processor](W201-verify-on-another-processor.md)
 - [W122: the second of two byte order marks becomes part of an id](W122-second-byte-order-mark-stays-in-id.md)
 - [B1: a keyword compaction stopped every builder](B1-keyword-compaction-stall.md)

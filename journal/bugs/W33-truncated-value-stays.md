@@ -12,7 +12,5 @@ A resumed run could restore the earlier value only if the checkpoint held a copy
 That was not built, because it can also lose data. A complete stream that ends with `b,19` is acknowledged, and a later stream with the bad row `b,19.99` must
 leave 19. Import receives the same bytes in both runs as after the failed producer, so no rule gives the right record in both cases.
 
-**Status.** Open. A resumed run that rejects the row now says that its record may have the values of a prefix.
-
-**Test.** `test/knownbugs/scripts/w33_truncated_value_stays.py` shows the bug. `TestRejectionReportsAnImportedPrefixOfItsRow` checks the report, and
-`TestCompleteStreamNeedsNoFinalLineBreak` fails with the attempt.
+**Fix.** Since the bytes cannot decide, the caller does. The last row of piped CSV is rejected without a line break, unless `--complete-input` is given. No possibly truncated row is
+sent any more, so the checkpoint no longer tracks the length of the stream. `TestPrefixOfAPipedValueIsNeverStored` fails on 0.5.0.

@@ -41,8 +41,6 @@ type batch struct {
 	firstID     string
 	// firstSourceDigest is Input.hashFirstRowSource.
 	firstSourceDigest []byte
-	// streamLength is the length of the whole input if mayBeTruncated is set.
-	streamLength int64
 	// sentAt precedes every attempt, of any run, whose outcome is unknown.
 	sentAt time.Time
 
@@ -109,9 +107,7 @@ func (r *batchReader) readBatch() *batch {
 			break
 		}
 		r.queuedRows = slices.Delete(r.queuedRows, 0, 1)
-		if result.mayBeTruncated = row.mayBeTruncated; row.mayBeTruncated {
-			result.streamLength = r.input.stream.byteCount
-		}
+		result.mayBeTruncated = row.mayBeTruncated
 		result.rowCount++
 		result.end.Position = row.Position
 		r.encoded = binary.AppendVarint(r.encoded[:0], row.Position)

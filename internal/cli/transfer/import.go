@@ -72,8 +72,8 @@ type importer struct {
 	writer     batchWriter
 	// invalidCount counts the rows that this run has rejected, except by RejectUncertain.
 	invalidCount int64
-	// truncated is the finished batch whose row may be truncated, or nil. It stays in
-	// state.Sent, so that a resumed run can import the whole row.
+	// truncated is the batch whose rejected row may be truncated, or nil. The checkpoint
+	// does not cover it, so that a resumed run can import the whole row.
 	truncated *batch
 }
 
@@ -100,7 +100,6 @@ func Import(ctx context.Context, config ImportConfig) (ImportSummary, error) {
 		ResumedCount: i.resumed.Finished.RowCount, LastPosition: i.state.Finished.Position, IsComplete: err == nil,
 	}
 	if last := i.truncated; last != nil {
-		summary.ImportedCount += int64(len(last.updates))
 		summary.RejectedCount += int64(len(last.rejections))
 		summary.LastPosition = last.end.Position
 	}
@@ -116,7 +115,7 @@ func Import(ctx context.Context, config ImportConfig) (ImportSummary, error) {
 		err = config.OnComplete(summary)
 	}
 	// A stream also ends if its producer fails.
-	if err != nil || summary.RejectedCount > 0 || i.Input.stream != nil {
+	if err != nil || summary.RejectedCount > 0 || i.Input.isStream {
 		return summary, err
 	}
 	return summary, i.checkpoint.removeState()
@@ -253,16 +252,13 @@ func (i *importer) finishBatches(remainingCount int) error {
 			return oldest.err
 		}
 		i.inFlight = slices.Delete(i.inFlight, 0, 1)
-		if oldest.mayBeTruncated {
-			i.truncated = oldest
-			i.state.recordOutcomes(oldest, false)
-		}
 		abandonedCount := oldest.collectRejections()
 		i.invalidCount += int64(len(oldest.rejections)) - abandonedCount
 		for _, rejection := range oldest.rejections {
 			i.OnRejection(rejection)
 		}
 		if oldest.mayBeTruncated {
+			i.truncated = oldest
 			continue
 		}
 		i.state.Finished = oldest.end

@@ -56,10 +56,8 @@ type sentBatch struct {
 	SentAt time.Time `json:"sent_at"`
 	// Outcomes has one updateOutcome for each update.
 	Outcomes string `json:"outcomes"`
-	// MayBeTruncated lets a resumed run find another row here.
+	// MayBeTruncated lets a resumed run find another row here. Only release 0.5.0 sent such a row.
 	MayBeTruncated bool `json:"may_be_truncated,omitempty"`
-	// StreamLength is then the number of bytes in the stream. Only a longer one has more of that row.
-	StreamLength int64 `json:"stream_length,omitempty"`
 }
 
 // listBoundaries returns the row counts at which the batches of earlier runs start or end.
@@ -105,11 +103,11 @@ func (i *importer) loadState(ctx context.Context) error {
 
 // checkFirstBatch starts a new run if the checkpoint is that of a complete import with another first row.
 func (i *importer) checkFirstBatch(ctx context.Context, first *batch) (err error) {
-	if i.state.IsComplete && (i.state.mayBeFirstRowPrefix(first) || i.state.hasFirstRow(first)) {
+	if i.state.IsComplete && (first.mayBeTruncated || i.state.hasFirstRow(first)) {
 		return i.checkSameCluster(ctx)
 	}
 	// Such a stream may be the error message of a producer whose next attempt needs the checkpoint.
-	if i.state.IsComplete && i.Input.stream != nil && len(first.updates) == 0 && len(i.state.SampleIDs) > 0 {
+	if i.state.IsComplete && i.Input.isStream && len(first.updates) == 0 && len(i.state.SampleIDs) > 0 {
 		return fmt.Errorf("%w: none of the first %d rows is valid: %s", ErrNotResumable, first.rowCount, first.rejections[0].Cause)
 	}
 	if i.state.IsComplete {
@@ -128,14 +126,6 @@ func (s *importState) hasFirstRow(first *batch) bool {
 	hasOtherID := s.FirstID != "" && first.firstID != "" && s.FirstID != first.firstID
 	return bytes.Equal(s.FirstDigest, first.firstDigest) ||
 		len(s.SampleIDs) > 0 && !hasOtherID && bytes.Equal(s.FirstSourceDigest, first.firstSourceDigest)
-}
-
-// mayBeFirstRowPrefix reports whether first may be the checkpoint's first row, truncated. That can be valid CSV.
-func (s *importState) mayBeFirstRowPrefix(first *batch) bool {
-	if !first.mayBeTruncated {
-		return false
-	}
-	return first.firstID == "" || s.Finished.RowCount > 0 && (s.FirstID == "" || strings.HasPrefix(s.FirstID, first.firstID))
 }
 
 func (i *importer) checkSameCluster(ctx context.Context) error {
@@ -183,13 +173,6 @@ func (s *importState) restoreOutcomes(next *batch) error {
 	case !isListed && next.countEarlierRows() < s.UnlistedRowCount:
 		sent.SentAt, sent.Outcomes = s.UnlistedSentAt, strings.Repeat(string(outcomeUnknown), len(next.updates))
 	case sent.MayBeTruncated && !bytes.Equal(sent.End.Digest, next.end.Digest):
-		if next.mayBeTruncated && next.streamLength <= sent.StreamLength {
-			return fmt.Errorf("%w: row %d differs, and the input has %d bytes where an earlier run read %d",
-				ErrNotResumable, next.end.RowCount, next.streamLength, sent.StreamLength)
-		}
-		if len(next.rejections) > 0 && next.rejections[0].Position == sent.End.Position {
-			next.rejections[0].Cause += "; an earlier run read a prefix of this row, whose values its record may still have"
-		}
 		return nil
 	case isListed && (!bytes.Equal(sent.End.Digest, next.end.Digest) || len(sent.Outcomes) != len(next.updates)):
 		return newChangedRowsError(next.end.RowCount)
@@ -217,7 +200,7 @@ func (s *importState) recordOutcomes(b *batch, isInFlight bool) {
 		outcomes[index], hasEffect = byte(outcome), hasEffect || outcome != outcomeNotApplied
 	}
 	if hasEffect {
-		s.Sent[b.countEarlierRows()] = sentBatch{b.end, b.sentAt, string(outcomes), b.mayBeTruncated, b.streamLength}
+		s.Sent[b.countEarlierRows()] = sentBatch{End: b.end, SentAt: b.sentAt, Outcomes: string(outcomes)}
 	} else {
 		delete(s.Sent, b.countEarlierRows())
 	}

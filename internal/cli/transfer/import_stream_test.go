@@ -111,7 +111,7 @@ func TestTruncatedFirstRowKeepsTheCheckpoint(t *testing.T) {
 	require.EqualValues(t, 2000, summary.ResumedCount)
 	require.Zero(t, f.regressionCount)
 
-	f.rows = "id,price\nother,1"
+	f.rows = "id,price\nother,1\n"
 	_, err = f.runImport()
 	require.NoError(t, err)
 	require.EqualValues(t, 1, f.prices["other"])
@@ -156,7 +156,7 @@ func TestStreamThatEndsInsideAnIDChangesNoOtherRecord(t *testing.T) {
 	f.rows = "price,id\n1,m3\n2,m3"
 	_, err := f.runImport()
 	require.NoError(t, err)
-	require.Equal(t, []string{errTruncatedID.Error()}, causes)
+	require.Equal(t, []string{errTruncatedRow.Error()}, causes)
 
 	f.rows += "4\n"
 	summary, err := f.runImport()
@@ -189,7 +189,7 @@ func TestStreamResumesAfterALineBreakInsideARow(t *testing.T) {
 
 func TestShorterRetryKeepsTheLastRow(t *testing.T) {
 	f := newResumeFixture(t)
-	const rows = "id,price\nm1,1\nm2,1500"
+	const rows = "id,price\nm1,1\nm2,1500\n"
 	for _, length := range []int{len(rows) - 1, len(rows), len(rows) - 2, len(rows) - 6, len(rows)} {
 		hasWholeRow := f.prices["m2"] == 1500
 		f.rows = rows[:length]
@@ -233,22 +233,24 @@ func TestCompleteStreamNeedsNoFinalLineBreak(t *testing.T) {
 		"id,price,payload\na,1,{}", "id,price,\na,1,", "id,price\r\na,1\r", "price,id\r\n1,a\r", utf16Rows,
 	} {
 		f := newResumeFixture(t)
-		f.rows = rows
-		_, err := f.runImport()
+		var err error
+		f.Input, err = OpenInput(strings.NewReader(rows), f.format, rowformat.ReadOptions{Schema: f.Schema, IsComplete: true})
+		require.NoError(t, err)
+		_, err = Import(t.Context(), f.ImportConfig)
 		require.NoError(t, err)
 		require.Equal(t, map[string]int64{"a": 1}, f.prices, "%q", rows)
 	}
 }
 
-func TestRejectionReportsAnImportedPrefixOfItsRow(t *testing.T) {
+// W33.
+func TestPrefixOfAPipedValueIsNeverStored(t *testing.T) {
+	const rows = "id,price\na,1\nb,19.99\n"
 	f := newResumeFixture(t)
-	var causes []string
-	f.OnRejection = func(rejection Rejection) { causes = append(causes, rejection.Cause) }
-	for _, f.rows = range []string{"id,price\na,1\nb,19", "id,price\na,1\nb,19.99\nc,x\nd,2\n"} {
-		_, err := f.runImport()
+	for length := len("id,price\na,1\nb"); length <= len(rows); length++ {
+		f.rows = rows[:length]
+		summary, err := f.runImport()
 		require.NoError(t, err)
+		require.EqualValues(t, 1, summary.RejectedCount, f.rows)
+		require.Equal(t, map[string]int64{"a": 1}, f.prices, f.rows)
 	}
-	require.Len(t, causes, 2)
-	require.Contains(t, causes[0], "an earlier run read a prefix of this row")
-	require.NotContains(t, causes[1], "prefix")
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/sha256"
 	"errors"
@@ -22,11 +23,10 @@ type Input struct {
 	// closer is nil unless the Input has opened files.
 	closer io.Closer
 	// parts is empty unless the source is a directory.
-	parts []partFile
-	// stream is nil unless the source is a stream.
-	stream *countingReader
-	// hasDelimitedRows says that no prefix of a valid row is valid.
-	hasDelimitedRows bool
+	parts    []partFile
+	isStream bool
+	// needsFinalLineBreak says that the source also ends if its producer fails.
+	needsFinalLineBreak bool
 	// text is nil unless the source is JSON Lines or CSV.
 	text *countingReader
 	// spoolDigest is that of a Parquet stream.
@@ -36,8 +36,6 @@ type Input struct {
 type countingReader struct {
 	io.Reader
 	byteCount int64
-	lastByte  byte
-	hasEnded  bool
 	// prefix holds what was read, and is nil once the first row is known.
 	prefix *bytes.Buffer
 }
@@ -48,16 +46,7 @@ func (r *countingReader) Read(buffer []byte) (int, error) {
 	if r.prefix != nil {
 		r.prefix.Write(buffer[:count])
 	}
-	if count > 0 {
-		r.lastByte = buffer[count-1]
-	}
-	r.hasEnded = errors.Is(err, io.EOF)
 	return count, err
-}
-
-// hasEndedInsideLine reports whether the source is a stream that has ended without a line feed.
-func (i *Input) hasEndedInsideLine() bool {
-	return i.stream != nil && i.stream.hasEnded && i.stream.lastByte != '\n'
 }
 
 // hashFirstRowSource returns a digest that no flag and no schema affects. For text it is that of the
@@ -68,8 +57,13 @@ func (i *Input) hashFirstRowSource(position int64) []byte {
 		fmt.Fprintf(digest, "%s%s", i.identity, i.spoolDigest)
 		return digest.Sum(nil)
 	}
+	lineEnd := byte('\n')
+	// Without its zero bytes, UTF-16 has the line ends of UTF-8.
+	if rowformat.HasCRLineEnds(bufio.NewReader(bytes.NewReader(bytes.ReplaceAll(i.text.prefix.Bytes(), []byte{0}, nil)))) {
+		lineEnd = '\r'
+	}
 	for range position {
-		line, _ := i.text.prefix.ReadBytes('\n')
+		line, _ := i.text.prefix.ReadBytes(lineEnd)
 		fmt.Fprintf(digest, "%s\n", bytes.TrimRight(line, "\r\n"))
 	}
 	i.text.prefix = nil
@@ -94,16 +88,14 @@ func OpenInput(source io.Reader, format rowformat.Format, options rowformat.Read
 			input.getFraction = func(int64) float64 { return float64(counter.byteCount) / float64(max(size, 1)) }
 		}
 	}
-	if !isFile {
-		input.stream = counter
-	}
+	input.isStream, input.needsFinalLineBreak = !isFile, !isFile && !options.IsComplete
 	if format != rowformat.Parquet {
 		input.text, counter.prefix = counter, new(bytes.Buffer)
 	}
 	var err error
 	switch {
 	case format == rowformat.JSONLines:
-		input.rows, input.hasDelimitedRows = rowformat.NewJSONLinesReader(counter, options), true
+		input.rows = rowformat.NewJSONLinesReader(counter, options)
 	case format == rowformat.CSV:
 		input.rows, err = rowformat.NewCSVReader(counter, options)
 	case isFile:

@@ -160,7 +160,6 @@ func TestPartitionKeepsItsTypeInThePayload(t *testing.T) {
 		{newArrowConfig("decimal", "object"), "2.50", `{"seller":2.50}`, ""},
 		{newArrowConfig("bool", "bool"), "false", `{"seller":false}`, ""},
 		{newFastparquetConfig("boolean", "object"), "True", `{"seller":true}`, ""},
-		{newFastparquetConfig("categorical", "int8"), "2024", `{"seller":"2024"}`, ""},
 		{newArrowConfig("unicode", "object"), "2024", `{"seller":"2024"}`, ""},
 		{newDuckDBConfig("1.5.1"), "2024", `{"seller":"2024"}`, ""},
 	})
@@ -186,4 +185,18 @@ func TestResumeRefusesTextPartitionsThatChangeFinishedRows(t *testing.T) {
 	_, err = runImport("seller")
 	require.ErrorIs(t, err, ErrNotResumable)
 	require.ErrorContains(t, err, "rows differ")
+}
+
+// W121.
+func TestIntegerPartitionOfAnUnknownPandasTypeNeedsAFlag(t *testing.T) {
+	for _, writer := range []*parquet.WriterConfig{newArrowConfig("object", "object"), newArrowConfig("categorical", "int8")} {
+		options := rowformat.ReadOptions{PayloadColumns: []string{"seller"}}
+		checkPartitions(t, options, []partitionTest{
+			{writer, "86400000000", "", "--number-partitions"}, {writer, "007", `{"seller":"007"}`, ""},
+		})
+		options.NumberPartitions = options.PayloadColumns
+		checkPartitions(t, options, []partitionTest{{writer, "2024", `{"seller":2024}`, ""}})
+		options.NumberPartitions, options.TextPartitions = nil, options.PayloadColumns
+		checkPartitions(t, options, []partitionTest{{writer, "2024", `{"seller":"2024"}`, ""}})
+	}
 }

@@ -117,7 +117,7 @@ func TestRowsThatAreAllPaddedLoadLikeCleanRows(t *testing.T) {
 	options := newOptions(t, record.DefaultFieldTypes)
 	const header = "id,price,category\n"
 	for _, rows := range []string{
-		"a,900,shoes\n", "a,900,Madrid\nb,,\n", "a,1,250\nb,1999,250\n", "a,5,\"two\nlines\"\nb,6,ID\n",
+		"a,900,shoes\n", "a,900,Madrid\nb,,\n", "a,1,250\nb,1999,250\n", "a,5,\"two\nlines\"\nb,6,'ID\n",
 		strings.Repeat("a,900,shoes\n", 30_000),
 	} {
 		expected, err := readRecords(CSV, header+rows, options)
@@ -190,7 +190,7 @@ func TestJoinedFloatsAreNoKeywords(t *testing.T) {
 func TestIDIsAValueOnlyWithEvidence(t *testing.T) {
 	options := newOptions(t, record.DefaultFieldTypes)
 	for _, data := range []string{
-		"id,price,category\na,5,ID\n", "ID,Category,Embedding\na,ID,[1 2]\n", "id,category,embedding\na,id,\"1,2\"\n",
+		"ID,Category,Embedding\na,ID,[1 2]\n", "id,category,embedding\na,id,\"1,2\"\n",
 	} {
 		records, err := readRecords(CSV, data, options)
 		require.NoError(t, err, data)
@@ -209,12 +209,16 @@ func TestIDIsAValueOnlyWithEvidence(t *testing.T) {
 	require.Equal(t, []string{"a", "b"}, []string{records[0].Id, records[1].Id})
 }
 
-func TestIDIsAValueWhateverRowsFollow(t *testing.T) {
-	for _, rows := range []string{
-		"m1,5,Golf\nm2,5,ID\nm3,5,ID.3\nm4,5,ID.4\n", "m1,5,US\nm2,5,ID\nm3,5,A1\n", "1,5,CA\n2,5,ID\n3,5,75\n",
-	} {
-		records, err := readRecords(CSV, "id,price,category\n"+rows, newOptions(t, record.DefaultFieldTypes))
-		require.NoError(t, err, rows)
-		require.Len(t, records, strings.Count(rows, "\n"))
-	}
+// L70.
+func TestHeaderWithANumberAsANameStopsTheImport(t *testing.T) {
+	const data = "id,price,seller\n1001,5,s1\nstock,2024,ID\n7,9,1002\n"
+	options := newOptions(t, record.DefaultFieldTypes)
+	records, err := readRecords(CSV, data, options)
+	require.ErrorContains(t, err, "--same-columns")
+	require.Len(t, records, 1)
+
+	options.HasSameColumns = true
+	records, err = readRecords(CSV, data, options)
+	require.NoError(t, err)
+	require.Len(t, records, 3)
 }

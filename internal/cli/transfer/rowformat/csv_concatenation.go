@@ -10,40 +10,21 @@ import (
 // separatorLinePattern matches the line that precedes the header in a file for Excel.
 var separatorLinePattern = regexp.MustCompile(`^\x{FEFF}*sep=[,;\t|]\r?\n$`)
 
-// isHeader reports whether cells may be the header of a file that was appended to the first. Any text can name
-// a column, so a line with the cell id is a row only if there is evidence for that.
-func (r *csvReader) isHeader(cells []string) (bool, error) {
+// isHeader reports whether cells may be the header of a file that was appended to the first. Every header has
+// the cell id, and any text can name its other columns.
+func (r *csvReader) isHeader(cells []string) bool {
 	if len(cells) == 1 && !r.options.HasSameColumns {
 		cells = strings.FieldsFunc(cells[0], isDelimiter)
 	}
-	isJoinedRow := len(cells) > max(2*r.requiredCount, len(r.columns)) &&
-		r.endsWithCurrentHeader(cells) && !r.hasCurrentColumns(cells)
-	if isJoinedRow || !slices.ContainsFunc(cells, isIDName) {
-		return false, nil
+	switch {
+	case !slices.ContainsFunc(cells, func(text string) bool { return isIDName(strings.TrimSpace(text)) }):
+		return false
+	case r.hasCurrentColumns(cells):
+		return true
 	}
-	if isCurrent := r.hasCurrentColumns(cells); isCurrent || r.options.HasSameColumns {
-		return isCurrent, nil
-	}
-	if r.isValidCellCount(len(cells)) && r.hasVector(cells) {
-		return false, nil
-	}
-	idIndex := slices.Index(r.columns, column{idRole, "id"})
-	for index, text := range cells {
-		if trimMark(text) == r.header[idIndex] || index == idIndex && isIDName(text) {
-			return true, nil
-		}
-	}
-	// Another spelling in another column may be a value, such as the country ID.
-	if r.isValidCellCount(len(cells)) {
-		return !r.hasInt64(cells), nil
-	}
-	// The line is rejected for its cell count, and if it is a header, so are the rows below it.
-	for _, text := range cells {
-		if isName, err := r.options.isColumnName(trimMark(text)); err != nil || isName && !isIDName(text) {
-			return isName, err
-		}
-	}
-	return false, nil
+	// A row that is joined to a repeat of the header is rejected for its cell count, and changes no column.
+	isJoinedRow := len(cells) > max(2*r.requiredCount, len(r.columns)) && r.endsWithCurrentHeader(cells)
+	return !r.options.HasSameColumns && !isJoinedRow && !r.hasVector(cells)
 }
 
 func isDelimiter(character rune) bool { return strings.ContainsRune(csvDelimiters, character) }
@@ -51,21 +32,11 @@ func isDelimiter(character rune) bool { return strings.ContainsRune(csvDelimiter
 // hasVector reports whether the cell of the embedding column has several numbers, as no column name does.
 func (r *csvReader) hasVector(cells []string) bool {
 	index := slices.Index(r.columns, column{embeddingRole, "embedding"})
-	if index < 0 {
+	if index < 0 || !r.isValidCellCount(len(cells)) {
 		return false
 	}
 	embedding, err := parseEmbedding(cells[index])
 	return err == nil && len(embedding) > 1
-}
-
-// hasInt64 reports whether the cell of an int64 column is valid.
-func (r *csvReader) hasInt64(cells []string) bool {
-	for index, text := range cells {
-		if _, err := parseInt64(text); err == nil && r.columns[index].role == int64Role {
-			return true
-		}
-	}
-	return false
 }
 
 func (r *csvReader) hasCurrentColumns(cells []string) bool {
@@ -86,7 +57,7 @@ func (r *csvReader) endsWithOtherHeader(cells []string) (bool, error) {
 		parts = strings.Split(strings.ReplaceAll(r.lines.line, `"`, ""), string(r.rows.Comma))
 		// The quotes of a header with another delimiter are a syntax error.
 		if len(parts) == 1 && strings.ContainsAny(parts[0], csvDelimiters) {
-			return r.isHeader([]string{strings.TrimSpace(parts[0])})
+			return r.isHeader(parts), nil
 		}
 	}
 	if !slices.ContainsFunc(parts, endsWithIDName) || r.hasCurrentColumns(parts) || r.endsWithCurrentHeader(parts) {
@@ -145,7 +116,7 @@ func (r *csvReader) endsWithSeparatorLine() bool {
 
 func endsWithIDName(text string) bool { return strings.HasSuffix(normalizeName(text), "id") }
 
-func trimMark(text string) string { return strings.TrimLeft(text, "\uFEFF") }
+func trimMark(text string) string { return strings.TrimLeft(text, byteOrderMark) }
 
 // replaceHeader accepts the current columns in any order.
 func (r *csvReader) replaceHeader(cells []string) error {

@@ -3,14 +3,23 @@ package rowformat
 import (
 	"bufio"
 	"encoding/csv"
-	"slices"
+	"fmt"
 	"strings"
 )
 
 // csvLineReader gives the CSV parser one line at a time, and keeps that line.
 type csvLineReader struct {
-	input      *bufio.Reader
-	line, rest string
+	input     *bufio.Reader
+	dialect   Dialect
+	delimiter rune
+	// isSwapped says that input is a lineEndSwapper.
+	isSwapped bool
+	// line is sourceLine as standard CSV, and rest is its unread part.
+	sourceLine, line, rest string
+	// isInsideRow says that the next line continues a quoted cell.
+	isInsideRow bool
+	// headerLine is the line of the header. The parser counts lines from the one after it.
+	headerLine int64
 	lineCount  int64
 	err        error
 	// endsWithCRLF has an element for each line since the start of readCells.
@@ -19,14 +28,7 @@ type csvLineReader struct {
 
 func (r *csvLineReader) Read(buffer []byte) (int, error) {
 	if r.rest == "" && r.err == nil {
-		r.line, r.err = r.input.ReadString('\n')
-		// The byte order mark of an appended file would make its quoted header invalid.
-		if strings.HasPrefix(trimMark(r.line), `"`) {
-			r.line = trimMark(r.line)
-		}
-		r.rest = r.line
-		r.lineCount++
-		r.endsWithCRLF = append(r.endsWithCRLF, strings.HasSuffix(r.line, "\r\n"))
+		r.readLine()
 	}
 	if r.rest == "" {
 		return 0, r.err
@@ -36,13 +38,31 @@ func (r *csvLineReader) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
+func (r *csvLineReader) readLine() {
+	r.line, r.err = r.input.ReadString('\n')
+	r.lineCount++
+	// The byte order mark of an appended file would make its quoted header invalid.
+	if strings.HasPrefix(trimMark(r.line), `"`) {
+		r.line = trimMark(r.line)
+	}
+	if r.sourceLine = r.line; !r.isInsideRow && strings.TrimRight(r.line, "\r\n") != "" {
+		var err error
+		if r.line, err = r.dialect.convertToCSV(r.line, r.delimiter); err != nil {
+			r.err = fmt.Errorf("line %d: %w", r.lineCount, err)
+		}
+		r.isInsideRow = true
+	}
+	r.rest = r.line
+	r.endsWithCRLF = append(r.endsWithCRLF, strings.HasSuffix(r.line, "\r\n"))
+}
+
 // readCells returns the next row of parser, which reads from r. It restores each CRLF inside a cell, which
 // encoding/csv has converted to LF.
 func (r *csvLineReader) readCells(parser *csv.Reader) ([]string, error) {
-	firstLine := r.lineCount + 1
-	r.endsWithCRLF = r.endsWithCRLF[:0]
+	r.endsWithCRLF, r.isInsideRow = r.endsWithCRLF[:0], false
+	firstLine := r.lineCount + 1 - r.headerLine
 	cells, err := parser.Read()
-	if err != nil || len(r.endsWithCRLF) < 2 || !slices.Contains(r.endsWithCRLF, true) {
+	if err != nil || len(r.endsWithCRLF) < 2 && !r.isSwapped {
 		return cells, err
 	}
 	for index, text := range cells {
@@ -54,6 +74,9 @@ func (r *csvLineReader) readCells(parser *csv.Reader) ([]string, error) {
 			}
 		}
 		cells[index] = strings.Join(lines, "\n")
+		if r.isSwapped {
+			cells[index] = string(swapLineEnds([]byte(cells[index])))
+		}
 	}
 	return cells, nil
 }

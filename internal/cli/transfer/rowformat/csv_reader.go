@@ -2,6 +2,7 @@ package rowformat
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -11,7 +12,11 @@ import (
 	"strings"
 )
 
-const csvDelimiters = ",;\t|"
+const (
+	csvDelimiters  = ",;\t|"
+	csvBufferBytes = 256 << 10
+	byteOrderMark  = "\uFEFF"
+)
 
 var bareDelimiterPattern = regexp.MustCompile(`[,;]\S`)
 
@@ -20,12 +25,10 @@ type csvReader struct {
 	lines   csvLineReader
 	options ReadOptions
 	// limit bounds the bytes that rows may read for one row.
-	limit *io.LimitedReader
-	// headerLine is the line of the header. rows counts lines from the one after it.
-	headerLine int64
-	lastLine   int64
-	header     []string
-	columns    []column
+	limit    *io.LimitedReader
+	lastLine int64
+	header   []string
+	columns  []column
 	// requiredCount is the number of cells up to the last named column.
 	requiredCount int
 	// unnamed marks the columns that must be empty.
@@ -37,26 +40,35 @@ type csvReader struct {
 // NewCSVReader reads a table whose first non-blank line is its header. The
 // delimiter is the one of comma, semicolon, tab and | that gives an id column.
 func NewCSVReader(input io.Reader, options ReadOptions) (Reader, error) {
-	r := &csvReader{options: options, limit: &io.LimitedReader{R: decodeText(input), N: maxRowBytes}}
-	buffered := bufio.NewReaderSize(r.limit, 256<<10)
-	r.lines.input = buffered
-	line, err := r.readHeaderLine(buffered)
+	source := bufio.NewReader(input)
+	start, _ := source.Peek(len(byteOrderMark)) // The next read returns any error again.
+	hasMark := string(start) == byteOrderMark
+	r := &csvReader{options: options, limit: &io.LimitedReader{R: decodeText(source), N: maxRowBytes}}
+	r.lines = csvLineReader{input: bufio.NewReaderSize(r.limit, csvBufferBytes), dialect: options.Dialect}
+	if r.lines.isSwapped = HasCRLineEnds(r.lines.input); r.lines.isSwapped {
+		r.lines.input = bufio.NewReaderSize(lineEndSwapper{r.lines.input}, csvBufferBytes)
+	}
+	line, err := r.readHeaderLine()
 	if err != nil {
 		return nil, err
 	}
+	if hasMark && strings.HasSuffix(line, "\tembedding\tpayload") {
+		r.lines.dialect = cmp.Or(options.Dialect, CSVDialect) // It is the header of a CSVWriter.
+	}
+	r.lines.headerLine, r.lastLine = r.lines.lineCount, r.lines.lineCount
 	for _, delimiter := range csvDelimiters {
 		// A wrong delimiter may well make the header invalid, or trim the tabs around id.
 		header, err := newCSVParser(strings.NewReader(line), delimiter).Read()
 		if err == nil && findName(header, "id") >= 0 && len(r.header) < min(len(header), 2) {
-			r.rows, r.header, r.lastLine = newCSVParser(&r.lines, delimiter), header, r.headerLine
+			r.rows, r.header, r.lines.delimiter = newCSVParser(&r.lines, delimiter), header, delimiter
 		}
 	}
 	if r.header == nil {
 		return nil, fmt.Errorf("line %d is %.80q, expected a header with an id column, "+
-			"delimited by commas, semicolons, tabs or |", r.headerLine, line)
+			"delimited by commas, semicolons, tabs or |", r.lines.headerLine, line)
 	}
 	if err := r.resolveHeader(options); err != nil {
-		return nil, fmt.Errorf("line %d: %w", r.headerLine, err)
+		return nil, fmt.Errorf("line %d: %w", r.lines.headerLine, err)
 	}
 	return r, nil
 }
@@ -69,20 +81,20 @@ func newCSVParser(input io.Reader, delimiter rune) *csv.Reader {
 }
 
 // readHeaderLine skips blank rows and Excel's sep= line.
-func (r *csvReader) readHeaderLine(input *bufio.Reader) (string, error) {
+func (r *csvReader) readHeaderLine() (string, error) {
 	for {
-		line, err := input.ReadString('\n')
+		line, err := r.lines.input.ReadString('\n')
 		if err != nil && !errors.Is(err, io.EOF) {
 			return "", err
 		}
-		r.headerLine++
+		r.lines.lineCount++
 		line = strings.TrimRight(trimMark(line), "\r\n")
 		content := strings.Trim(line, csvDelimiters+`" `)
 		switch {
 		case strings.Contains(line, "\x00"):
-			return "", newBinaryError(r.headerLine)
+			return "", newBinaryError(r.lines.lineCount)
 		case strings.Contains(line, "\r"):
-			return "", fmt.Errorf("line %d ends with CR alone, expected LF or CRLF line endings", r.headerLine)
+			return "", fmt.Errorf("line %d ends differently from the first, expected only LF, CRLF or CR", r.lines.lineCount)
 		case content != "" && content != "sep=":
 			return line, nil
 		case err != nil:
@@ -111,14 +123,10 @@ func (r *csvReader) resolveHeader(options ReadOptions) (err error) {
 	return err
 }
 
-// trimCells removes the white space around each cell, and reports whether all are empty.
-func trimCells(cells []string) (isBlank bool) {
-	isBlank = true
+func trimCells(cells []string) {
 	for index := range cells {
 		cells[index] = strings.TrimSpace(cells[index])
-		isBlank = isBlank && cells[index] == ""
 	}
-	return isBlank
 }
 
 func (r *csvReader) ReadRow() (Row, error) {
@@ -143,7 +151,7 @@ func (r *csvReader) ReadRow() (Row, error) {
 				return Row{}, fmt.Errorf("line %d seems to end with the header of another file: "+
 					"end each file with a line break, import the files separately, "+
 					"or, if it is a row, pass --same-columns",
-					r.headerLine+r.lines.lineCount)
+					r.lines.lineCount)
 			}
 		}
 		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -152,19 +160,16 @@ func (r *csvReader) ReadRow() (Row, error) {
 			return Row{}, err
 		}
 		line, _ := r.rows.FieldPos(0)
-		r.lastLine = r.headerLine + int64(line)
+		r.lastLine = r.lines.headerLine + int64(line)
 		cells[0] = trimMark(cells[0]) // An appended file may start with a byte order mark.
 		switch {
 		case r.hasMergedRows(cells):
 			return Row{}, fmt.Errorf(`line %d starts a quoted cell that contains whole rows, which suggests a stray quote: `+
 				`enclose such a cell in quotes and write each " in it as "", or use JSON Lines`, r.lastLine)
-		case trimCells(cells) || separatorLinePattern.MatchString(r.lines.line):
+		case areBlank(cells) || separatorLinePattern.MatchString(r.lines.line):
+		case !r.isHeader(cells):
+			return r.decodeCells(cells), nil
 		default:
-			if isHeader, err := r.isHeader(cells); err != nil {
-				return Row{}, err
-			} else if !isHeader {
-				return r.decodeCells(cells), nil
-			}
 			if err := r.replaceHeader(cells); err != nil {
 				return Row{}, err
 			}
@@ -197,9 +202,12 @@ func (r *csvReader) hasMergedRows(cells []string) bool {
 // convertSyntaxError rejects one line. If the row spans several, the start of the
 // next row is unknown, so reading ends.
 func (r *csvReader) convertSyntaxError(syntax *csv.ParseError) (Row, error) {
-	r.lastLine = r.headerLine + int64(syntax.StartLine)
+	r.lastLine = r.lines.headerLine + int64(syntax.StartLine)
+	if r.rows.Comma == '\t' {
+		syntax.Err = fmt.Errorf("%w (if quotes are text in this file, pass --dialect postgres)", syntax.Err)
+	}
 	if syntax.Line != syntax.StartLine {
-		return Row{}, fmt.Errorf("line %d starts a quoted cell that is still unclosed or malformed at line %d: %w", r.lastLine, r.headerLine+int64(syntax.Line), syntax.Err)
+		return Row{}, fmt.Errorf("line %d starts a quoted cell that is still unclosed or malformed at line %d: %w", r.lastLine, r.lines.headerLine+int64(syntax.Line), syntax.Err)
 	}
 	if r.lines.err == nil && r.lines.hasOpenCell(r.rows.Comma) {
 		return Row{}, fmt.Errorf("line %d has a stray quote and a quoted cell that it does not close: %w", r.lastLine, syntax.Err)
@@ -219,17 +227,26 @@ func (r *csvReader) decodeCells(cells []string) Row {
 	}
 	if !r.isValidCellCount(len(cells)) {
 		expectedCount, hint := min(max(len(cells), r.requiredCount), len(r.columns)), ""
-		if len(cells) > len(r.columns) && trimCells(cells[len(r.columns):]) {
+		if len(cells) > len(r.columns) && areBlank(cells[len(r.columns):]) {
 			hint = ", and if it is only padding, end the header with that delimiter too"
 		}
 		builder.setError(fmt.Errorf("the row has %d cells, expected %d as in the header: "+
 			"a cell that contains %q must be quoted%s", len(cells), expectedCount, r.rows.Comma, hint))
 	}
 	for index, text := range cells[:min(len(cells), len(r.columns))] {
-		switch {
-		case text == "":
-		case text == nullMarker && r.columns[index].role != ignoredRole:
-			builder.setError(fmt.Errorf("%s is %s, which a database writes for NULL: leave the cell empty, or write it as '%[2]s", r.columns[index].name, text))
+		switch text = strings.TrimSpace(text); {
+		case r.unnamed[index] && text != "":
+			builder.setError(fmt.Errorf("column %d is %.64q but has no name in the header: "+
+				"name it, or drop it with --ignore-columns '#%[1]d'", index+1, text))
+		case r.lines.dialect == PostgresDialect:
+			builder.setPostgresCell(r.columns[index], cells[index])
+		case text == "" || r.columns[index].role == ignoredRole:
+		case r.mayHaveEscapes(text):
+			builder.setError(fmt.Errorf("%s is %#.64q, whose backslash may start an escape: pass --dialect postgres "+
+				"for a database's text format, or --dialect csv to keep backslashes", r.columns[index].name, text))
+		case text == nullMarker:
+			builder.setError(fmt.Errorf("%s is %s, which a database writes for NULL: "+
+				"pass --dialect postgres for its text format, leave the cell empty, or write it as '%[2]s", r.columns[index].name, text))
 		case r.columns[index].role == idRole && isTotalLabel(text):
 			builder.setError(fmt.Errorf("id is %q, which suggests a summary row: delete the row, or write the id as '%s", text, text))
 		case r.columns[index].role.isText() && isRoundedNumber(text):
@@ -246,14 +263,11 @@ func (r *csvReader) decodeCells(cells []string) Row {
 		case r.columns[index].role.isText() && strings.Contains(text, "\x00"):
 			builder.setError(fmt.Errorf("%s is %.64q, whose NUL bytes suggest UTF-16 in a UTF-8 file: "+
 				"convert it, or write the cell as %.70s", r.columns[index].name, text, escapeCell(text)))
-		case r.unnamed[index]:
-			builder.setError(fmt.Errorf("column %d is %.64q but has no name in the header: name it, or drop it with --ignore-columns '#%d'", index+1, text, index+1))
 		default:
 			builder.setCell(r.columns[index], cell{text: unescapeCell(text)})
 		}
 	}
 	row := builder.buildRow(r.lastLine)
-	hasLineBreak := strings.HasSuffix(r.lines.line, "\n") || strings.HasSuffix(r.lines.line, "\r")
-	row.EndsWithID = !hasLineBreak && len(cells) <= len(r.columns) && r.columns[len(cells)-1].role == idRole
+	row.LacksLineBreak = strings.TrimRight(r.lines.line, "\r\n") == r.lines.line
 	return row
 }

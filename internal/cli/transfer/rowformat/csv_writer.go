@@ -29,7 +29,7 @@ func NewCSVWriter(output io.Writer, schema *record.Schema, delimiter rune) *CSVW
 
 // WriteHeader starts the file. Without a byte order mark, Excel does not read it as UTF-8.
 func (w *CSVWriter) WriteHeader() error {
-	if _, err := io.WriteString(w.output, "\uFEFF"); err != nil {
+	if _, err := io.WriteString(w.output, byteOrderMark); err != nil {
 		return err
 	}
 	names := []string{"id"}

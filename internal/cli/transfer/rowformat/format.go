@@ -58,8 +58,8 @@ type Row struct {
 	Operation *lagboundv1.Operation
 	// Err says why this row cannot be decoded. Later rows are still readable.
 	Err error
-	// EndsWithID says that the input ends in this row's id, which may be a prefix of another id.
-	EndsWithID bool
+	// LacksLineBreak says that only the end of the input ends this CSV row, so it may be a prefix of another.
+	LacksLineBreak bool
 }
 
 // Reader reads rows in file order.
@@ -87,10 +87,15 @@ type ReadOptions struct {
 	PayloadColumns []string
 	// TextPartitions names the partitions of a Parquet directory whose values are text, even 77.0 or nan.
 	TextPartitions []string
+	// NumberPartitions names the partitions whose integers are plain numbers, and no durations.
+	NumberPartitions []string
 	// ListSeparator is the separator argument of ParseKeywordList.
 	ListSeparator string
 	// HasSameColumns says that every header in a CSV input has the columns of the first.
 	HasSameColumns bool
+	// IsComplete says that a stream does not end inside a row.
+	IsComplete bool
+	Dialect    Dialect
 }
 
 // decodeText converts input to UTF-8 as its byte order mark says, if it has one.

@@ -61,7 +61,8 @@ func (r *jsonLinesReader) ReadRow() (Row, error) {
 			continue
 		}
 		if !r.hasRow && (line[0] == '[' || string(line) == "{") {
-			return Row{}, fmt.Errorf("line %d starts a JSON array or an indented object, expected one object on each line: convert it with jq -c", r.lineNumber)
+			return Row{}, fmt.Errorf("line %d starts a JSON array or an indented object, "+
+				"expected one object on each line: convert an array with jq -c '.[]', or objects with jq -c '.'", r.lineNumber)
 		}
 		if !r.hasRow && bytes.IndexByte(line, 0) >= 0 {
 			return Row{}, newBinaryError(r.lineNumber)

@@ -22,8 +22,9 @@ const (
 	otherNumberKind
 	booleanKind
 	durationKind
-	// categoryKind has values of an unknown type.
+	// categoryKind and objectKind have values of an unknown type.
 	categoryKind
+	objectKind
 )
 
 var (
@@ -64,7 +65,11 @@ func (m pandasMetadata) findKind(name string) dtypeKind {
 		case candidate.PandasType == "categorical" && !strings.HasPrefix(candidate.NumPyType, "dictionary<"):
 			return categoryKind
 		default:
-			return cmp.Or(parseDtypeKind(candidate.PandasType), parseDtypeKind(candidate.NumPyType))
+			kind := cmp.Or(parseDtypeKind(candidate.PandasType), parseDtypeKind(candidate.NumPyType))
+			if kind == unknownKind && candidate.NumPyType == "object" {
+				return objectKind
+			}
+			return kind
 		}
 	}
 	return unknownKind

@@ -28,6 +28,7 @@ var (
 	// javaExponentPattern matches a long integer that Spark holds as a float, such as 4.006381333931E12.
 	javaExponentPattern   = regexp.MustCompile(`^-?[1-9]\.\d+E\d+$`)
 	printedFloatPattern   = regexp.MustCompile(`^(?:-?(?:0|[1-9]\d*)(?:\.\d+)?(?:e[-+]\d+)?|-?inf|nan)$`)
+	integerPattern        = regexp.MustCompile(`^-?(?:0|[1-9]\d*)$`)
 	printedBooleanPattern = regexp.MustCompile(`^(?:true|false|True|False)$`)
 	jsonNumberPattern     = regexp.MustCompile(`^-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[Ee][-+]?\d+)?$`)
 )
@@ -38,6 +39,8 @@ type partition struct {
 	// kind is unknownKind unless pandas wrote the file.
 	kind   dtypeKind
 	isNull bool
+	// mayBeDuration says that text is an integer of an unknown pandas type. Arrow writes a duration without its unit.
+	mayBeDuration bool
 	// suffix is the next directory's name, if it is a part of the value after an unescaped slash.
 	suffix string
 }
@@ -70,6 +73,7 @@ func parsePartitions(file *parquet.File, directoryNames []string) (partitions []
 			name: name, text: text, kind: metadata.findKind(name),
 			isNull: text == hiveNullPartition || text == duckDBNullPartition && oldDuckDBPattern.MatchString(writer),
 		}
+		parsed.mayBeDuration = (parsed.kind == categoryKind || parsed.kind == objectKind) && integerPattern.MatchString(text)
 		// Arrow prints the float 2.0 as 2, so only these forms of a float differ from its keyword.
 		mayBeFloat := text == "nan" || text == "-nan" || isRoundedNumber(text)
 		if parsed.kind == categoryKind && strings.HasPrefix(writer, "parquet-cpp-arrow") && !mayBeFloat {
@@ -110,7 +114,13 @@ func (p partition) appendCell(cells []partitionCell, destination column, options
 	case p.suffix != "":
 		return nil, fmt.Errorf("partition %s has a slash between %.64q and %.64q, which fastparquet also writes for "+
 			"a backslash: write the files with pyarrow", p.name, p.text, p.suffix)
-	case p.kind == stringKind || findName(options.TextPartitions, p.name) >= 0:
+	case findName(options.TextPartitions, p.name) >= 0:
+	case p.mayBeDuration && findName(options.NumberPartitions, p.name) < 0:
+		return nil, fmt.Errorf("partition %s is %.64s with the pandas dtype object or category, so it may be a duration "+
+			"without its unit: name it in --number-partitions or --text-partitions", p.name, p.text)
+	case findName(options.NumberPartitions, p.name) >= 0 && jsonNumberPattern.MatchString(p.text):
+		result.value.isJSON = true
+	case p.kind == stringKind:
 	case p.kind == durationKind && jsonNumberPattern.MatchString(p.text):
 		return nil, fmt.Errorf("partition %s %w", p.name, newTypeError("duration"))
 	case isPayloadMember && p.kind == otherNumberKind && jsonNumberPattern.MatchString(p.text),

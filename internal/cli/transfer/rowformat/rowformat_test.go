@@ -186,7 +186,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{CSV, "id,title\na,b", `line 1: column "title" is not in the schema`, 0},
 		{CSV, "id,price,PRICE\n", "both price", 0},
 		{CSV, "Listings\nid,price\n", "expected a header with an id column", 0},
-		{CSV, "id,price\ra,1\r", "CR alone", 0},
+		{CSV, "\nid,price\ra,1\r", "line 2 ends differently", 0},
 		{CSV, "i\x00d\x00", "byte order mark", 0},
 		{CSV, "", "empty", 0},
 		{JSONLines, "{\"id\":\"a\"}\n\n" + `{"id":"b","fields":{"price":19.99}}`, `3: price is "19.99"`, 1},
@@ -195,7 +195,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{JSONLines, `{"id":"a","price":1,"fields":{"price":2}}`, "repeats price", 0},
 		{JSONLines, `{"id":"a","op":"delete"}`, `column "op"`, 0},
 		{JSONLines, `{"id":"a","seller":true}`, "seller is true", 0},
-		{JSONLines, `[{"id":"a"}]`, "JSON array", 0},
+		{JSONLines, `[{"id":"a"}]`, "jq -c '.[]'", 0},
 		{Parquet, "PAR1 truncated", "invalid or truncated", 0},
 	} {
 		records, err := readRecords(test.format, test.data, newOptions(t, record.DefaultFieldTypes))
