@@ -56,7 +56,7 @@ func (c *Coordinator) verifyWithRetries(ctx context.Context) (*lagboundv1.Verify
 
 func (c *Coordinator) verifyOnce(ctx context.Context) (*lagboundv1.VerifyResponse, error) {
 	checksumID := c.verifications.newChecksumID()
-	shardIDs, inLogOrder, err := c.startChecksums(ctx, checksumID)
+	shardIDs, err := c.startChecksums(ctx, checksumID)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +65,7 @@ func (c *Coordinator) verifyOnce(ctx context.Context) (*lagboundv1.VerifyRespons
 	group, ctx := errgroup.WithContext(ctx)
 	for i, node := range nodes {
 		group.Go(func() (err error) {
-			request := &peerpb.VerifyRequest{ChecksumId: checksumID, ShardIds: shardIDs[node], InLogOrder: inLogOrder}
+			request := &peerpb.VerifyRequest{ChecksumId: checksumID, ShardIds: shardIDs[node], InLogOrder: true}
 			responses[i], err = c.verifyNode(ctx, node, request)
 			return err
 		})
@@ -81,7 +81,7 @@ func (c *Coordinator) verifyOnce(ctx context.Context) (*lagboundv1.VerifyRespons
 // one ID could make equal replicas look different.
 func (c *Coordinator) startChecksums(
 	ctx context.Context, checksumID uint64,
-) (shardIDs map[transport.NodeID][]uint64, allowsLogOrder bool, err error) {
+) (shardIDs map[transport.NodeID][]uint64, err error) {
 	var mutex sync.Mutex
 	var hasFailed atomic.Bool
 	// Shards wait for their turn, so each success extends the time for retries.
@@ -101,7 +101,6 @@ func (c *Coordinator) startChecksums(
 		mutex.Lock()
 		defer mutex.Unlock()
 		deadline = time.Now().Add(c.retryTimeout)
-		allowsLogOrder = allowsLogOrder || response.AllowsLogOrder
 		for _, node := range listMemberNodes(response.Shard) {
 			shardIDs[node] = append(shardIDs[node], response.Shard.Id)
 		}
@@ -117,7 +116,7 @@ func (c *Coordinator) startChecksums(
 		}
 		return true
 	})
-	return shardIDs, allowsLogOrder, err
+	return shardIDs, err
 }
 
 // verifyNode waits for as long as node responds to probes, since the duration

@@ -131,7 +131,7 @@ func TestCheckpointOlderThanAnInstalledSnapshot(t *testing.T) {
 	snapshot, err := leader.store.OpenSnapshot(1)
 	require.NoError(t, err)
 	var stream bytes.Buffer
-	require.NoError(t, snapshot.Encode(&stream, store.LogOrder))
+	require.NoError(t, snapshot.Encode(&stream))
 	require.NoError(t, snapshot.Close())
 
 	fs := vfs.NewMem()

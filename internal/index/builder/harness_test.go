@@ -95,7 +95,7 @@ func (n *testNode) waitUntilIndexed() {
 
 func newVerifySource(feed *builder.Feed, snapshot *store.Snapshot) builder.VerifySource {
 	return builder.VerifySource{Feed: feed, ScanRecords: func(visit store.RecordVisitor) error {
-		_, err := snapshot.ComputeChecksum(store.LogOrder, visit)
+		_, err := snapshot.ComputeChecksum(visit)
 		return err
 	}}
 }

@@ -40,7 +40,7 @@ func TestCheckpointOfADivergedReplicaDoesNotOutliveItsRecords(t *testing.T) {
 	snapshot, err := leader.store.OpenSnapshot(leader.state.ID)
 	require.NoError(t, err)
 	var stream bytes.Buffer
-	require.NoError(t, errors.Join(snapshot.Encode(&stream, store.LogOrder), snapshot.Close()))
+	require.NoError(t, errors.Join(snapshot.Encode(&stream), snapshot.Close()))
 
 	for _, savesAgain := range []bool{false, true} {
 		fs := vfs.NewMem()

@@ -22,9 +22,9 @@ type Header struct {
 	State     membership.AppliedState
 	// SenderTerm is not encoded: it is sent as senderTermHeader.
 	SenderTerm uint64
-	// History is the sender's, covers State.Index, and is sent as historyHeader. Releases up to 0.4.0 send none.
+	// History is the sender's, covers State.Index, and is sent as historyHeader.
 	History wal.History
-	// IsForMissingReplica lets a recipient that has the replica refuse the snapshot. The legacy method omits it.
+	// IsForMissingReplica lets a recipient that has the replica refuse the snapshot.
 	IsForMissingReplica bool
 }
 
@@ -43,7 +43,7 @@ func (h *Header) decode(data []byte) error {
 
 // request is the first message of a stream.
 type request struct {
-	// transferID is random, and 0 in the legacy method.
+	// transferID is random.
 	transferID uint64
 	isResumed  bool
 	header     Header

@@ -57,12 +57,12 @@ func (t *incomingTransfer) addChunk(number uint64, chunk []byte) {
 }
 
 // serveStream reads on another goroutine, because only its return interrupts RecvMsg.
-func (s *Service) serveStream(stream grpc.ServerStream, isLegacy bool) error {
+func (s *Service) serveStream(_ any, stream grpc.ServerStream) error {
 	ctx, endStream := context.WithCancelCause(s.tasks.Context())
 	defer endStream(errStreamEnded)
 	attached := make(chan *incomingTransfer)
 	isStarted := s.tasks.Start(func(context.Context) {
-		reader := streamReader{stream, isLegacy, time.AfterFunc(stallTimeout, func() { endStream(errStreamEnded) })}
+		reader := streamReader{stream, time.AfterFunc(stallTimeout, func() { endStream(errStreamEnded) })}
 		defer reader.timeout.Stop()
 		if err := s.readStream(ctx, reader, attached); err != nil {
 			endStream(err)
@@ -88,9 +88,8 @@ func (s *Service) serveStream(stream grpc.ServerStream, isLegacy bool) error {
 
 // streamReader receives a stream's messages. timeout runs while it waits for one.
 type streamReader struct {
-	stream   grpc.ServerStream
-	isLegacy bool
-	timeout  *time.Timer
+	stream  grpc.ServerStream
+	timeout *time.Timer
 }
 
 func (r streamReader) readRequest() (received request, err error) {
@@ -102,11 +101,7 @@ func (r streamReader) readRequest() (received request, err error) {
 	if err != nil {
 		return received, err
 	}
-	decode := received.decode
-	if r.isLegacy {
-		decode = received.header.decode
-	}
-	err = r.stream.RecvMsg(consumer(decode))
+	err = r.stream.RecvMsg(consumer(received.decode))
 	return received, err
 }
 
@@ -145,10 +140,8 @@ func (s *Service) readStream(ctx context.Context, reader streamReader, attached 
 	}
 	defer s.detachStream(transfer)
 	chunkCount := transfer.chunkCount.Load()
-	if !reader.isLegacy {
-		if err := reader.stream.SendMsg(wire.AppendUvarints(nil, chunkCount)); err != nil {
-			return err
-		}
+	if err := reader.stream.SendMsg(wire.AppendUvarints(nil, chunkCount)); err != nil {
+		return err
 	}
 	select {
 	case attached <- transfer:
@@ -186,10 +179,7 @@ func (s *Service) detachStream(transfer *incomingTransfer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	transfer.streamCount--
-	switch {
-	case transfer.transferID == 0:
-		transfer.abandon()
-	case transfer.streamCount == 0 && s.receiving[transfer.header.Group] == transfer:
+	if transfer.streamCount == 0 && s.receiving[transfer.header.Group] == transfer {
 		transfer.expiry.Reset(resumeTimeout)
 	}
 }

@@ -26,11 +26,10 @@ const (
 
 // outgoingTransfer writes a byte stream as chunks, over as many streams as it takes.
 type outgoingTransfer struct {
-	service  *Service
-	ctx      context.Context
-	node     transport.NodeID
-	request  request
-	isLegacy bool
+	service *Service
+	ctx     context.Context
+	node    transport.NodeID
+	request request
 
 	// recentChunks holds the last of chunkCount finished chunks and the unfinished one,
 	// each at its number modulo the length.
@@ -54,17 +53,12 @@ func (s *Service) Send(ctx context.Context, node transport.NodeID, header Header
 		recentChunks: make([][]byte, resendBytes/s.chunkBytes),
 	}
 	defer t.closeStream()
-	err := t.openStream()
-	if status.Code(err) == codes.Unimplemented {
-		t.isLegacy = true
-		err = t.openStream()
-	}
-	if err != nil {
+	if err := t.openStream(); err != nil {
 		return err
 	}
 	t.request.isResumed = true
-	err = t.writeSource(source)
-	if err != nil && !t.isLegacy {
+	err := t.writeSource(source)
+	if err != nil {
 		t.abort()
 	}
 	return err
@@ -72,11 +66,7 @@ func (s *Service) Send(ctx context.Context, node transport.NodeID, header Header
 
 // writeSource half-closes the stream only if the snapshot is complete.
 func (t *outgoingTransfer) writeSource(source Source) error {
-	writeTo := source.WriteTo
-	if legacy, hasLegacyFormat := source.(LegacySource); hasLegacyFormat && t.isLegacy {
-		writeTo = legacy.WriteLegacyTo
-	}
-	if _, err := writeTo(t); err != nil {
+	if _, err := source.WriteTo(t); err != nil {
 		return err
 	}
 	if len(*t.getChunk(t.chunkCount)) > 0 {
@@ -148,7 +138,7 @@ func (t *outgoingTransfer) callWithResume(send func() error) error {
 }
 
 func (t *outgoingTransfer) canResume(err error) bool {
-	if code := status.Code(err); t.isLegacy || code != codes.Unavailable && code != codes.Canceled {
+	if code := status.Code(err); code != codes.Unavailable && code != codes.Canceled {
 		return false
 	}
 	// Flow control proves that the recipient has all but the recent chunks.
@@ -164,16 +154,12 @@ func (t *outgoingTransfer) openStream() (err error) {
 	header := &t.request.header
 	ctx, cancel := context.WithCancel(appendHistory(appendSenderTerm(t.ctx, header.SenderTerm), header.History))
 	t.cancelStream, t.timeout = cancel, time.AfterFunc(stallTimeout, cancel)
-	method, firstMessage := methodName, t.request.encode()
-	if t.isLegacy {
-		method, firstMessage = legacyMethodName, t.request.header.encode()
-	}
 	t.stream, err = t.service.transport.GetConnection(t.node).NewStream(
-		ctx, describeStream(method), "/"+serviceName+"/"+method, grpc.CallContentSubtype(codecName))
+		ctx, describeStream(), "/"+serviceName+"/"+methodName, grpc.CallContentSubtype(codecName))
 	if err != nil {
 		return err
 	}
-	if err := t.sendMessage(firstMessage); err != nil || t.isLegacy {
+	if err := t.sendMessage(t.request.encode()); err != nil {
 		return err
 	}
 	return t.stream.RecvMsg(consumer(t.readReceivedCount))

@@ -4,9 +4,6 @@
 // The sender opens a stream with a request, and the recipient replies with the number of chunks
 // that it has. The sender then sends the remaining chunks and half-closes the stream, and the
 // recipient replies again once the snapshot is durable. An empty chunk aborts the transfer.
-//
-// Releases up to 0.3.0 have only the legacy method. Its request is the Header alone, it
-// has no first reply, and it cannot resume.
 package snapshot
 
 import (
@@ -25,9 +22,8 @@ import (
 )
 
 const (
-	serviceName      = "lagbound.raft.v1.Raft"
-	methodName       = "SnapshotV2"
-	legacyMethodName = "Snapshot"
+	serviceName = "lagbound.raft.v1.Raft"
+	methodName  = "SnapshotV2"
 
 	maxConcurrentTransfers = 2 // In each direction.
 	defaultBytesPerSecond  = 256 << 20
@@ -48,11 +44,6 @@ type Source interface {
 	GetState() membership.AppliedState
 	io.WriterTo
 	io.Closer
-}
-
-// LegacySource is a Source whose WriteTo has a format that releases up to 0.3.0 refuse.
-type LegacySource interface {
-	WriteLegacyTo(destination io.Writer) (int64, error)
 }
 
 // Recipient stores the snapshots that a node receives.
@@ -94,24 +85,14 @@ func NewService(peers *transport.Transport, tasks *concurrent.Group, recipient R
 		limiter:    rate.NewLimiter(rate.Limit(cmp.Or(bytesPerSecond, defaultBytesPerSecond)), 8*maxChunkBytes),
 		chunkBytes: failpoint.Vary(maxChunkBytes, 4<<10),
 	}
-	peers.RegisterService(s.describeService(methodName, legacyMethodName), s)
+	stream := *describeStream()
+	stream.Handler = s.serveStream
+	peers.RegisterService(&grpc.ServiceDesc{ServiceName: serviceName, HandlerType: (*any)(nil), Streams: []grpc.StreamDesc{stream}}, s)
 	return s
 }
 
-func (s *Service) describeService(methods ...string) *grpc.ServiceDesc {
-	service := &grpc.ServiceDesc{ServiceName: serviceName, HandlerType: (*any)(nil)}
-	for _, method := range methods {
-		description := describeStream(method)
-		description.Handler = func(_ any, stream grpc.ServerStream) error {
-			return s.serveStream(stream, method == legacyMethodName)
-		}
-		service.Streams = append(service.Streams, *description)
-	}
-	return service
-}
-
-func describeStream(method string) *grpc.StreamDesc {
-	return &grpc.StreamDesc{StreamName: method, ClientStreams: true, ServerStreams: true}
+func describeStream() *grpc.StreamDesc {
+	return &grpc.StreamDesc{StreamName: methodName, ClientStreams: true, ServerStreams: true}
 }
 
 // TryReserveSend takes one of the slots for outgoing transfers, without waiting.

@@ -48,10 +48,6 @@ func (s testSource) WriteTo(destination io.Writer) (int64, error) {
 	return int64(size), errors.Join(err, s.err)
 }
 
-func (s testSource) WriteLegacyTo(destination io.Writer) (int64, error) {
-	return testSource{append([]byte("legacy"), s.content...), s.err}.WriteTo(destination)
-}
-
 // testPair is a sender and its Recipient. A connection between them breaks after connectionBytes, if that is positive.
 type testPair struct {
 	sender, receiver *Service
@@ -102,14 +98,13 @@ func (c *breakingConnection) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// startPair starts a recipient that has only the given methods.
-func startPair(t *testing.T, methods ...string) *testPair {
+func startPair(t *testing.T) *testPair {
 	p, tasks := &testPair{delivered: make(chan []byte, 1)}, concurrent.NewGroup()
 	dial := func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		return &breakingConnection{Conn: connection, pair: p}, err
 	}
-	var transports [3]*transport.Transport
+	var transports [2]*transport.Transport
 	for i := range transports {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
@@ -118,8 +113,7 @@ func startPair(t *testing.T, methods ...string) *testPair {
 		t.Cleanup(transports[i].Close)
 	}
 	t.Cleanup(tasks.Stop)
-	p.sender, p.receiver = NewService(transports[0], tasks, nil, 0), NewService(transports[2], tasks, p, 0)
-	transports[1].RegisterService(p.receiver.describeService(methods...), p.receiver)
+	p.sender, p.receiver = NewService(transports[0], tasks, nil, 0), NewService(transports[1], tasks, p, 0)
 	go func() { _ = transports[1].Serve() }()
 	return p
 }
@@ -130,7 +124,7 @@ func (p *testPair) send(t *testing.T, source Source) error {
 
 func TestTransferResumesAfterBrokenConnections(t *testing.T) {
 	testtier.RequireIntegration(t)
-	p, source := startPair(t, methodName), newTestSource(20<<20+5)
+	p, source := startPair(t), newTestSource(20<<20+5)
 	p.connectionBytes = 5 << 20
 	require.NoError(t, p.send(t, source))
 	require.True(t, bytes.Equal(source.content, <-p.delivered))
@@ -138,7 +132,7 @@ func TestTransferResumesAfterBrokenConnections(t *testing.T) {
 }
 
 func TestResumeTimeoutRestartsAfterProgress(t *testing.T) {
-	p, source := startPair(t, methodName), newTestSource(8<<20)
+	p, source := startPair(t), newTestSource(8<<20)
 	p.connectionBytes = 5 << 20
 	// A stream broke before the first chunk, more than resumeTimeout ago.
 	transfer := &outgoingTransfer{
@@ -153,7 +147,7 @@ func TestResumeTimeoutRestartsAfterProgress(t *testing.T) {
 }
 
 func TestInterruptedTransferYieldsItsSlotToAWaitingOne(t *testing.T) {
-	sender := startPair(t, methodName).sender
+	sender := startPair(t).sender
 	canResumeAfter := func(interruption time.Duration) bool {
 		return (&outgoingTransfer{service: sender, interruptedAt: time.Now().Add(-interruption)}).canResume(errStreamEnded)
 	}
@@ -169,7 +163,7 @@ func TestInterruptedTransferYieldsItsSlotToAWaitingOne(t *testing.T) {
 }
 
 func TestContentOfAnySizeArrives(t *testing.T) {
-	p := startPair(t, methodName)
+	p := startPair(t)
 	for _, byteCount := range []int{0, 1, maxChunkBytes, maxChunkBytes + 1} {
 		source := newTestSource(byteCount)
 		require.NoError(t, p.send(t, source))
@@ -177,14 +171,8 @@ func TestContentOfAnySizeArrives(t *testing.T) {
 	}
 }
 
-func TestLegacyRecipientGetsTheLegacyFormat(t *testing.T) {
-	p := startPair(t, legacyMethodName)
-	require.NoError(t, p.send(t, testSource{content: []byte(" content")}))
-	require.Equal(t, "legacy content", string(<-p.delivered))
-}
-
 func TestFailedSourceDeliversNothingAndFreesTheRecipient(t *testing.T) {
-	p, source := startPair(t, methodName), newTestSource(1<<20)
+	p, source := startPair(t), newTestSource(1<<20)
 	source.err = errors.New("wrong digest")
 	require.ErrorIs(t, p.send(t, source), source.err)
 	require.Eventually(t, func() bool {
@@ -196,15 +184,13 @@ func TestFailedSourceDeliversNothingAndFreesTheRecipient(t *testing.T) {
 }
 
 func TestSenderLearnsWhyItWasRefused(t *testing.T) {
-	for _, method := range []string{methodName, legacyMethodName} {
-		p := startPair(t, method)
-		p.stageError = errors.New("no disk space")
-		require.ErrorContains(t, p.send(t, newTestSource(8<<20)), "no disk space")
-	}
+	p := startPair(t)
+	p.stageError = errors.New("no disk space")
+	require.ErrorContains(t, p.send(t, newTestSource(8<<20)), "no disk space")
 }
 
 func TestNewTransferReplacesOneThatLostItsSender(t *testing.T) {
-	p := startPair(t, methodName)
+	p := startPair(t)
 	lost := &outgoingTransfer{
 		service: p.sender, ctx: t.Context(), node: 2, request: request{transferID: 7, header: testHeader},
 		recentChunks: make([][]byte, 2),
@@ -222,7 +208,7 @@ func TestNewTransferReplacesOneThatLostItsSender(t *testing.T) {
 }
 
 func TestTransferIsThrottled(t *testing.T) {
-	p, start := startPair(t, methodName), time.Now()
+	p, start := startPair(t), time.Now()
 	p.sender.limiter.SetLimit(10 << 20)
 	require.NoError(t, p.send(t, newTestSource(3<<20)))
 	require.Greater(t, time.Since(start), 190*time.Millisecond, "all but a burst of 1 MiB is paced")

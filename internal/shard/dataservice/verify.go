@@ -52,10 +52,6 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 		}
 	}
 	response := &peerpb.VerifyResponse{}
-	order := store.KeyOrder
-	if request.GetInLogOrder() {
-		order = store.LogOrder
-	}
 	var sources []builder.VerifySource
 	var ranges []record.Range
 	for i, replica := range replicas {
@@ -70,7 +66,7 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 		response.Checksums, ranges = append(response.Checksums, checksum), append(ranges, snapshot.State.Range)
 		sources = append(sources,
 			builder.VerifySource{Feed: replica.GetFeed(), ScanRecords: func(visit store.RecordVisitor) (err error) {
-				checksum.Checksum, err = snapshot.ComputeChecksum(order, visit)
+				checksum.Checksum, err = snapshot.ComputeChecksum(visit)
 				return errors.Join(err, closeSnapshot())
 			}})
 	}

@@ -32,7 +32,7 @@ func encodeSnapshot(t *testing.T, source *store.Store, shardID uint64) []byte {
 	require.NoError(t, err)
 	defer snapshot.Close()
 	var stream bytes.Buffer
-	require.NoError(t, snapshot.Encode(&stream, store.LogOrder))
+	require.NoError(t, snapshot.Encode(&stream))
 	return stream.Bytes()
 }
 

@@ -13,11 +13,11 @@ import (
 )
 
 // copySnapshot encodes a snapshot of c while destination stages it.
-func (c *churnShard) copySnapshot(b *testing.B, order store.RecordOrder, destination *store.Store) {
+func (c *churnShard) copySnapshot(b *testing.B, destination *store.Store) {
 	snapshot, err := c.store.OpenSnapshot(machinetest.LoadState(b, c.store).ID)
 	require.NoError(b, err)
 	reader, writer := io.Pipe()
-	go func() { writer.CloseWithError(snapshot.Encode(writer, order)) }()
+	go func() { writer.CloseWithError(snapshot.Encode(writer)) }()
 	staged, err := destination.StageSnapshot(reader, acceptAll)
 	require.NoError(b, err)
 	require.NoError(b, destination.Flush())
@@ -32,19 +32,17 @@ func BenchmarkSnapshot(b *testing.B) {
 		shard.applyChanges(b, recordCount, true)
 		shard.applyChanges(b, recordCount/2, false)
 		for _, isCold := range []bool{false, true} {
-			for _, order := range []store.RecordOrder{store.KeyOrder, store.LogOrder} {
-				b.Run(fmt.Sprintf("dimensions=%d/cold=%t/version=%d", dimensions, isCold, order), func(b *testing.B) {
-					destination, start := newChurnShard(b, dimensions).store, process.GetCPUTime()
-					for range b.N {
-						if isCold {
-							shard.evictSegments(b)
-						}
-						shard.copySnapshot(b, order, destination)
+			b.Run(fmt.Sprintf("dimensions=%d/cold=%t", dimensions, isCold), func(b *testing.B) {
+				destination, start := newChurnShard(b, dimensions).store, process.GetCPUTime()
+				for range b.N {
+					if isCold {
+						shard.evictSegments(b)
 					}
-					b.ReportMetric(float64(process.GetCPUTime()-start)/float64(b.N*len(shard.ids)), "cpu-ns/record")
-					require.NoError(b, destination.Close())
-				})
-			}
+					shard.copySnapshot(b, destination)
+				}
+				b.ReportMetric(float64(process.GetCPUTime()-start)/float64(b.N*len(shard.ids)), "cpu-ns/record")
+				require.NoError(b, destination.Close())
+			})
 		}
 		require.NoError(b, shard.store.Close())
 	}

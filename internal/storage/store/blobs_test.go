@@ -170,7 +170,7 @@ func checkRecoveryAfterBlobsAreDeleted(t *testing.T) {
 	}))
 	snapshot, err := opened.OpenSnapshot(state.ID)
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(snapshot.Encode(io.Discard, LogOrder), snapshot.Close()))
+	require.NoError(t, errors.Join(snapshot.Encode(io.Discard), snapshot.Close()))
 }
 
 func TestCleanerOnAFullDiskCopiesOnlyWhatItCanFree(t *testing.T) {

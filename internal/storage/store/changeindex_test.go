@@ -59,7 +59,7 @@ func TestRecoveryKeepsNoRunInADeletedSegment(t *testing.T) {
 	}))
 	snapshot, err := opened.OpenSnapshot(state.ID)
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(snapshot.Encode(io.Discard, LogOrder), snapshot.Close()))
+	require.NoError(t, errors.Join(snapshot.Encode(io.Discard), snapshot.Close()))
 }
 
 // changeModel holds the version of each sequence of one shard, which also seeds its embedding.

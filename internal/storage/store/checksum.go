@@ -19,28 +19,22 @@ func (d *unorderedDigest) Write(message []byte) (int, error) {
 	return len(message), nil
 }
 
-// ComputeChecksum visits every record, and returns a digest that is equal on replicas with equal content
-// and an equal order argument. It omits the changes, because each node truncates them at its own time.
-func (s *Snapshot) ComputeChecksum(order RecordOrder, visit RecordVisitor) ([]byte, error) {
-	writeMessages := func(stream *messageWriter) error { return s.writeChecksumMessages(stream, order, visit) }
-	if order == KeyOrder {
-		digest := sha256.New()
-		err := encodeStream(digest, order, writeMessages)
-		return digest.Sum(nil), err
-	}
+// ComputeChecksum visits every record, and returns a digest that is equal on replicas with equal content.
+// It omits the changes, because each node truncates them at its own time.
+func (s *Snapshot) ComputeChecksum(visit RecordVisitor) ([]byte, error) {
 	var digest unorderedDigest
-	err := writeMessages(&messageWriter{writer: &digest})
+	err := s.writeChecksumMessages(&messageWriter{writer: &digest}, visit)
 	return digest[:], err
 }
 
-func (s *Snapshot) writeChecksumMessages(stream *messageWriter, order RecordOrder, visit RecordVisitor) error {
+func (s *Snapshot) writeChecksumMessages(stream *messageWriter, visit RecordVisitor) error {
 	state := s.State.Clone()
 	state.Raft, state.Splits = nil, nil
 	if err := stream.write(stateMessage, state.encode()); err != nil {
 		return err
 	}
 	var decoded record.Record
-	err := s.scanRecords(order, func(stored *item, values [partCount][]byte) (err error) {
+	err := s.scanRecords(func(stored *item, values [partCount][]byte) (err error) {
 		decoded, err = s.store.decodeRecord(stored)
 		if err != nil {
 			return err

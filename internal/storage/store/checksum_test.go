@@ -10,7 +10,7 @@ import (
 )
 
 func TestChecksumCoversTheContentAtBeginSnapshotInAnyWriteOrder(t *testing.T) {
-	computeChecksum := func(order RecordOrder, ids ...string) []byte {
+	computeChecksum := func(ids ...string) []byte {
 		opened := openTestStore(t, vfs.NewMem())
 		defer opened.Close()
 		commitRecord := func(id string) {
@@ -27,7 +27,7 @@ func TestChecksumCoversTheContentAtBeginSnapshotInAnyWriteOrder(t *testing.T) {
 		defer snapshot.Close()
 		commitRecord("later")
 		var visited []string
-		checksum, err := snapshot.ComputeChecksum(order, func(_ record.Key, stored *record.Record, _ record.Embedding) error {
+		checksum, err := snapshot.ComputeChecksum(func(_ record.Key, stored *record.Record, _ record.Embedding) error {
 			visited = append(visited, string(stored.ID))
 			return nil
 		})
@@ -35,9 +35,7 @@ func TestChecksumCoversTheContentAtBeginSnapshotInAnyWriteOrder(t *testing.T) {
 		require.ElementsMatch(t, ids, visited)
 		return checksum
 	}
-	for _, order := range []RecordOrder{KeyOrder, LogOrder} {
-		expected := computeChecksum(order, "a", "b", "c")
-		require.Equal(t, expected, computeChecksum(order, "c", "a", "b"))
-		require.NotEqual(t, expected, computeChecksum(order, "a", "b", "d"))
-	}
+	expected := computeChecksum("a", "b", "c")
+	require.Equal(t, expected, computeChecksum("c", "a", "b"))
+	require.NotEqual(t, expected, computeChecksum("a", "b", "d"))
 }

@@ -192,16 +192,16 @@ func (s *Store) RecomputeDigest(shardID uint64, checkCanceled func() error) erro
 		return err
 	}
 	err = snapshot.WithView(func(view *View) error {
-		return snapshot.scanAndCorrectDigest(view, LogOrder, Parts{}, func(*item) error { return checkCanceled() })
+		return snapshot.scanAndCorrectDigest(view, Parts{}, func(*item) error { return checkCanceled() })
 	})
 	return errors.Join(err, snapshot.Close())
 }
 
 // scanAndCorrectDigest visits all items of the snapshot. The error of the digest
 // at the snapshot equals its error now, so it then corrects the current digest.
-func (s *Snapshot) scanAndCorrectDigest(view *View, order RecordOrder, parts Parts, visit func(*item) error) error {
+func (s *Snapshot) scanAndCorrectDigest(view *View, parts Parts, visit func(*item) error) error {
 	var sum uint64
-	err := s.scanItems(view, order, parts, func(stored *item) error {
+	err := s.scanSequentially(view, parts, func(stored *item) error {
 		sum += stored.sumHashes(allParts)
 		return visit(stored)
 	})

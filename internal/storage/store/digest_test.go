@@ -109,7 +109,7 @@ func TestSnapshotCorrectsAWrongDigest(t *testing.T) {
 	for _, expected := range []bool{true, false} {
 		snapshot, err := opened.OpenSnapshot(1)
 		require.NoError(t, err)
-		require.NoError(t, snapshot.Encode(io.Discard, LogOrder))
+		require.NoError(t, snapshot.Encode(io.Discard))
 		require.Equal(t, expected, snapshot.HasWrongDigest())
 		require.NoError(t, snapshot.Close())
 		require.NotEqual(t, before, getStoredDigest(opened, 1))

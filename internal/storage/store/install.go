@@ -85,8 +85,11 @@ func (s *StagedSnapshot) readHeader(stream *messageReader) (liveBytes uint64, er
 	if err != nil {
 		return 0, err
 	}
-	if err := stream.advance(); err != nil || stream.kind != sizeMessage {
-		return s.store.EstimateLiveBytes(s.State.RecordCount), err
+	if err := stream.advance(); err != nil {
+		return 0, err
+	}
+	if stream.kind != sizeMessage {
+		return 0, fmt.Errorf("%w: a snapshot's second message has kind %d, expected its size", wire.ErrMalformed, stream.kind)
 	}
 	decoder := wire.NewDecoder(stream.fields[0])
 	liveBytes = decoder.ReadUvarint()

@@ -240,7 +240,7 @@ func (h *shardHistory) encodeSnapshot(t testing.TB, index uint64) []byte {
 	require.NoError(t, err)
 	defer snapshot.Close()
 	var stream bytes.Buffer
-	require.NoError(t, snapshot.Encode(&stream, []RecordOrder{KeyOrder, LogOrder, LogOrder}[index%3]))
+	require.NoError(t, snapshot.Encode(&stream))
 	return stream.Bytes()
 }
 

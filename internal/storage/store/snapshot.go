@@ -121,46 +121,24 @@ func (s *Snapshot) Close() error {
 	return s.results.Close()
 }
 
-// RecordOrder is the order of the records in a snapshot stream, and the version of its format.
-type RecordOrder uint32
-
-const (
-	// KeyOrder takes a random read for each record. Releases up to 0.3.0 accept no other.
-	KeyOrder RecordOrder = 1
-	// LogOrder reads the data log sequentially.
-	LogOrder RecordOrder = 2
-)
-
 // Encode writes the stream that StageSnapshot reads.
-func (s *Snapshot) Encode(destination io.Writer, order RecordOrder) error {
-	state := s.State.Clone()
-	if order == KeyOrder {
-		state.Splits = nil
-	}
-	return encodeStream(destination, order, func(stream *messageWriter) error {
-		if err := stream.write(stateMessage, state.encode()); err != nil {
+func (s *Snapshot) Encode(destination io.Writer) error {
+	return safefile.Encode(destination, snapshotFormat, func(writer io.Writer) error {
+		stream := &messageWriter{writer: writer}
+		if err := stream.write(stateMessage, s.State.encode()); err != nil {
 			return err
 		}
-		if order == LogOrder {
-			size := s.store.EstimateLiveBytes(s.State.RecordCount)
-			if err := stream.write(sizeMessage, binary.AppendUvarint(nil, size)); err != nil {
-				return err
-			}
+		size := s.store.EstimateLiveBytes(s.State.RecordCount)
+		if err := stream.write(sizeMessage, binary.AppendUvarint(nil, size)); err != nil {
+			return err
 		}
-		if err := s.scanRecords(order, stream.writeRecord); err != nil {
+		if err := s.scanRecords(stream.writeRecord); err != nil {
 			return err
 		}
 		if err := s.WithView(func(view *View) error { return s.encodeChanges(view, stream) }); err != nil {
 			return err
 		}
 		return s.encodeResults(stream)
-	})
-}
-
-func encodeStream(destination io.Writer, order RecordOrder, writeMessages func(*messageWriter) error) error {
-	format := safefile.Format{Name: snapshotFormat.Name, Version: uint32(order)}
-	return safefile.Encode(destination, format, func(writer io.Writer) error {
-		return writeMessages(&messageWriter{writer: writer})
 	})
 }
 
@@ -174,18 +152,11 @@ func (s *Snapshot) encodeResults(stream *messageWriter) error {
 	return nil
 }
 
-func (s *Snapshot) scanItems(view *View, order RecordOrder, parts Parts, visit func(*item) error) error {
-	if order == LogOrder {
-		return s.scanSequentially(view, parts, visit)
-	}
-	return view.scanItems(s.State.Range, parts, func(stored *item) (bool, error) { return true, visit(stored) })
-}
-
 // scanRecords visits each item with the values of its parts.
-func (s *Snapshot) scanRecords(order RecordOrder, visit func(*item, [partCount][]byte) error) error {
+func (s *Snapshot) scanRecords(visit func(*item, [partCount][]byte) error) error {
 	var buffer []byte
 	return s.WithView(func(view *View) error {
-		return s.scanAndCorrectDigest(view, order, Parts{Embedding: true, Payload: true}, func(stored *item) (err error) {
+		return s.scanAndCorrectDigest(view, Parts{Embedding: true, Payload: true}, func(stored *item) (err error) {
 			buffer = buffer[:0]
 			var values [partCount][]byte
 			for index := range values {

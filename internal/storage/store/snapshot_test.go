@@ -24,6 +24,7 @@ func TestSnapshotWithARepeatedKeyIsRefused(t *testing.T) {
 		require.NoError(t, safefile.Encode(&stream, snapshotFormat, func(writer io.Writer) error {
 			messages := &messageWriter{writer: writer}
 			err := messages.write(stateMessage, NewShardState(1, record.FullRange).encode())
+			err = errors.Join(err, messages.write(sizeMessage, []byte{0}))
 			for i := range keyCount + 1 {
 				key := record.NewKey(fmt.Sprint(i % keyCount))
 				err = errors.Join(err, messages.write(recordMessage, key[:], encoded, embedding, nil))
@@ -35,8 +36,8 @@ func TestSnapshotWithARepeatedKeyIsRefused(t *testing.T) {
 	}
 }
 
-// Release 0.3.0 records no split entries, so they must not reach it or change a checksum.
-func TestSplitEntriesAreOnlyInLogOrderSnapshots(t *testing.T) {
+// Replicas may have recorded different split entries, because release 0.3.0 recorded none.
+func TestSplitEntriesAreInSnapshotsButNotInChecksums(t *testing.T) {
 	openSnapshot := func(splits []SplitEntry) *Snapshot {
 		opened := openTestStore(t, vfs.NewMem())
 		state, batch := NewShardState(1, record.FullRange), opened.NewBatch()
@@ -53,18 +54,16 @@ func TestSplitEntriesAreOnlyInLogOrderSnapshots(t *testing.T) {
 	}
 	splits := []SplitEntry{{Index: 20, Term: 2}, {Index: 300, Term: 1 << 33}}
 	withSplits, withoutSplits := openSnapshot(splits), openSnapshot(nil)
-	for order, expected := range map[RecordOrder][]SplitEntry{KeyOrder: nil, LogOrder: splits} {
-		var stream bytes.Buffer
-		require.NoError(t, withSplits.Encode(&stream, order))
-		staged, err := withoutSplits.store.StageSnapshot(&stream, func(*ShardState, uint64) error { return nil })
-		require.NoError(t, err)
-		require.Equal(t, expected, staged.State.Splits)
-		staged.Discard()
+	var stream bytes.Buffer
+	require.NoError(t, withSplits.Encode(&stream))
+	staged, err := withoutSplits.store.StageSnapshot(&stream, func(*ShardState, uint64) error { return nil })
+	require.NoError(t, err)
+	require.Equal(t, splits, staged.State.Splits)
+	staged.Discard()
 
-		checksum, err := withSplits.ComputeChecksum(order, nil)
-		require.NoError(t, err)
-		expectedChecksum, err := withoutSplits.ComputeChecksum(order, nil)
-		require.NoError(t, err)
-		require.Equal(t, expectedChecksum, checksum)
-	}
+	checksum, err := withSplits.ComputeChecksum(nil)
+	require.NoError(t, err)
+	expectedChecksum, err := withoutSplits.ComputeChecksum(nil)
+	require.NoError(t, err)
+	require.Equal(t, expectedChecksum, checksum)
 }

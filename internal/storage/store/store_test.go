@@ -285,7 +285,7 @@ func FuzzStageSnapshot(f *testing.F) {
 			require.NoError(t, staged.Install())
 			snapshot, err := opened.OpenSnapshot(staged.State.ID)
 			require.NoError(t, err)
-			require.NoError(t, errors.Join(snapshot.Encode(io.Discard, LogOrder), snapshot.Close()))
+			require.NoError(t, errors.Join(snapshot.Encode(io.Discard), snapshot.Close()))
 		}
 	})
 }

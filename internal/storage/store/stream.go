@@ -11,10 +11,10 @@ import (
 	"github.com/lagbound/lagbound/internal/base/wire"
 )
 
-// A snapshot stream is a state message, a size message from version 2 on, the record
-// messages in their RecordOrder, the change messages in sequence order, and the result
+// A snapshot stream is a state message, a size message, the record messages
+// in the order of the data log, the change messages in sequence order, and the result
 // messages. A message is a big-endian uint32 size, its kind, and length-prefixed fields.
-var snapshotFormat = safefile.Format{Name: "shard-snapshot", Version: uint32(LogOrder), OldestVersion: uint32(KeyOrder)}
+var snapshotFormat = safefile.Format{Name: "shard-snapshot", Version: 2}
 
 const (
 	// endOfStream is the kind that messageReader has after the last message.

@@ -152,7 +152,7 @@ func ComputeChecksum(t testing.TB, source *store.Store, shardID uint64) []byte {
 	snapshot, err := source.OpenSnapshot(shardID)
 	require.NoError(t, err)
 	defer snapshot.Close()
-	checksum, err := snapshot.ComputeChecksum(store.LogOrder, func(record.Key, *record.Record, record.Embedding) error {
+	checksum, err := snapshot.ComputeChecksum(func(record.Key, *record.Record, record.Embedding) error {
 		return nil
 	})
 	require.NoError(t, err)
