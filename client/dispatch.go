@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/admission"
-	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 const (
@@ -149,7 +147,7 @@ func (w *writeCall) runAttempts(ctx context.Context, key string, target *endpoin
 				remaining = append(remaining, group)
 				retryAfter = max(retryAfter, failure.RetryAfter)
 				isOnlyOverloaded = isOnlyOverloaded && failure.Code == Overloaded
-				if strings.HasPrefix(failure.Message, record.TransferTimeoutMessage) {
+				if failure.Reason == lagboundv1.ErrorReason_ERROR_REASON_TRANSFER_TIMEOUT {
 					retries.uploadSlot = w.client.uploadSlot
 				}
 			} else if w.onAttempt != nil {
@@ -235,7 +233,7 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, target *endpoi
 			state.result = results[index]
 			continue
 		case failure == nil:
-			failure = decodeOperationError(state.operation, results[index].GetError())
+			failure = decodeError(results[index].GetError())
 		}
 		state.mayBeApplied = state.mayBeApplied || failure.Code == OutcomeUnknown
 		state.failure = selectFailure(ctx, state.failure, failure)

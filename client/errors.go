@@ -32,10 +32,15 @@ const (
 	CursorExpired    = lagboundv1.ErrorCode_ERROR_CODE_CURSOR_EXPIRED
 )
 
+// Reason distinguishes causes that share a Code. Its values are the lagboundv1.ErrorReason constants.
+type Reason = lagboundv1.ErrorReason
+
 // Error is the failure of a call or of one operation. If the call's context
 // ended, it wraps the context's error.
 type Error struct {
-	Code    Code
+	Code Code
+	// Reason is 0 if Code says all that a program can act on.
+	Reason  Reason
 	Message string
 	// RetryAfter is the delay that the cluster requests before a retry, or 0.
 	RetryAfter time.Duration
@@ -59,6 +64,14 @@ func GetCode(err error) Code {
 		return failure.Code
 	}
 	return lagboundv1.ErrorCode_ERROR_CODE_UNSPECIFIED
+}
+
+// GetReason returns the reason of the Error that err wraps, or 0 if it wraps none.
+func GetReason(err error) Reason {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure.Reason
+	}
+	return lagboundv1.ErrorReason_ERROR_REASON_UNSPECIFIED
 }
 
 // GetResultError returns the *Error of one operation, or nil if it succeeded.
@@ -85,11 +98,11 @@ func newError(code Code, format string, arguments ...any) *Error {
 
 func decodeError(message *lagboundv1.Error) *Error {
 	decoded := apierror.FromProto(message)
-	return &Error{Code: decoded.Code, Message: decoded.Message, RetryAfter: decoded.RetryAfter}
+	return &Error{Code: decoded.Code, Reason: decoded.Reason, Message: decoded.Message, RetryAfter: decoded.RetryAfter}
 }
 
 func (e *Error) encode() *lagboundv1.Error {
-	return (&apierror.Error{Code: e.Code, Message: e.Message, RetryAfter: e.RetryAfter}).ToProto()
+	return (&apierror.Error{Code: e.Code, Reason: e.Reason, Message: e.Message, RetryAfter: e.RetryAfter}).ToProto()
 }
 
 // markUnknown returns e as the failure of a write that another attempt may have

@@ -51,9 +51,6 @@ func (c *Client) Search(ctx context.Context, request *lagboundv1.SearchRequest) 
 // scheduled expiry field, a range without a lower bound keeps the values of 0 or less, which never expire.
 // It is not retried after OutcomeUnknown, which could start a second job.
 func (c *Client) CreatePurge(ctx context.Context, request *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
-	if len(request.GetFilter()) > 0 && len(request.GetLegacyFilter()) > 0 {
-		return nil, newError(InvalidArgument, "filter and legacy_filter are both set, expected one")
-	}
 	policy := callPolicy{kind: mutationCall, isAtMostOnce: true}
 	if request.GetDryRun() {
 		policy = readPolicy
@@ -84,7 +81,7 @@ func (c *Client) GetRoutes(ctx context.Context, request *lagboundv1.GetRoutesReq
 // Init creates the cluster, and returns when it accepts writes. It succeeds if
 // the cluster exists with the same schema.
 func (c *Client) Init(ctx context.Context, request *lagboundv1.InitRequest) (*lagboundv1.InitResponse, error) {
-	return call(ctx, c, callPolicy{isLongRunning: true}, lagboundv1.LagboundClient.Init, guardInit(request))
+	return call(ctx, c, callPolicy{isLongRunning: true}, lagboundv1.LagboundClient.Init, request)
 }
 
 // Decommission moves every replica off a node, and returns when none is left.
@@ -100,4 +97,10 @@ func (c *Client) Recover(ctx context.Context, request *lagboundv1.RecoverRequest
 		policy.kind = mutationCall
 	}
 	return call(ctx, c, policy, lagboundv1.LagboundClient.Recover, request)
+}
+
+// Status reports the nodes, shards and schema. Without request.Linearizable, the
+// metadata is the answering node's copy, which may be out of date.
+func (c *Client) Status(ctx context.Context, request *lagboundv1.StatusRequest) (*lagboundv1.StatusResponse, error) {
+	return call(ctx, c, readPolicy, lagboundv1.LagboundClient.Status, request)
 }

@@ -100,7 +100,7 @@ func callEndpoints[Request, Response any](
 	if policy.kind == mutationCall {
 		ctx = addIdempotencyKey(ctx)
 	}
-	remote := rpc[Request, Response]{method: method, request: guardFilter(request), kind: policy.kind}
+	remote := rpc[Request, Response]{method: method, request: request, kind: policy.kind}
 	remote.isAtMostOnce = policy.isAtMostOnce
 	retries := retrier{client: c}
 	silenceTimeout := initialSilenceTimeout

@@ -12,7 +12,6 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 func TestWritesThatArrivedTooSlowlyAreRetriedOneAtATime(t *testing.T) {
@@ -25,7 +24,7 @@ func TestWritesThatArrivedTooSlowlyAreRetriedOneAtATime(t *testing.T) {
 				close(allArrived)
 			}
 			<-allArrived
-			return nil, apierror.New(Unavailable, "%s 1 bytes", record.TransferTimeoutMessage)
+			return nil, apierror.New(Unavailable, "too slow").WithReason(lagboundv1.ErrorReason_ERROR_REASON_TRANSFER_TIMEOUT)
 		}
 		overlapCount.Add(activeRetryCount.Add(1) - 1)
 		defer activeRetryCount.Add(-1)

@@ -84,14 +84,14 @@ func TestArgumentsBecomeRequests(t *testing.T) {
 		{`search --like-id a -k 3 --ef 50 --exact`, "", `like_id:"a" k:3 ef:50 exact:true`},
 		{
 			`search --like-id a --group-by seller --group-limit 2 --cursor c`, "",
-			`like_id:"a" group_by{field:"seller" limit:2} cursor:"c" filter{key:"` + lagboundv1.ReleaseKey + `" value{}}`,
+			`like_id:"a" group_by{field:"seller" limit:2} cursor:"c"`,
 		},
 		{
 			`facets {"facets":{"a":{}}} --values seller=3 --values b --ranges price=-1,5`, "",
 			`facets[{key:"a" value{}}, {key:"b" value{}}, {key:"seller" value{limit:3}}, {key:"price" value{boundaries:[-1,5]}}]`,
 		},
-		{`purge --filter {"seller":"s"} --dry-run`, "", `dry_run:true legacy_filter{key:"seller" value{eq{keyword:"s"}}}`},
-		{`purge {"dry_run":true} --filter {"seller":"s"} --dry-run=false`, "", `legacy_filter{key:"seller" value{eq{keyword:"s"}}}`},
+		{`purge --filter {"seller":"s"} --dry-run`, "", `dry_run:true filter{key:"seller" value{eq{keyword:"s"}}}`},
+		{`purge {"dry_run":true} --filter {"seller":"s"} --dry-run=false`, "", `filter{key:"seller" value{eq{keyword:"s"}}}`},
 		{`patch a {"upsert":true} --upsert=false --idempotency-key k`, "", `idempotency_key:"k" operations{op:2 id:"a"}`},
 		{`count {"allow_partial":true} --allow-partial=false`, "", ``},
 		{`count {"allow_partial":true}`, "", `allow_partial:true`},

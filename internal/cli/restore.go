@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -135,23 +134,8 @@ func (c *restoreCommand) initializeCluster(ctx context.Context, streams *streams
 	if c.LagBound == nil {
 		request.LagBoundMs = manifest.LagBoundMs
 	}
-	var fieldsToDrop []string
-	response, err := c.sendInit(ctx, request)
-	if isRefusedByEarlierRelease(err) {
-		fmt.Fprintln(streams.stderr, "The node runs a release before 0.5.0, which does not place new shards by their record counts.")
-		fieldsToDrop, request.UnindexedFields, request.ExpectedRecordCounts = request.UnindexedFields, nil, nil
-		response, err = c.sendInit(ctx, request)
-	}
-	if err != nil {
+	if _, err := c.sendInit(ctx, request); err != nil {
 		return fmt.Errorf("initialize the cluster with the backup's schema: %w", err)
-	}
-	if !response.GetCreated() {
-		return nil
-	}
-	for _, field := range fieldsToDrop {
-		if _, err := callCluster(ctx, &c.clientFlags, (*client.Client).DropIndex, &lagboundv1.DropIndexRequest{Field: field}); err != nil {
-			return err
-		}
 	}
 	return nil
 }
@@ -159,13 +143,9 @@ func (c *restoreCommand) initializeCluster(ctx context.Context, streams *streams
 // sendInit omits the backup's lag bound after a refusal, because that applies only to a new cluster.
 func (c *restoreCommand) sendInit(ctx context.Context, request *lagboundv1.InitRequest) (*lagboundv1.InitResponse, error) {
 	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Init, request)
-	if client.GetCode(err) != client.InvalidArgument || c.LagBound != nil || isRefusedByEarlierRelease(err) {
+	if client.GetCode(err) != client.InvalidArgument || c.LagBound != nil {
 		return response, err
 	}
 	request.LagBoundMs = 0
 	return callCluster(ctx, &c.clientFlags, (*client.Client).Init, request)
-}
-
-func isRefusedByEarlierRelease(err error) bool {
-	return client.GetCode(err) == client.InvalidArgument && strings.Contains(err.Error(), lagboundv1.InitReleaseKey)
 }

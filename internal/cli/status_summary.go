@@ -22,8 +22,7 @@ func hasIndexLag(shard *lagboundv1.ShardStatus) bool {
 
 // hasRecordCount is false if the count is absent, or from a replica that may be empty or outdated.
 func hasRecordCount(status *lagboundv1.StatusResponse, shard *lagboundv1.ShardStatus) bool {
-	// Release 0.3.0 reports no missing shards.
-	return !slices.Contains(status.GetMissingShards(), shard.GetId()) && (shard.GetLeader() != "" || hasIndexLag(shard))
+	return !slices.Contains(status.GetMissingShards(), shard.GetId())
 }
 
 func formatTombstoneCount(status *lagboundv1.StatusResponse) string {

@@ -11,7 +11,8 @@ import (
 func TestStatusMarksUnknownFiguresAndListsProblemNodesFirst(t *testing.T) {
 	const live = lagboundv1.NodeState_NODE_STATE_LIVE
 	status := &lagboundv1.StatusResponse{
-		RecordCount: 7, MaxIndexLagMs: 3, LagBoundMs: 5000,
+		MissingShards: []uint64{2},
+		RecordCount:   7, MaxIndexLagMs: 3, LagBoundMs: 5000,
 		Nodes: []*lagboundv1.NodeStatus{
 			{Name: "n10", State: live, RefusalCounts: map[string]uint64{"capacity": 2}},
 			{Name: "n11", State: lagboundv1.NodeState_NODE_STATE_DOWN},

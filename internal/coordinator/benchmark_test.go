@@ -80,7 +80,7 @@ func newStubCoordinator(b *testing.B, operations []*lagboundv1.Operation) *Coord
 	for i, id := range listIDs(0, 14) {
 		key, base := record.NewKey(id), record.Record{Version: 1, HasEmbedding: true, ID: []byte(id), Fields: fields}
 		node.search.Keys, node.search.Distances = append(node.search.Keys, key[:]...), append(node.search.Distances, float32(i))
-		node.records = append(node.records, &peerpb.StoredRecord{Record: base.Append(nil), Distance: float32(i)})
+		node.records = append(node.records, &peerpb.StoredRecord{Record: base.Append(nil), PreciseDistance: float64(i)})
 	}
 	metadata := &fakeMetadata{}
 	metadata.state.Store(state)

@@ -3,14 +3,14 @@ package coordinator
 import (
 	"context"
 	"slices"
-	"strings"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
-	"github.com/lagbound/lagbound/internal/index/builder"
 )
 
 // countWithStoreFallback is countByFilter that reads the base store for the shards whose indexes are full.
@@ -40,9 +40,8 @@ func (c *Coordinator) countWithStoreFallback(ctx context.Context, filter record.
 	return count, nil
 }
 
-// isIndexFull tests the message, because a peer's refusal has no code for this cause.
 func isIndexFull(failure routing.Failure) bool {
-	return strings.Contains(failure.Error.Message, builder.ErrIndexFull.Error())
+	return failure.Error.Reason == lagboundv1.ErrorReason_ERROR_REASON_INDEX_FULL
 }
 
 // countInStore counts the matches in one snapshot of each shard in keyRange.

@@ -30,6 +30,7 @@ func (s *fakeServer) Read(ctx context.Context, message *peerpb.ReadRequest) (*pe
 				}
 				if len(message.DistanceFrom) > 0 && row.base.HasEmbedding {
 					stored.Distance = computeDistance(message.DistanceFrom, row.embedding)
+					stored.PreciseDistance = float64(stored.Distance)
 				}
 			}
 			if size += len(stored.Record) + len(stored.Embedding); size > int(message.MaxBytes) && len(response.Records) > 0 {

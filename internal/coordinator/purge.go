@@ -29,7 +29,7 @@ func (c *Coordinator) CreatePurge(ctx context.Context, message *lagboundv1.Creat
 	conditions := message.Filter
 	if len(conditions) == 0 {
 		conditions = message.LegacyFilter
-	} else if len(message.LegacyFilter) > 0 && message.MaxCount == nil {
+	} else if len(message.LegacyFilter) > 0 {
 		return nil, apierror.New(apierror.InvalidArgument, "filter and legacy_filter are both set, expected one")
 	}
 	filter, err := request.ParsePurgeFilter(table.State.Schema, conditions)

@@ -49,7 +49,6 @@ func (e *distanceErrors) addRecord(candidate rank, distance float64) {
 	if value <= maxRoundingMargins*float64(candidate.errorMargin) {
 		e.highest = max(e.highest, value)
 	}
-	// Nodes of earlier releases report no margin.
 	if candidate.errorMargin > 0 && value < -maxMarginFactor*float64(candidate.errorMargin) {
 		e.largeErrorCount++
 	}

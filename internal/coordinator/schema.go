@@ -83,7 +83,7 @@ func describeExpiry(expiry cluster.Expiry) *lagboundv1.Expiry {
 // addSchemaStatus sets the indexes and the expiry schedule of response.
 func (c *Coordinator) addSchemaStatus(ctx context.Context, state *cluster.State, response *lagboundv1.StatusResponse) {
 	indexes, warnings := c.schemaChanges.DescribeIndexes(ctx, state)
-	// The nodes' reports give the same warnings, except those of releases before 0.5.0.
+	// The nodes' reports may have given the same warnings.
 	warnings = slices.DeleteFunc(warnings, func(warning string) bool { return slices.Contains(response.Warnings, warning) })
 	response.Indexes, response.Expiry, response.Warnings = indexes, describeExpiry(state.Expiry), append(response.Warnings, warnings...)
 }

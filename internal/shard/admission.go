@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/version"
@@ -189,7 +191,8 @@ func (r *Replica) scheduleDecisionLocked(due time.Time) {
 func (r *Replica) convertRefusal(decision admission.Decision) *apierror.Error {
 	switch decision.Reason {
 	case admission.IndexFull:
-		return apierror.New(apierror.CapacityExceeded, "shard %d accepts only requests that consist of deletes: %v", r.id, builder.ErrIndexFull)
+		return apierror.New(apierror.CapacityExceeded, "shard %d accepts only requests that consist of deletes: %v",
+			r.id, builder.ErrIndexFull).WithReason(lagboundv1.ErrorReason_ERROR_REASON_INDEX_FULL)
 	case admission.DiskFull:
 		return statemachine.NewDiskFullError(r.id)
 	default:

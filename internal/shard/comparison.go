@@ -118,7 +118,7 @@ func (s *Set) fetchDigests(replicas []*Replica) map[replicaKey]*peerpb.ReplicaDi
 	responses := make([]*peerpb.GetDigestsResponse, len(nodes))
 	concurrent.RunParallel(len(nodes), func(i int) {
 		client := peerpb.NewDigestsClient(s.config.Transport.GetConnection(nodes[i]))
-		// A node that is down, or runs release 0.3.0, counts neither for nor against a replica.
+		// A node that is down counts neither for nor against a replica.
 		responses[i], _ = client.GetDigests(ctx, &peerpb.GetDigestsRequest{ShardIds: shardIDs[nodes[i]]})
 	})
 	digests := map[replicaKey]*peerpb.ReplicaDigests{}

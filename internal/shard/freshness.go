@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/index/builder"
 )
@@ -141,7 +144,8 @@ func (r *Replica) GetIndexStatus() IndexStatus {
 func (r *Replica) WaitForIndex(ctx context.Context, strong bool, minSequence uint64) (uint64, error) {
 	status := r.GetIndexStatus()
 	if status.IndexFull {
-		return 0, fmt.Errorf("shard %d: %w", r.id, builder.ErrIndexFull)
+		return 0, apierror.New(apierror.Unavailable, "shard %d: %v", r.id, builder.ErrIndexFull).
+			WithReason(lagboundv1.ErrorReason_ERROR_REASON_INDEX_FULL)
 	}
 	if !status.Ready || !status.Serving && status.Lag > r.set.config.LagBound/2 {
 		return 0, fmt.Errorf("shard %d: %w", r.id, builder.ErrNotReady)

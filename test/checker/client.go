@@ -160,7 +160,7 @@ func (c *Client) Query(ctx context.Context, request QueryRequest) Query {
 
 // CreatePurge requests a purge job, in the form that every release reads.
 func (c *Client) CreatePurge(ctx context.Context, filter Filter) *Purge {
-	response, call := invoke(ctx, c, c.Service.CreatePurge, &lagboundv1.CreatePurgeRequest{LegacyFilter: filter.encode()})
+	response, call := invoke(ctx, c, c.Service.CreatePurge, &lagboundv1.CreatePurgeRequest{Filter: filter.encode()})
 	purge := &Purge{Call: call, ID: response.GetPurgeId(), Filter: filter}
 	c.recorder.update(func(h *History) { h.Purges = append(h.Purges, purge) })
 	return purge

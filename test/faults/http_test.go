@@ -139,7 +139,7 @@ func (h httpClient) ReadBackup(ctx context.Context, request *lagboundv1.ReadBack
 }
 
 func (h httpClient) CreatePurge(ctx context.Context, request *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
-	return postMessage(ctx, h, "/v1/purges", &lagboundv1.CreatePurgeRequest{Filter: request.LegacyFilter}, &lagboundv1.CreatePurgeResponse{})
+	return postMessage(ctx, h, "/v1/purges", request, &lagboundv1.CreatePurgeResponse{})
 }
 
 func (h httpClient) GetPurge(ctx context.Context, request *lagboundv1.GetPurgeRequest) (*lagboundv1.GetPurgeResponse, error) {

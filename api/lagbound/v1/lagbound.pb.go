@@ -106,6 +106,14 @@ const (
 	ErrorReason_ERROR_REASON_UNSPECIFIED ErrorReason = 0
 	// The request needs a feature of a release to which the cluster's upgrade is not finalized.
 	ErrorReason_ERROR_REASON_UPGRADE_NOT_FINALIZED ErrorReason = 1
+	// The request arrived below the node's minimum transfer rate.
+	ErrorReason_ERROR_REASON_TRANSFER_TIMEOUT ErrorReason = 2
+	// A different operation on this id was applied under the same idempotency key.
+	ErrorReason_ERROR_REASON_KEY_REUSED ErrorReason = 3
+	// A different operation on this id failed under the same idempotency key.
+	ErrorReason_ERROR_REASON_KEY_REUSED_AFTER_FAILURE ErrorReason = 4
+	// A shard's records exceed the index memory of its nodes.
+	ErrorReason_ERROR_REASON_INDEX_FULL ErrorReason = 5
 )
 
 // Enum value maps for ErrorReason.
@@ -113,10 +121,18 @@ var (
 	ErrorReason_name = map[int32]string{
 		0: "ERROR_REASON_UNSPECIFIED",
 		1: "ERROR_REASON_UPGRADE_NOT_FINALIZED",
+		2: "ERROR_REASON_TRANSFER_TIMEOUT",
+		3: "ERROR_REASON_KEY_REUSED",
+		4: "ERROR_REASON_KEY_REUSED_AFTER_FAILURE",
+		5: "ERROR_REASON_INDEX_FULL",
 	}
 	ErrorReason_value = map[string]int32{
-		"ERROR_REASON_UNSPECIFIED":           0,
-		"ERROR_REASON_UPGRADE_NOT_FINALIZED": 1,
+		"ERROR_REASON_UNSPECIFIED":              0,
+		"ERROR_REASON_UPGRADE_NOT_FINALIZED":    1,
+		"ERROR_REASON_TRANSFER_TIMEOUT":         2,
+		"ERROR_REASON_KEY_REUSED":               3,
+		"ERROR_REASON_KEY_REUSED_AFTER_FAILURE": 4,
+		"ERROR_REASON_INDEX_FULL":               5,
 	}
 )
 
@@ -1744,9 +1760,6 @@ func (x *ValueList) GetValues() []*Value {
 // Condition restricts one field or, under the name "$id", the id. All its parts must
 // hold. An absent field matches only not_in, exists = false and an empty all. On a keyword list,
 // eq and in need one element to match, and not_in needs that none does.
-//
-// Release 0.3.0 drops all, exists and keyword_list. To make it refuse a request instead, add the key
-// "$requires_release_0.4.0", which later releases ignore, to the request's filter or fields.
 type Condition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Eq    *Value                 `protobuf:"bytes,1,opt,name=eq,proto3" json:"eq,omitempty"`
@@ -2821,14 +2834,12 @@ func (x *SearchResponse) GetMissingShardsUnconfirmed() bool {
 type CreatePurgeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// On expires_at or the scheduled expiry field, a range that has no lower bound and includes 1 starts at 1.
-	// A node before release 0.5.0, which may drop parts of a filter, finds this one empty and refuses the purge.
 	Filter map[string]*Condition `protobuf:"bytes,3,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	DryRun bool                  `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// Replaces filter, and is read by every release. Stubs generated before release 0.5.0 send this field.
+	// Replaces filter in the Go client of release 0.5.0, and in stubs generated before that release.
 	LegacyFilter map[string]*Condition `protobuf:"bytes,1,rep,name=legacy_filter,json=legacyFilter,proto3" json:"legacy_filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The purge is INVALID_ARGUMENT if a strong count of its matches exceeds this. Without it, so is a range on an
 	// expiry field from before the current time to 10^11 or more, which is in milliseconds. A dry run has no limits.
-	// A node of release 0.5.0 ignores it, unless legacy_filter is set beside filter, which only that node refuses.
 	MaxCount      *uint64 `protobuf:"varint,4,opt,name=max_count,json=maxCount,proto3,oneof" json:"max_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3819,7 +3830,7 @@ type StatusResponse struct {
 	// The shards whose record count is unknown, because they have no reachable majority,
 	// or neither a leader nor a serving replica.
 	MissingShards []uint64 `protobuf:"varint,14,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
-	// Confirms the request's linearizable, which a release before 0.5.0 ignores.
+	// Repeats the request's linearizable.
 	Linearizable  bool `protobuf:"varint,20,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6275,10 +6286,14 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x1aERROR_CODE_OUTCOME_UNKNOWN\x10\b\x12 \n" +
 	"\x1cERROR_CODE_CAPACITY_EXCEEDED\x10\t\x12\x1d\n" +
 	"\x19ERROR_CODE_CURSOR_EXPIRED\x10\n" +
-	"*S\n" +
+	"*\xdb\x01\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12&\n" +
-	"\"ERROR_REASON_UPGRADE_NOT_FINALIZED\x10\x01*|\n" +
+	"\"ERROR_REASON_UPGRADE_NOT_FINALIZED\x10\x01\x12!\n" +
+	"\x1dERROR_REASON_TRANSFER_TIMEOUT\x10\x02\x12\x1b\n" +
+	"\x17ERROR_REASON_KEY_REUSED\x10\x03\x12)\n" +
+	"%ERROR_REASON_KEY_REUSED_AFTER_FAILURE\x10\x04\x12\x1b\n" +
+	"\x17ERROR_REASON_INDEX_FULL\x10\x05*|\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_KIND_PUT\x10\x01\x12\x18\n" +

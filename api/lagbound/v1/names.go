@@ -6,14 +6,11 @@ const (
 	IDKey = "$id"
 	// OrKey holds a condition that has only AnyOf.
 	OrKey = "$or"
-	// ReleaseKey is ignored, also among the fields of a write. A node of an earlier release refuses it, so
-	// it guards a request with a part that such a node would drop: All, Exists, a KeywordList,
-	// Upsert, ReplaceFields, or a search's Cursor or GroupBy.
+	// ReleaseKey is ignored, also among the fields of a write. The Go client of release 0.5.0 sends it.
 	ReleaseKey = "$requires_release_0.4.0"
 )
 
-// InitReleaseKey is ignored among the schema's fields in an InitRequest. A node of a release before 0.5.0 refuses it,
-// so it guards UnindexedFields and ExpectedRecordCounts, which such a node would drop.
+// InitReleaseKey is ignored among the schema's fields in an InitRequest. The Go client of release 0.5.0 sends it.
 const InitReleaseKey = "$requires_release_0.5.0"
 
 // IsReservedKey reports whether name is one of the keys above.

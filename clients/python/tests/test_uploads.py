@@ -82,7 +82,8 @@ def test_requests_that_arrived_too_slowly_are_retried_one_at_a_time() -> None:
     def get_response() -> tuple[int, object]:
         if first_attempts.acquire(blocking=False):
             barrier.wait(30)
-            return 503, {"error": {"code": "UNAVAILABLE", "message": "the request timed out after"}}
+            error = {"code": "UNAVAILABLE", "message": "too slow", "reason": "TRANSFER_TIMEOUT"}
+            return 503, {"error": error}
         if not link.acquire(blocking=False):
             return 400, {"error": {"code": "INVALID_ARGUMENT", "message": "concurrent retries"}}
         time.sleep(0.2)

@@ -31,9 +31,6 @@ const (
 	CursorExpired    = lagboundv1.ErrorCode_ERROR_CODE_CURSOR_EXPIRED
 )
 
-// Reason distinguishes causes that share a Code.
-type Reason = lagboundv1.ErrorReason
-
 var grpcCodes = map[Code]codes.Code{
 	InvalidArgument:  codes.InvalidArgument,
 	Unauthenticated:  codes.Unauthenticated,
@@ -77,13 +74,6 @@ func NewTooLarge(format string, arguments ...any) *Error {
 	return &Error{Code: InvalidArgument, Message: fmt.Sprintf(format, arguments...), TooLarge: true}
 }
 
-// WithReason returns a copy of e that has reason.
-func (e *Error) WithReason(reason Reason) *Error {
-	clone := *e
-	clone.Reason = reason
-	return &clone
-}
-
 // GetCodeName returns the public name of code, such as "NOT_FOUND".
 func GetCodeName(code Code) string { return strings.TrimPrefix(code.String(), "ERROR_CODE_") }
 
@@ -104,7 +94,7 @@ func (e *Error) ToProto() *lagboundv1.Error {
 func FromProto(message *lagboundv1.Error) *Error {
 	return &Error{
 		Code:       message.GetCode(),
-		Reason:     message.GetReason(),
+		Reason:     decodeReason(message),
 		Message:    message.GetMessage(),
 		RetryAfter: time.Duration(message.GetRetryAfterMs()) * time.Millisecond,
 		NodeTime:   message.GetNodeTime(),

@@ -30,19 +30,6 @@ const (
 	patchOptionFlags = upsertFlag | replaceFieldsFlag
 )
 
-// TransferTimeoutMessage starts the error for a request that arrived too slowly. Both clients match it.
-const TransferTimeoutMessage = "the request timed out after"
-
-// ReusedKeyMessage starts the error for an operation that differs from the one
-// that was applied to its id under the same idempotency key.
-const ReusedKeyMessage = "the idempotency key was already used for a different operation"
-
-// ReusedFailedKeyMessage replaces ReusedKeyMessage if the other operation was not applied.
-const ReusedFailedKeyMessage = "the idempotency key was already used for a different, failed operation"
-
-// UpgradeRequiredMessage starts the error for an operation that a node's release does not support.
-const UpgradeRequiredMessage = "upsert and replace_fields require release 0.4.0 on every node"
-
 // Operation is one validated write. Equal operations have equal encodings. A
 // decoded Operation aliases its input.
 type Operation struct {

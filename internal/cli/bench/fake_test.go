@@ -195,7 +195,7 @@ func (f *fakeCluster) Search(_ context.Context, request *lagboundv1.SearchReques
 }
 
 func (f *fakeCluster) CreatePurge(_ context.Context, request *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
-	for _, match := range f.findMatches(request.GetLegacyFilter()) {
+	for _, match := range f.findMatches(request.GetFilter()) {
 		delete(f.records, match.GetId())
 	}
 	return &lagboundv1.CreatePurgeResponse{PurgeId: "1"}, nil

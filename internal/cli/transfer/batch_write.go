@@ -5,14 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 // updateOutcome is what the attempts so far did with an update. Checkpoints store these values.
@@ -149,21 +147,18 @@ func (w *batchWriter) sendUpdates(ctx context.Context, updates []*update, idempo
 
 // recordResult returns the result's error, unless that is settled or the next attempt is likely to succeed.
 func (u *update) recordResult(result *lagboundv1.OperationResult) error {
-	code, message := result.GetError().GetCode(), result.GetError().GetMessage()
+	code, reason := result.GetError().GetCode(), result.GetError().GetReason()
 	switch {
 	// The key identifies the rows, so its reuse means that an earlier attempt applied
 	// them, with a payload that was merged from an earlier version.
-	case result.GetError() == nil || strings.HasPrefix(message, record.ReusedKeyMessage):
+	case result.GetError() == nil || reason == lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED:
 		u.outcome = outcomeApplied
-	case strings.HasPrefix(message, record.ReusedFailedKeyMessage):
+	case reason == lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED_AFTER_FAILURE:
 		u.keyIndex++
 	case u.isKeyIndexUnknown && (code == client.VersionConflict || code == client.NotFound):
 		u.isKeyIndexUnknown = false
-	case strings.HasPrefix(message, record.UpgradeRequiredMessage):
-		return fmt.Errorf("%w; finish the upgrade, or use --mode replace if the rows are whole records",
-			client.GetResultError(result))
 	case code == client.InvalidArgument || code == client.NotFound:
-		u.rejectionCause = message
+		u.rejectionCause = result.GetError().GetMessage()
 	case code == client.OutcomeUnknown:
 		u.outcome = outcomeUnknown
 		return client.GetResultError(result)

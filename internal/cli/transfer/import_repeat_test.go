@@ -13,7 +13,6 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
 )
 
@@ -42,9 +41,9 @@ func (c *keyedCluster) Write(_ context.Context, request *lagboundv1.WriteRequest
 	saved, isSaved := c.attempts[request.IdempotencyKey]
 	switch isReused := isSaved && !proto.Equal(saved.operation, operation); {
 	case isReused && saved.isApplied:
-		result.Error = &lagboundv1.Error{Code: client.InvalidArgument, Message: record.ReusedKeyMessage}
+		result.Error = &lagboundv1.Error{Code: client.InvalidArgument, Reason: lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED}
 	case isReused:
-		result.Error = &lagboundv1.Error{Code: client.InvalidArgument, Message: record.ReusedFailedKeyMessage}
+		result.Error = &lagboundv1.Error{Code: client.InvalidArgument, Reason: lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED_AFTER_FAILURE}
 	case saved.isApplied:
 	case operation.GetIfVersion() != c.version:
 		c.attempts[request.IdempotencyKey] = savedAttempt{operation, false}

@@ -16,7 +16,6 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
-	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
 )
 
@@ -225,7 +224,7 @@ func (r *keyRecorder) Write(ctx context.Context, request *lagboundv1.WriteReques
 
 func TestMergeAfterAConflictTakesTheNextKey(t *testing.T) {
 	cluster := &keyRecorder{Cluster: &scriptedCluster{payloads: make([]string, 3), failures: []*lagboundv1.Error{
-		{Code: client.VersionConflict}, {Code: client.InvalidArgument, Message: record.ReusedFailedKeyMessage}, nil,
+		{Code: client.VersionConflict}, {Code: client.InvalidArgument, Reason: lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED_AFTER_FAILURE}, nil,
 	}}}
 	require.Empty(t, importTitle(t, cluster))
 	require.Equal(t, []string{cluster.keys[0], cluster.keys[0], cluster.keys[0] + "/1"}, cluster.keys)

@@ -9,7 +9,6 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
-	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
 )
 
@@ -70,7 +69,7 @@ func TestImportMergesPayloadAgainAfterConcurrentEdit(t *testing.T) {
 }
 
 func TestImportAcceptsMergeThatAnEarlierAttemptApplied(t *testing.T) {
-	reusedKey := &lagboundv1.Error{Code: client.InvalidArgument, Message: record.ReusedKeyMessage + ` on id "a"`}
+	reusedKey := &lagboundv1.Error{Code: client.InvalidArgument, Reason: lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED}
 	require.Empty(t, importTitle(t, &scriptedCluster{
 		payloads: []string{`{"title":"x"}`}, failures: []*lagboundv1.Error{reusedKey},
 	}))

@@ -217,6 +217,6 @@ func (r *Router) stepShard(ctx context.Context, shard *Shard, step ShardStep) (b
 func NewShardError(shardID uint64, cause *apierror.Error) *apierror.Error {
 	prefix := fmt.Sprintf("shard %d: ", shardID)
 	err := apierror.New(cause.Code, "%s%s", prefix, strings.TrimPrefix(cause.Message, prefix))
-	err.RetryAfter = cause.RetryAfter
+	err.Reason, err.RetryAfter = cause.Reason, cause.RetryAfter
 	return err
 }

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
@@ -78,8 +80,8 @@ func (t *Transfer) checkProgress() {
 // NewTimeoutError returns the error for a request that arrived too slowly.
 func (t *Transfer) NewTimeoutError() *apierror.Error {
 	return apierror.New(apierror.Unavailable, "%s %d bytes in %s; the minimum rate is %d bytes/s, or %d under load",
-		record.TransferTimeoutMessage, t.byteCount.Load(), time.Since(t.startedAt).Round(time.Millisecond),
-		lenientBytesPerSecond, strictBytesPerSecond)
+		apierror.TransferTimeoutMessage, t.byteCount.Load(), time.Since(t.startedAt).Round(time.Millisecond),
+		lenientBytesPerSecond, strictBytesPerSecond).WithReason(lagboundv1.ErrorReason_ERROR_REASON_TRANSFER_TIMEOUT)
 }
 
 // CheckRequestSize returns an error if size exceeds the limit of a request.

@@ -27,19 +27,10 @@ const (
 type SearchCursor struct {
 	// encodedRecords is the end of the token's content.
 	encodedRecords []byte
-	format         byte
-	// keys is sorted. The bytes that format omits are 0.
+	// keys is sorted.
 	keys        []record.Key
 	groupCounts map[record.Group]int
 	groupLimit  int
-}
-
-// getKeyBytes returns how many bytes of each key a search cursor of format holds.
-func getKeyBytes(format byte) int {
-	if format == hashSearchCursorFormat {
-		return 8
-	}
-	return record.KeySize
 }
 
 // GetDepth returns the number of records.
@@ -77,11 +68,11 @@ func (c *SearchCursor) Excludes(key record.Key, group record.Group) bool {
 	if c == nil {
 		return false
 	}
-	clear(key[getKeyBytes(c.format):])
 	_, isReturned := slices.BinarySearchFunc(c.keys, key, record.Key.Compare)
 	return isReturned || group != record.NoGroup && c.groupCounts[group] >= c.groupLimit
 }
 
+// parseGroupBy chooses a new seed, which the cursor of a later page replaces.
 func parseGroupBy(schema *record.Schema, message *lagboundv1.GroupBy) (grouping *record.Grouping, _ error) {
 	if message == nil {
 		return grouping, nil
@@ -95,7 +86,7 @@ func parseGroupBy(schema *record.Schema, message *lagboundv1.GroupBy) (grouping 
 			field.Type, field.Name)
 	}
 	limit, err := parseCount("group_by.limit", message.Limit, 1, record.MaxResultCount)
-	return &record.Grouping{Field: field.ID, Limit: limit}, err
+	return &record.Grouping{Field: field.ID, Limit: limit, Seed: rand.Uint64() | 1}, err
 }
 
 // computeFingerprint hashes what must stay the same from page to page.
@@ -110,15 +101,6 @@ func (s *Search) computeFingerprint() uint64 {
 	return xxhash.Sum64(header)
 }
 
-// EnableCursorVersion2 makes a first page, and so all later ones, use whole keys and seeded groups.
-func (s *Search) EnableCursorVersion2() {
-	if s.cursorFormat = keySearchCursorFormat; s.hasSeed() {
-		s.Grouping.Seed = rand.Uint64() | 1
-	}
-}
-
-func (s *Search) hasSeed() bool { return s.Grouping != nil && s.cursorFormat == keySearchCursorFormat }
-
 // EncodeCursor returns the text that continues s after a full page, or "" at the maximum depth.
 func (s *Search) EncodeCursor(page iter.Seq2[record.Key, record.Group]) string {
 	depth := s.Cursor.GetDepth() + s.K
@@ -126,19 +108,19 @@ func (s *Search) EncodeCursor(page iter.Seq2[record.Key, record.Group]) string {
 		return ""
 	}
 	content := binary.BigEndian.AppendUint64(make([]byte, 0, 8+16*depth), s.fingerprint)
-	if s.hasSeed() {
+	if s.Grouping != nil {
 		content = binary.BigEndian.AppendUint64(content, s.Grouping.Seed)
 	}
 	if s.Cursor != nil {
 		content = append(content, s.Cursor.encodedRecords...)
 	}
 	for key, group := range page {
-		content = append(content, key[:getKeyBytes(s.cursorFormat)]...)
+		content = append(content, key[:]...)
 		if s.Grouping != nil {
 			content = binary.BigEndian.AppendUint64(content, uint64(group))
 		}
 	}
-	return encodeToken(s.cursorFormat, s.clusterID, content)
+	return encodeToken(searchCursorFormat, s.clusterID, content)
 }
 
 func (s *Search) decodeCursor(text string) (*SearchCursor, error) {
@@ -146,14 +128,10 @@ func (s *Search) decodeCursor(text string) (*SearchCursor, error) {
 		return nil, newTooLargeError("cursor", len(text), maxSearchCursorBytes)
 	}
 	var fingerprint uint64
-	cursor := &SearchCursor{format: keySearchCursorFormat}
-	if data, ok := decodeWithChecksum(text); ok && data[0] == hashSearchCursorFormat {
-		cursor.format = hashSearchCursorFormat
-	}
-	s.cursorFormat = cursor.format
-	err := decodeToken(cursor.format, s.clusterID, text, func(decoder *wire.Decoder) {
+	cursor := &SearchCursor{}
+	err := decodeToken(searchCursorFormat, s.clusterID, text, func(decoder *wire.Decoder) {
 		fingerprint = decoder.ReadUint64()
-		if s.hasSeed() {
+		if s.Grouping != nil {
 			s.Grouping.Seed = decoder.ReadUint64()
 		}
 		cursor.encodedRecords = decoder.ReadFixed(uint64(len(decoder.Remaining())))
@@ -171,7 +149,7 @@ func (s *Search) decodeCursor(text string) (*SearchCursor, error) {
 	decoder := wire.NewDecoder(cursor.encodedRecords)
 	for decoder.HasMore() {
 		var key record.Key
-		copy(key[:], decoder.ReadFixed(uint64(getKeyBytes(cursor.format))))
+		copy(key[:], decoder.ReadFixed(record.KeySize))
 		cursor.keys = append(cursor.keys, key)
 		if s.Grouping != nil {
 			cursor.groupCounts[record.Group(decoder.ReadUint64())]++

@@ -13,9 +13,7 @@ import (
 const (
 	backupCursorFormat = 0x81
 	changeCursorFormat = 0x82
-	// A search cursor has whole keys, or their hashes while a node cannot read those.
-	hashSearchCursorFormat = 0x83
-	keySearchCursorFormat  = 0x84
+	searchCursorFormat = 0x84
 	// epochChangeCursorFormat adds an epoch to each position of changeCursorFormat.
 	epochChangeCursorFormat = 0x85
 )

@@ -51,6 +51,9 @@ func AppendError(buffer []byte, err *apierror.Error) []byte {
 func appendError(buffer []byte, err *lagboundv1.Error) []byte {
 	buffer = appendString(append(buffer, `{"error":{"code":`...), apierror.GetCodeName(err.GetCode()))
 	buffer = appendString(append(buffer, `,"message":`...), err.GetMessage())
+	if err.GetReason() != lagboundv1.ErrorReason_ERROR_REASON_UNSPECIFIED {
+		buffer = appendString(append(buffer, `,"reason":`...), apierror.GetReasonName(err.GetReason()))
+	}
 	if err.GetRetryAfterMs() > 0 || err.GetCode() == apierror.Overloaded {
 		buffer = strconv.AppendUint(append(buffer, `,"retry_after_ms":`...), uint64(err.GetRetryAfterMs()), 10)
 	}

@@ -67,7 +67,7 @@ type GetProgressResponse struct {
 	Fraction float64 `protobuf:"fixed64,3,opt,name=fraction,proto3" json:"fraction,omitempty"`
 	// Why the backfill is not advancing, or empty.
 	BlockedReason string `protobuf:"bytes,4,opt,name=blocked_reason,json=blockedReason,proto3" json:"blocked_reason,omitempty"`
-	// The record.FieldSet that is complete, but awaits a checkpoint. A release before 0.5.0 treats it as incomplete.
+	// The record.FieldSet that is complete, but awaits a checkpoint.
 	UnsavedFields uint64 `protobuf:"varint,5,opt,name=unsaved_fields,json=unsavedFields,proto3" json:"unsaved_fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

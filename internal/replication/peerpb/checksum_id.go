@@ -1,7 +1,7 @@
 package peerpb
 
 // The upper half of a checksum ID identifies a coordinator's process, and the lower half counts its attempts, which
-// run one at a time. Releases up to 0.4.0 choose all bits at random.
+// run one at a time.
 const checksumAttemptBits = 32
 
 // NewChecksumID returns a StartChecksumRequest.ChecksumId. attemptNumber starts at 1.

@@ -1,7 +1,5 @@
 package peerpb
 
-import "cmp"
-
 // FindReplica returns the report's replica of a shard, or nil. The report may be nil.
 func (x *NodeReport) FindReplica(shardID uint64) *ReplicaReport {
 	for _, replica := range x.GetReplicas() {
@@ -16,17 +14,10 @@ func (x *NodeReport) FindReplica(shardID uint64) *ReplicaReport {
 // keyword bytes of the records that sample reports. Either report may be nil.
 func (x *NodeReport) EstimateCapacity(sample *NodeReport) uint64 {
 	recordCount := x.GetIndexedRecordCount()
-	if x.GetRowBytes() == 0 {
-		for _, replica := range x.GetReplicas() {
-			if replica.GetServing() {
-				recordCount += replica.GetRecordCount()
-			}
-		}
-	}
 	if x.GetRecordCapacity() == 0 || sample.GetIndexedRecordCount() == 0 {
 		return x.GetRecordCapacity()
 	}
-	rowBytes := float64(cmp.Or(x.GetRowBytes(), sample.GetRowBytes()))
+	rowBytes := float64(x.GetRowBytes())
 	// freeBytes is negative if the records exceed the capacity.
 	freeBytes := (float64(x.GetRecordCapacity()) - float64(recordCount)) * rowBytes
 	meanKeywordBytes := float64(sample.GetUsedKeywordBytes()) / float64(sample.GetIndexedRecordCount())

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// batchedCallBit marks the ID of a batched call. A node of 0.3.0 ignores it.
+	// batchedCallBit marks the ID of a batched call.
 	batchedCallBit = 1 << 63
 	// A batched request waits at least minRequestDelay for others. A response waits at most
 	// maxResponseDelay for the other batched calls that its stream has in progress.

@@ -23,6 +23,7 @@ func TestLeaderRefusesEmbeddingsBeyondTheReportedWorkWindow(t *testing.T) {
 	put.Embedding[3] = 0x40 // The first component is 2.
 	report := (&peerReport{}).newAdmissionReport(&peerpb.ReplicaReport{
 		Serving: true, WeightWindow: unlimited, KeywordWindow: unlimited, RecordLimit: unlimited,
+		DiskWindow:  new(uint64(1 << 30)),
 		WorkWindows: []uint64{admission.GraphWork: 2 * admission.ComputeGraphWork(dimensions)},
 	}, membership.Member{})
 	report.Age = 0

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/storage/store"
@@ -142,13 +144,14 @@ func (h *history) applyOnce(t *transaction, i int) (outcome, *apierror.Error) {
 // checkReuse returns an error if the key's first request did not have operation i at its position.
 func (h *history) checkReuse(i int) *apierror.Error {
 	id, message := h.write.getOperationID(i), ""
+	var reason apierror.Reason
 	saved, isSaved := h.saved.findResult(id)
 	switch {
 	case isSaved && saved.fingerprint == h.write.computeFingerprint(i):
 	case isSaved && saved.version != 0:
-		message = record.ReusedKeyMessage
+		message, reason = apierror.ReusedKeyMessage, lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED
 	case isSaved:
-		message = record.ReusedFailedKeyMessage
+		message, reason = apierror.ReusedFailedKeyMessage, lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED_AFTER_FAILURE
 	case id.ordinal > 0:
 		if previous, exists := h.saved.findResult(operationID{id.key, id.ordinal - 1}); exists && !previous.hasSuccessor {
 			message = "the idempotency key was already used for fewer operations"
@@ -157,7 +160,7 @@ func (h *history) checkReuse(i int) *apierror.Error {
 	if message == "" {
 		return nil
 	}
-	return apierror.New(apierror.InvalidArgument, "%s on id %q", message, h.write.operations[i].ID)
+	return apierror.New(apierror.InvalidArgument, "%s on id %q", message, h.write.operations[i].ID).WithReason(reason)
 }
 
 // applyInOrder applies operation, unless an earlier one on its id has failed.

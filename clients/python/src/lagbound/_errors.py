@@ -9,15 +9,17 @@ class LagboundError(Exception):
     """A failed call or operation. A write was not applied, unless a subclass says otherwise.
 
     `retry_after` is the delay in seconds that the cluster requests before a retry.
+    `reason` distinguishes causes that share a code, such as "INDEX_FULL", and is often empty.
     """
 
     code: ClassVar[str] = "UNKNOWN"
     is_retryable: ClassVar[bool] = False
 
-    def __init__(self, message: str, retry_after: float = 0.0) -> None:
+    def __init__(self, message: str, retry_after: float = 0.0, reason: str = "") -> None:
         super().__init__(message)
         self.message = message
         self.retry_after = retry_after
+        self.reason = reason
 
 
 class InvalidArgumentError(LagboundError, ValueError):
@@ -118,7 +120,8 @@ class BatchError(LagboundError):
 def decode_error(error: Mapping[str, Any]) -> LagboundError:
     """Convert the `error` member of a response."""
     error_class = _CLASSES_BY_CODE.get(error["code"], LagboundError)
-    return error_class(error["message"], error.get("retry_after_ms", 0) / 1000)
+    retry_after = error.get("retry_after_ms", 0) / 1000
+    return error_class(error["message"], retry_after, error.get("reason", ""))
 
 
 def mark_unknown(error: LagboundError) -> LagboundError:

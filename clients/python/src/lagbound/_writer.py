@@ -31,8 +31,6 @@ _MAX_CONCURRENCY = 4
 # The cluster keeps an idempotency key for this long beyond the 10 minutes in which a call may be
 # repeated, so no request of a repeat outlives its key.
 _MAX_WRITE_TIMEOUT = 300.0
-# This starts the error for a request that arrived below the node's minimum transfer rate.
-_TRANSFER_TIMEOUT_MESSAGE = "the request timed out after"
 
 
 @dataclass(slots=True)
@@ -180,7 +178,8 @@ class Writer:
                 break
             entries = [entry for entry in entries if entry.result.id in delays]
             schedule.retry_after = max(delays.values())
-            if not has_upload_lock and _TRANSFER_TIMEOUT_MESSAGE in str(request_error):
+            reason = request_error.reason if request_error else ""
+            if not has_upload_lock and reason == "TRANSFER_TIMEOUT":
                 remaining = max(0.0, deadline - time.monotonic())
                 if has_upload_lock := self._upload_lock.acquire(timeout=remaining):
                     cleanup.callback(self._upload_lock.release)
