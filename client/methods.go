@@ -84,6 +84,13 @@ func (c *Client) Init(ctx context.Context, request *lagboundv1.InitRequest) (*la
 	return call(ctx, c, callPolicy{isLongRunning: true}, lagboundv1.LagboundClient.Init, request)
 }
 
+// FinalizeUpgrade activates the formats and features of the nodes' release. No rollback is possible after it.
+func (c *Client) FinalizeUpgrade(
+	ctx context.Context, request *lagboundv1.FinalizeUpgradeRequest,
+) (*lagboundv1.FinalizeUpgradeResponse, error) {
+	return call(ctx, c, callPolicy{kind: mutationCall}, lagboundv1.LagboundClient.FinalizeUpgrade, request)
+}
+
 // Decommission moves every replica off a node, and returns when none is left.
 func (c *Client) Decommission(ctx context.Context, request *lagboundv1.DecommissionRequest) (*lagboundv1.DecommissionResponse, error) {
 	return call(ctx, c, callPolicy{isLongRunning: true, kind: mutationCall}, lagboundv1.LagboundClient.Decommission, request)

@@ -34,6 +34,7 @@ func formatStatus(status *lagboundv1.StatusResponse) string {
 	summary.addRow("Index lag", fmt.Sprintf("%s (bound %d ms)", indexLag, status.GetLagBoundMs()))
 	summary.addRow("Tombstones", formatTombstoneCount(status))
 	summary.addRow("Schema", formatSchema(status.GetSchema()))
+	addVersionRow(&summary, status)
 	for _, purge := range status.GetPurges() {
 		if purge.GetState() == lagboundv1.PurgeState_PURGE_STATE_RUNNING {
 			summary.addRow("Purge "+purge.GetPurgeId(), fmt.Sprintf("running, %d deleted", purge.GetDeletedCount()))

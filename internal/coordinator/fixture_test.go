@@ -79,6 +79,8 @@ func (fakeCluster) Recover(context.Context, *lagboundv1.RecoverRequest) (*lagbou
 	return &lagboundv1.RecoverResponse{}, nil
 }
 
+func (fakeCluster) FinalizeUpgrade(context.Context) error { return nil }
+
 func (fakeCluster) Decommission(_ context.Context, name string) error {
 	return apierror.New(apierror.NotFound, "name %q names no node", name)
 }

@@ -3,6 +3,8 @@ package coordinator
 import (
 	"context"
 
+	"github.com/lagbound/lagbound/internal/base/version"
+
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 )
@@ -29,6 +31,18 @@ func (c *Coordinator) Decommission(ctx context.Context, message *lagboundv1.Deco
 		return nil, apierror.From(err, apierror.Unavailable)
 	}
 	return &lagboundv1.DecommissionResponse{}, nil
+}
+
+// FinalizeUpgrade raises the cluster version to that of this node.
+func (c *Coordinator) FinalizeUpgrade(
+	ctx context.Context, _ *lagboundv1.FinalizeUpgradeRequest,
+) (*lagboundv1.FinalizeUpgradeResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	if err := c.cluster.FinalizeUpgrade(ctx); err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
+	}
+	return &lagboundv1.FinalizeUpgradeResponse{ClusterVersion: version.Current.GetRelease()}, nil
 }
 
 // Recover continues the shards that have lost their majority.

@@ -66,6 +66,8 @@ func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequ
 		Schema: describeSchema(table.State.Schema), LagBoundMs: uint64(table.State.LagBound.Milliseconds()),
 		Warnings: c.cluster.GetWarnings(reports), Purges: describePurges(table.State.Purges),
 		RestoringBackupId: table.State.GetRestoringBackupID(), Linearizable: message.GetLinearizable(),
+		ClusterVersion: table.State.GetClusterVersion().GetRelease(),
+		PendingUpgrade: table.State.DescribePendingUpgrade(reports),
 	}
 	c.addSchemaStatus(ctx, table.State, response)
 	response.Warnings = append(response.Warnings, purge.ListExpiryWarnings(table.State, reports)...)

@@ -3831,9 +3831,13 @@ type StatusResponse struct {
 	// or neither a leader nor a serving replica.
 	MissingShards []uint64 `protobuf:"varint,14,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
 	// Repeats the request's linearizable.
-	Linearizable  bool `protobuf:"varint,20,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Linearizable bool `protobuf:"varint,20,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	// The release whose formats the cluster uses, such as "0.6.0". A node of release 0.5.0 reports none.
+	ClusterVersion string `protobuf:"bytes,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// Unset if cluster_version is the release of the answering node.
+	PendingUpgrade *PendingUpgrade `protobuf:"bytes,41,opt,name=pending_upgrade,json=pendingUpgrade,proto3" json:"pending_upgrade,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -3962,6 +3966,20 @@ func (x *StatusResponse) GetLinearizable() bool {
 		return x.Linearizable
 	}
 	return false
+}
+
+func (x *StatusResponse) GetClusterVersion() string {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return ""
+}
+
+func (x *StatusResponse) GetPendingUpgrade() *PendingUpgrade {
+	if x != nil {
+		return x.PendingUpgrade
+	}
+	return nil
 }
 
 type GetRoutesRequest struct {
@@ -4341,6 +4359,159 @@ func (*DecommissionResponse) Descriptor() ([]byte, []int) {
 	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
 }
 
+type FinalizeUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
+}
+
+type FinalizeUpgradeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The release whose formats the cluster now uses.
+	ClusterVersion string `protobuf:"bytes,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeResponse) Reset() {
+	*x = FinalizeUpgradeResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeResponse) ProtoMessage() {}
+
+func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *FinalizeUpgradeResponse) GetClusterVersion() string {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return ""
+}
+
+// PendingUpgrade names the nodes that keep an upgrade from being finalized.
+type PendingUpgrade struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The release of the answering node.
+	Release string `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	// The live nodes that run an earlier release.
+	OutdatedNodes []string `protobuf:"bytes,2,rep,name=outdated_nodes,json=outdatedNodes,proto3" json:"outdated_nodes,omitempty"`
+	DownNodes     []string `protobuf:"bytes,3,rep,name=down_nodes,json=downNodes,proto3" json:"down_nodes,omitempty"`
+	// The nodes that run with --postpone-finalization.
+	PostponingNodes []string `protobuf:"bytes,4,rep,name=postponing_nodes,json=postponingNodes,proto3" json:"postponing_nodes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PendingUpgrade) Reset() {
+	*x = PendingUpgrade{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingUpgrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingUpgrade) ProtoMessage() {}
+
+func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingUpgrade.ProtoReflect.Descriptor instead.
+func (*PendingUpgrade) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *PendingUpgrade) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *PendingUpgrade) GetOutdatedNodes() []string {
+	if x != nil {
+		return x.OutdatedNodes
+	}
+	return nil
+}
+
+func (x *PendingUpgrade) GetDownNodes() []string {
+	if x != nil {
+		return x.DownNodes
+	}
+	return nil
+}
+
+func (x *PendingUpgrade) GetPostponingNodes() []string {
+	if x != nil {
+		return x.PostponingNodes
+	}
+	return nil
+}
+
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The names of the nodes whose disks are lost. Every other node must be running.
@@ -4353,7 +4524,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4365,7 +4536,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4378,7 +4549,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -4411,7 +4582,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4423,7 +4594,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4436,7 +4607,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RecoverResponse) GetRecovered() bool {
@@ -4481,7 +4652,7 @@ type RecoveredShard struct {
 
 func (x *RecoveredShard) Reset() {
 	*x = RecoveredShard{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4493,7 +4664,7 @@ func (x *RecoveredShard) String() string {
 func (*RecoveredShard) ProtoMessage() {}
 
 func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4506,7 +4677,7 @@ func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredShard.ProtoReflect.Descriptor instead.
 func (*RecoveredShard) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RecoveredShard) GetId() uint64 {
@@ -4553,7 +4724,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4565,7 +4736,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4578,7 +4749,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReadChangesRequest) GetCursor() string {
@@ -4633,7 +4804,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4645,7 +4816,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4658,7 +4829,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Change) GetRecord() *Record {
@@ -4705,7 +4876,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4717,7 +4888,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4730,7 +4901,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*Change {
@@ -4774,7 +4945,7 @@ type ReadBackupRequest struct {
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4786,7 +4957,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4799,7 +4970,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReadBackupRequest) GetFirstHash() uint64 {
@@ -4832,7 +5003,7 @@ type ReadBackupResponse struct {
 
 func (x *ReadBackupResponse) Reset() {
 	*x = ReadBackupResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4844,7 +5015,7 @@ func (x *ReadBackupResponse) String() string {
 func (*ReadBackupResponse) ProtoMessage() {}
 
 func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4857,7 +5028,7 @@ func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReadBackupResponse) GetRecords() []*Record {
@@ -4901,7 +5072,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4913,7 +5084,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4926,7 +5097,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *BeginRestoreRequest) GetBackupId() string {
@@ -4962,7 +5133,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4974,7 +5145,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4987,7 +5158,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *BeginRestoreResponse) GetDone() bool {
@@ -5015,7 +5186,7 @@ type RestoreRecordsRequest struct {
 
 func (x *RestoreRecordsRequest) Reset() {
 	*x = RestoreRecordsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5027,7 +5198,7 @@ func (x *RestoreRecordsRequest) String() string {
 func (*RestoreRecordsRequest) ProtoMessage() {}
 
 func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5040,7 +5211,7 @@ func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RestoreRecordsRequest) GetBackupId() string {
@@ -5065,7 +5236,7 @@ type RestoreRecordsResponse struct {
 
 func (x *RestoreRecordsResponse) Reset() {
 	*x = RestoreRecordsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5077,7 +5248,7 @@ func (x *RestoreRecordsResponse) String() string {
 func (*RestoreRecordsResponse) ProtoMessage() {}
 
 func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5090,7 +5261,7 @@ func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
 }
 
 type FinishRestoreRequest struct {
@@ -5104,7 +5275,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5116,7 +5287,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5129,7 +5300,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *FinishRestoreRequest) GetBackupId() string {
@@ -5155,7 +5326,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5167,7 +5338,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5180,7 +5351,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *FinishRestoreResponse) GetRecordCount() uint64 {
@@ -5202,7 +5373,7 @@ type AbortRestoreRequest struct {
 
 func (x *AbortRestoreRequest) Reset() {
 	*x = AbortRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5214,7 +5385,7 @@ func (x *AbortRestoreRequest) String() string {
 func (*AbortRestoreRequest) ProtoMessage() {}
 
 func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5227,7 +5398,7 @@ func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AbortRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *AbortRestoreRequest) GetBackupId() string {
@@ -5254,7 +5425,7 @@ type AbortRestoreResponse struct {
 
 func (x *AbortRestoreResponse) Reset() {
 	*x = AbortRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5266,7 +5437,7 @@ func (x *AbortRestoreResponse) String() string {
 func (*AbortRestoreResponse) ProtoMessage() {}
 
 func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5279,7 +5450,7 @@ func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AbortRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *AbortRestoreResponse) GetAborted() bool {
@@ -5302,7 +5473,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5314,7 +5485,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5327,7 +5498,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *IndexStatus) GetField() string {
@@ -5362,7 +5533,7 @@ type AddIndexRequest struct {
 
 func (x *AddIndexRequest) Reset() {
 	*x = AddIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5374,7 +5545,7 @@ func (x *AddIndexRequest) String() string {
 func (*AddIndexRequest) ProtoMessage() {}
 
 func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5387,7 +5558,7 @@ func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
 func (*AddIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *AddIndexRequest) GetField() string {
@@ -5412,7 +5583,7 @@ type AddIndexResponse struct {
 
 func (x *AddIndexResponse) Reset() {
 	*x = AddIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5424,7 +5595,7 @@ func (x *AddIndexResponse) String() string {
 func (*AddIndexResponse) ProtoMessage() {}
 
 func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5437,7 +5608,7 @@ func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
 func (*AddIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
 }
 
 type DropIndexRequest struct {
@@ -5449,7 +5620,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5461,7 +5632,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5474,7 +5645,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *DropIndexRequest) GetField() string {
@@ -5492,7 +5663,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5504,7 +5675,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5517,7 +5688,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
 }
 
 // Each purge deletes the records whose field is from 1 to the current Unix time.
@@ -5540,7 +5711,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5552,7 +5723,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5565,7 +5736,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *SetExpiryRequest) GetField() string {
@@ -5620,7 +5791,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5632,7 +5803,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5645,7 +5816,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Expiry) GetField() string {
@@ -5699,7 +5870,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5711,7 +5882,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5724,7 +5895,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *SetExpiryResponse) GetExpiry() *Expiry {
@@ -5742,7 +5913,7 @@ type ClearExpiryRequest struct {
 
 func (x *ClearExpiryRequest) Reset() {
 	*x = ClearExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5754,7 +5925,7 @@ func (x *ClearExpiryRequest) String() string {
 func (*ClearExpiryRequest) ProtoMessage() {}
 
 func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5767,7 +5938,7 @@ func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
 }
 
 type ClearExpiryResponse struct {
@@ -5778,7 +5949,7 @@ type ClearExpiryResponse struct {
 
 func (x *ClearExpiryResponse) Reset() {
 	*x = ClearExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5790,7 +5961,7 @@ func (x *ClearExpiryResponse) String() string {
 func (*ClearExpiryResponse) ProtoMessage() {}
 
 func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5803,7 +5974,7 @@ func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -6137,7 +6308,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\x05 \x01(\tR\tcreatedAt\"3\n" +
 	"\rStatusRequest\x12\"\n" +
-	"\flinearizable\x18\x01 \x01(\bR\flinearizable\"\xdf\x04\n" +
+	"\flinearizable\x18\x01 \x01(\bR\flinearizable\"\xce\x05\n" +
 	"\x0eStatusResponse\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12'\n" +
 	"\x10max_index_lag_ms\x18\x02 \x01(\x04R\rmaxIndexLagMs\x12'\n" +
@@ -6154,7 +6325,9 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06purges\x18\f \x03(\v2\x18.lagbound.v1.PurgeStatusR\x06purges\x12.\n" +
 	"\x13restoring_backup_id\x18\r \x01(\tR\x11restoringBackupId\x12%\n" +
 	"\x0emissing_shards\x18\x0e \x03(\x04R\rmissingShards\x12\"\n" +
-	"\flinearizable\x18\x14 \x01(\bR\flinearizable\"\x12\n" +
+	"\flinearizable\x18\x14 \x01(\bR\flinearizable\x12'\n" +
+	"\x0fcluster_version\x18( \x01(\tR\x0eclusterVersion\x12D\n" +
+	"\x0fpending_upgrade\x18) \x01(\v2\x1b.lagbound.v1.PendingUpgradeR\x0ependingUpgrade\"\x12\n" +
 	"\x10GetRoutesRequest\"I\n" +
 	"\x05Route\x12\x1d\n" +
 	"\n" +
@@ -6177,7 +6350,16 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\acreated\x18\x01 \x01(\bR\acreated\")\n" +
 	"\x13DecommissionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x16\n" +
-	"\x14DecommissionResponse\"Y\n" +
+	"\x14DecommissionResponse\"\x18\n" +
+	"\x16FinalizeUpgradeRequest\"B\n" +
+	"\x17FinalizeUpgradeResponse\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\tR\x0eclusterVersion\"\x9b\x01\n" +
+	"\x0ePendingUpgrade\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
+	"\x0eoutdated_nodes\x18\x02 \x03(\tR\routdatedNodes\x12\x1d\n" +
+	"\n" +
+	"down_nodes\x18\x03 \x03(\tR\tdownNodes\x12)\n" +
+	"\x10postponing_nodes\x18\x04 \x03(\tR\x0fpostponingNodes\"Y\n" +
 	"\x0eRecoverRequest\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x01 \x03(\tR\tlostNodes\x12(\n" +
@@ -6324,7 +6506,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x17INDEX_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11INDEX_STATE_READY\x10\x01\x12\x18\n" +
 	"\x14INDEX_STATE_BUILDING\x10\x02\x12\x17\n" +
-	"\x13INDEX_STATE_DROPPED\x10\x032\xcc\x10\n" +
+	"\x13INDEX_STATE_DROPPED\x10\x032\xaa\x11\n" +
 	"\bLagbound\x128\n" +
 	"\x03Put\x12\x17.lagbound.v1.PutRequest\x1a\x18.lagbound.v1.PutResponse\x12>\n" +
 	"\x05Patch\x12\x19.lagbound.v1.PatchRequest\x1a\x1a.lagbound.v1.PatchResponse\x12A\n" +
@@ -6343,7 +6525,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06Status\x12\x1a.lagbound.v1.StatusRequest\x1a\x1b.lagbound.v1.StatusResponse\x12J\n" +
 	"\tGetRoutes\x12\x1d.lagbound.v1.GetRoutesRequest\x1a\x1e.lagbound.v1.GetRoutesResponse\x12;\n" +
 	"\x04Init\x12\x18.lagbound.v1.InitRequest\x1a\x19.lagbound.v1.InitResponse\x12S\n" +
-	"\fDecommission\x12 .lagbound.v1.DecommissionRequest\x1a!.lagbound.v1.DecommissionResponse\x12D\n" +
+	"\fDecommission\x12 .lagbound.v1.DecommissionRequest\x1a!.lagbound.v1.DecommissionResponse\x12\\\n" +
+	"\x0fFinalizeUpgrade\x12#.lagbound.v1.FinalizeUpgradeRequest\x1a$.lagbound.v1.FinalizeUpgradeResponse\x12D\n" +
 	"\aRecover\x12\x1b.lagbound.v1.RecoverRequest\x1a\x1c.lagbound.v1.RecoverResponse\x12P\n" +
 	"\vReadChanges\x12\x1f.lagbound.v1.ReadChangesRequest\x1a .lagbound.v1.ReadChangesResponse\x12M\n" +
 	"\n" +
@@ -6370,125 +6553,128 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 101)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
-	(ErrorCode)(0),                 // 0: lagbound.v1.ErrorCode
-	(ErrorReason)(0),               // 1: lagbound.v1.ErrorReason
-	(OperationKind)(0),             // 2: lagbound.v1.OperationKind
-	(Consistency)(0),               // 3: lagbound.v1.Consistency
-	(PurgeState)(0),                // 4: lagbound.v1.PurgeState
-	(NodeState)(0),                 // 5: lagbound.v1.NodeState
-	(ReplicaState)(0),              // 6: lagbound.v1.ReplicaState
-	(IndexState)(0),                // 7: lagbound.v1.IndexState
-	(*Error)(nil),                  // 8: lagbound.v1.Error
-	(*Value)(nil),                  // 9: lagbound.v1.Value
-	(*KeywordList)(nil),            // 10: lagbound.v1.KeywordList
-	(*Record)(nil),                 // 11: lagbound.v1.Record
-	(*PutRequest)(nil),             // 12: lagbound.v1.PutRequest
-	(*PutResponse)(nil),            // 13: lagbound.v1.PutResponse
-	(*PatchRequest)(nil),           // 14: lagbound.v1.PatchRequest
-	(*PatchResponse)(nil),          // 15: lagbound.v1.PatchResponse
-	(*DeleteRequest)(nil),          // 16: lagbound.v1.DeleteRequest
-	(*DeleteResponse)(nil),         // 17: lagbound.v1.DeleteResponse
-	(*GetRequest)(nil),             // 18: lagbound.v1.GetRequest
-	(*GetResponse)(nil),            // 19: lagbound.v1.GetResponse
-	(*Operation)(nil),              // 20: lagbound.v1.Operation
-	(*WriteRequest)(nil),           // 21: lagbound.v1.WriteRequest
-	(*OperationResult)(nil),        // 22: lagbound.v1.OperationResult
-	(*WriteResponse)(nil),          // 23: lagbound.v1.WriteResponse
-	(*ReadRequest)(nil),            // 24: lagbound.v1.ReadRequest
-	(*ReadResult)(nil),             // 25: lagbound.v1.ReadResult
-	(*ReadResponse)(nil),           // 26: lagbound.v1.ReadResponse
-	(*ValueList)(nil),              // 27: lagbound.v1.ValueList
-	(*Condition)(nil),              // 28: lagbound.v1.Condition
-	(*Filter)(nil),                 // 29: lagbound.v1.Filter
-	(*OrderBy)(nil),                // 30: lagbound.v1.OrderBy
-	(*QueryRequest)(nil),           // 31: lagbound.v1.QueryRequest
-	(*QueryResponse)(nil),          // 32: lagbound.v1.QueryResponse
-	(*CountRequest)(nil),           // 33: lagbound.v1.CountRequest
-	(*CountResponse)(nil),          // 34: lagbound.v1.CountResponse
-	(*Facet)(nil),                  // 35: lagbound.v1.Facet
-	(*FacetsRequest)(nil),          // 36: lagbound.v1.FacetsRequest
-	(*FacetBucket)(nil),            // 37: lagbound.v1.FacetBucket
-	(*FacetBuckets)(nil),           // 38: lagbound.v1.FacetBuckets
-	(*FacetsResponse)(nil),         // 39: lagbound.v1.FacetsResponse
-	(*GroupBy)(nil),                // 40: lagbound.v1.GroupBy
-	(*SearchRequest)(nil),          // 41: lagbound.v1.SearchRequest
-	(*SearchResponse)(nil),         // 42: lagbound.v1.SearchResponse
-	(*CreatePurgeRequest)(nil),     // 43: lagbound.v1.CreatePurgeRequest
-	(*CreatePurgeResponse)(nil),    // 44: lagbound.v1.CreatePurgeResponse
-	(*GetPurgeRequest)(nil),        // 45: lagbound.v1.GetPurgeRequest
-	(*GetPurgeResponse)(nil),       // 46: lagbound.v1.GetPurgeResponse
-	(*CancelPurgeRequest)(nil),     // 47: lagbound.v1.CancelPurgeRequest
-	(*CancelPurgeResponse)(nil),    // 48: lagbound.v1.CancelPurgeResponse
-	(*VerifyRequest)(nil),          // 49: lagbound.v1.VerifyRequest
-	(*VerifyResponse)(nil),         // 50: lagbound.v1.VerifyResponse
-	(*NodeStatus)(nil),             // 51: lagbound.v1.NodeStatus
-	(*ReplicaStatus)(nil),          // 52: lagbound.v1.ReplicaStatus
-	(*ShardStatus)(nil),            // 53: lagbound.v1.ShardStatus
-	(*Schema)(nil),                 // 54: lagbound.v1.Schema
-	(*PurgeStatus)(nil),            // 55: lagbound.v1.PurgeStatus
-	(*StatusRequest)(nil),          // 56: lagbound.v1.StatusRequest
-	(*StatusResponse)(nil),         // 57: lagbound.v1.StatusResponse
-	(*GetRoutesRequest)(nil),       // 58: lagbound.v1.GetRoutesRequest
-	(*Route)(nil),                  // 59: lagbound.v1.Route
-	(*GetRoutesResponse)(nil),      // 60: lagbound.v1.GetRoutesResponse
-	(*InitRequest)(nil),            // 61: lagbound.v1.InitRequest
-	(*InitResponse)(nil),           // 62: lagbound.v1.InitResponse
-	(*DecommissionRequest)(nil),    // 63: lagbound.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),   // 64: lagbound.v1.DecommissionResponse
-	(*RecoverRequest)(nil),         // 65: lagbound.v1.RecoverRequest
-	(*RecoverResponse)(nil),        // 66: lagbound.v1.RecoverResponse
-	(*RecoveredShard)(nil),         // 67: lagbound.v1.RecoveredShard
-	(*ReadChangesRequest)(nil),     // 68: lagbound.v1.ReadChangesRequest
-	(*Change)(nil),                 // 69: lagbound.v1.Change
-	(*ReadChangesResponse)(nil),    // 70: lagbound.v1.ReadChangesResponse
-	(*ReadBackupRequest)(nil),      // 71: lagbound.v1.ReadBackupRequest
-	(*ReadBackupResponse)(nil),     // 72: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),    // 73: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),   // 74: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),  // 75: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil), // 76: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),   // 77: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),  // 78: lagbound.v1.FinishRestoreResponse
-	(*AbortRestoreRequest)(nil),    // 79: lagbound.v1.AbortRestoreRequest
-	(*AbortRestoreResponse)(nil),   // 80: lagbound.v1.AbortRestoreResponse
-	(*IndexStatus)(nil),            // 81: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),        // 82: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),       // 83: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),       // 84: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),      // 85: lagbound.v1.DropIndexResponse
-	(*SetExpiryRequest)(nil),       // 86: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                 // 87: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),      // 88: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),     // 89: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),    // 90: lagbound.v1.ClearExpiryResponse
-	nil,                            // 91: lagbound.v1.Record.FieldsEntry
-	nil,                            // 92: lagbound.v1.PutRequest.FieldsEntry
-	nil,                            // 93: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                            // 94: lagbound.v1.Operation.FieldsEntry
-	nil,                            // 95: lagbound.v1.Filter.ConditionsEntry
-	nil,                            // 96: lagbound.v1.QueryRequest.FilterEntry
-	nil,                            // 97: lagbound.v1.CountRequest.FilterEntry
-	nil,                            // 98: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                            // 99: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                            // 100: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                            // 101: lagbound.v1.SearchRequest.FilterEntry
-	nil,                            // 102: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                            // 103: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	nil,                            // 104: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                            // 105: lagbound.v1.Schema.FieldsEntry
+	(ErrorCode)(0),                  // 0: lagbound.v1.ErrorCode
+	(ErrorReason)(0),                // 1: lagbound.v1.ErrorReason
+	(OperationKind)(0),              // 2: lagbound.v1.OperationKind
+	(Consistency)(0),                // 3: lagbound.v1.Consistency
+	(PurgeState)(0),                 // 4: lagbound.v1.PurgeState
+	(NodeState)(0),                  // 5: lagbound.v1.NodeState
+	(ReplicaState)(0),               // 6: lagbound.v1.ReplicaState
+	(IndexState)(0),                 // 7: lagbound.v1.IndexState
+	(*Error)(nil),                   // 8: lagbound.v1.Error
+	(*Value)(nil),                   // 9: lagbound.v1.Value
+	(*KeywordList)(nil),             // 10: lagbound.v1.KeywordList
+	(*Record)(nil),                  // 11: lagbound.v1.Record
+	(*PutRequest)(nil),              // 12: lagbound.v1.PutRequest
+	(*PutResponse)(nil),             // 13: lagbound.v1.PutResponse
+	(*PatchRequest)(nil),            // 14: lagbound.v1.PatchRequest
+	(*PatchResponse)(nil),           // 15: lagbound.v1.PatchResponse
+	(*DeleteRequest)(nil),           // 16: lagbound.v1.DeleteRequest
+	(*DeleteResponse)(nil),          // 17: lagbound.v1.DeleteResponse
+	(*GetRequest)(nil),              // 18: lagbound.v1.GetRequest
+	(*GetResponse)(nil),             // 19: lagbound.v1.GetResponse
+	(*Operation)(nil),               // 20: lagbound.v1.Operation
+	(*WriteRequest)(nil),            // 21: lagbound.v1.WriteRequest
+	(*OperationResult)(nil),         // 22: lagbound.v1.OperationResult
+	(*WriteResponse)(nil),           // 23: lagbound.v1.WriteResponse
+	(*ReadRequest)(nil),             // 24: lagbound.v1.ReadRequest
+	(*ReadResult)(nil),              // 25: lagbound.v1.ReadResult
+	(*ReadResponse)(nil),            // 26: lagbound.v1.ReadResponse
+	(*ValueList)(nil),               // 27: lagbound.v1.ValueList
+	(*Condition)(nil),               // 28: lagbound.v1.Condition
+	(*Filter)(nil),                  // 29: lagbound.v1.Filter
+	(*OrderBy)(nil),                 // 30: lagbound.v1.OrderBy
+	(*QueryRequest)(nil),            // 31: lagbound.v1.QueryRequest
+	(*QueryResponse)(nil),           // 32: lagbound.v1.QueryResponse
+	(*CountRequest)(nil),            // 33: lagbound.v1.CountRequest
+	(*CountResponse)(nil),           // 34: lagbound.v1.CountResponse
+	(*Facet)(nil),                   // 35: lagbound.v1.Facet
+	(*FacetsRequest)(nil),           // 36: lagbound.v1.FacetsRequest
+	(*FacetBucket)(nil),             // 37: lagbound.v1.FacetBucket
+	(*FacetBuckets)(nil),            // 38: lagbound.v1.FacetBuckets
+	(*FacetsResponse)(nil),          // 39: lagbound.v1.FacetsResponse
+	(*GroupBy)(nil),                 // 40: lagbound.v1.GroupBy
+	(*SearchRequest)(nil),           // 41: lagbound.v1.SearchRequest
+	(*SearchResponse)(nil),          // 42: lagbound.v1.SearchResponse
+	(*CreatePurgeRequest)(nil),      // 43: lagbound.v1.CreatePurgeRequest
+	(*CreatePurgeResponse)(nil),     // 44: lagbound.v1.CreatePurgeResponse
+	(*GetPurgeRequest)(nil),         // 45: lagbound.v1.GetPurgeRequest
+	(*GetPurgeResponse)(nil),        // 46: lagbound.v1.GetPurgeResponse
+	(*CancelPurgeRequest)(nil),      // 47: lagbound.v1.CancelPurgeRequest
+	(*CancelPurgeResponse)(nil),     // 48: lagbound.v1.CancelPurgeResponse
+	(*VerifyRequest)(nil),           // 49: lagbound.v1.VerifyRequest
+	(*VerifyResponse)(nil),          // 50: lagbound.v1.VerifyResponse
+	(*NodeStatus)(nil),              // 51: lagbound.v1.NodeStatus
+	(*ReplicaStatus)(nil),           // 52: lagbound.v1.ReplicaStatus
+	(*ShardStatus)(nil),             // 53: lagbound.v1.ShardStatus
+	(*Schema)(nil),                  // 54: lagbound.v1.Schema
+	(*PurgeStatus)(nil),             // 55: lagbound.v1.PurgeStatus
+	(*StatusRequest)(nil),           // 56: lagbound.v1.StatusRequest
+	(*StatusResponse)(nil),          // 57: lagbound.v1.StatusResponse
+	(*GetRoutesRequest)(nil),        // 58: lagbound.v1.GetRoutesRequest
+	(*Route)(nil),                   // 59: lagbound.v1.Route
+	(*GetRoutesResponse)(nil),       // 60: lagbound.v1.GetRoutesResponse
+	(*InitRequest)(nil),             // 61: lagbound.v1.InitRequest
+	(*InitResponse)(nil),            // 62: lagbound.v1.InitResponse
+	(*DecommissionRequest)(nil),     // 63: lagbound.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),    // 64: lagbound.v1.DecommissionResponse
+	(*FinalizeUpgradeRequest)(nil),  // 65: lagbound.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 66: lagbound.v1.FinalizeUpgradeResponse
+	(*PendingUpgrade)(nil),          // 67: lagbound.v1.PendingUpgrade
+	(*RecoverRequest)(nil),          // 68: lagbound.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 69: lagbound.v1.RecoverResponse
+	(*RecoveredShard)(nil),          // 70: lagbound.v1.RecoveredShard
+	(*ReadChangesRequest)(nil),      // 71: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                  // 72: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),     // 73: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),       // 74: lagbound.v1.ReadBackupRequest
+	(*ReadBackupResponse)(nil),      // 75: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),     // 76: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),    // 77: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),   // 78: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil),  // 79: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),    // 80: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),   // 81: lagbound.v1.FinishRestoreResponse
+	(*AbortRestoreRequest)(nil),     // 82: lagbound.v1.AbortRestoreRequest
+	(*AbortRestoreResponse)(nil),    // 83: lagbound.v1.AbortRestoreResponse
+	(*IndexStatus)(nil),             // 84: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),         // 85: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),        // 86: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),        // 87: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),       // 88: lagbound.v1.DropIndexResponse
+	(*SetExpiryRequest)(nil),        // 89: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                  // 90: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),       // 91: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),      // 92: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),     // 93: lagbound.v1.ClearExpiryResponse
+	nil,                             // 94: lagbound.v1.Record.FieldsEntry
+	nil,                             // 95: lagbound.v1.PutRequest.FieldsEntry
+	nil,                             // 96: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                             // 97: lagbound.v1.Operation.FieldsEntry
+	nil,                             // 98: lagbound.v1.Filter.ConditionsEntry
+	nil,                             // 99: lagbound.v1.QueryRequest.FilterEntry
+	nil,                             // 100: lagbound.v1.CountRequest.FilterEntry
+	nil,                             // 101: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                             // 102: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                             // 103: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                             // 104: lagbound.v1.SearchRequest.FilterEntry
+	nil,                             // 105: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                             // 106: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	nil,                             // 107: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                             // 108: lagbound.v1.Schema.FieldsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
 	1,   // 1: lagbound.v1.Error.reason:type_name -> lagbound.v1.ErrorReason
 	10,  // 2: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
-	91,  // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	92,  // 4: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	93,  // 5: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	94,  // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	95,  // 4: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	96,  // 5: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
 	11,  // 6: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
 	2,   // 7: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	94,  // 8: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	97,  // 8: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
 	20,  // 9: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
 	8,   // 10: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
 	22,  // 11: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
@@ -6504,124 +6690,127 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	9,   // 21: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
 	27,  // 22: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
 	29,  // 23: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
-	95,  // 24: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
-	96,  // 25: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	98,  // 24: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	99,  // 25: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
 	30,  // 26: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
 	3,   // 27: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
 	11,  // 28: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
-	97,  // 29: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	100, // 29: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
 	3,   // 30: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
-	98,  // 31: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	99,  // 32: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	101, // 31: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	102, // 32: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
 	3,   // 33: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
 	37,  // 34: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	100, // 35: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
-	101, // 36: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	103, // 35: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	104, // 36: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
 	3,   // 37: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
 	40,  // 38: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
 	11,  // 39: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	102, // 40: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	103, // 41: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	105, // 40: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	106, // 41: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
 	4,   // 42: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	4,   // 43: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	5,   // 44: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	104, // 45: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	107, // 45: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
 	6,   // 46: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
 	52,  // 47: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	105, // 48: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	108, // 48: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
 	4,   // 49: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
 	51,  // 50: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
 	53,  // 51: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
 	54,  // 52: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	81,  // 53: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	87,  // 54: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	84,  // 53: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	90,  // 54: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
 	55,  // 55: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	59,  // 56: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	54,  // 57: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	67,  // 58: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	11,  // 59: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	69,  // 60: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	11,  // 61: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	54,  // 62: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	11,  // 63: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	7,   // 64: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	87,  // 65: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	9,   // 66: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	9,   // 67: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	9,   // 68: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	9,   // 69: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	28,  // 70: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 71: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 72: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 73: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	35,  // 74: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	38,  // 75: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	28,  // 76: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 77: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 78: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
-	12,  // 79: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	14,  // 80: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	16,  // 81: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	18,  // 82: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	21,  // 83: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	24,  // 84: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	31,  // 85: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	33,  // 86: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	36,  // 87: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	41,  // 88: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	43,  // 89: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	45,  // 90: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	47,  // 91: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	49,  // 92: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	56,  // 93: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	58,  // 94: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	61,  // 95: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	63,  // 96: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	65,  // 97: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	68,  // 98: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	71,  // 99: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	73,  // 100: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	75,  // 101: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	77,  // 102: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	79,  // 103: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	82,  // 104: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	84,  // 105: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	86,  // 106: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	89,  // 107: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	13,  // 108: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	15,  // 109: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	17,  // 110: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	19,  // 111: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	23,  // 112: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	26,  // 113: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	32,  // 114: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	34,  // 115: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	39,  // 116: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	42,  // 117: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	44,  // 118: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	46,  // 119: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	48,  // 120: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	50,  // 121: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	57,  // 122: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	60,  // 123: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	62,  // 124: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	64,  // 125: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	66,  // 126: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	70,  // 127: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	72,  // 128: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	74,  // 129: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	76,  // 130: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	78,  // 131: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	80,  // 132: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	83,  // 133: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	85,  // 134: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	88,  // 135: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	90,  // 136: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	108, // [108:137] is the sub-list for method output_type
-	79,  // [79:108] is the sub-list for method input_type
-	79,  // [79:79] is the sub-list for extension type_name
-	79,  // [79:79] is the sub-list for extension extendee
-	0,   // [0:79] is the sub-list for field type_name
+	67,  // 56: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
+	59,  // 57: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	54,  // 58: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	70,  // 59: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	11,  // 60: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	72,  // 61: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	11,  // 62: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	54,  // 63: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	11,  // 64: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	7,   // 65: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	90,  // 66: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	9,   // 67: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	9,   // 68: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	9,   // 69: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	9,   // 70: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	28,  // 71: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 72: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 73: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 74: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	35,  // 75: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	38,  // 76: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	28,  // 77: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 78: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 79: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
+	12,  // 80: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	14,  // 81: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	16,  // 82: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	18,  // 83: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	21,  // 84: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	24,  // 85: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	31,  // 86: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	33,  // 87: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	36,  // 88: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	41,  // 89: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	43,  // 90: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	45,  // 91: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	47,  // 92: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	49,  // 93: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	56,  // 94: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	58,  // 95: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	61,  // 96: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	63,  // 97: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	65,  // 98: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
+	68,  // 99: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	71,  // 100: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	74,  // 101: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	76,  // 102: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	78,  // 103: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	80,  // 104: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	82,  // 105: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	85,  // 106: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	87,  // 107: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	89,  // 108: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	92,  // 109: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	13,  // 110: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	15,  // 111: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	17,  // 112: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	19,  // 113: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	23,  // 114: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	26,  // 115: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	32,  // 116: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	34,  // 117: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	39,  // 118: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	42,  // 119: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	44,  // 120: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	46,  // 121: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	48,  // 122: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	50,  // 123: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	57,  // 124: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	60,  // 125: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	62,  // 126: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	64,  // 127: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	66,  // 128: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
+	69,  // 129: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	73,  // 130: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	75,  // 131: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	77,  // 132: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	79,  // 133: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	81,  // 134: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	83,  // 135: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	86,  // 136: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	88,  // 137: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	91,  // 138: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	93,  // 139: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	110, // [110:140] is the sub-list for method output_type
+	80,  // [80:110] is the sub-list for method input_type
+	80,  // [80:80] is the sub-list for extension type_name
+	80,  // [80:80] is the sub-list for extension extendee
+	0,   // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -6646,15 +6835,15 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[32].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[33].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[35].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[59].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[60].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[62].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[63].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   98,
+			NumMessages:   101,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

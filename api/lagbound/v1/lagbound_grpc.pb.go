@@ -19,35 +19,36 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Lagbound_Put_FullMethodName            = "/lagbound.v1.Lagbound/Put"
-	Lagbound_Patch_FullMethodName          = "/lagbound.v1.Lagbound/Patch"
-	Lagbound_Delete_FullMethodName         = "/lagbound.v1.Lagbound/Delete"
-	Lagbound_Get_FullMethodName            = "/lagbound.v1.Lagbound/Get"
-	Lagbound_Write_FullMethodName          = "/lagbound.v1.Lagbound/Write"
-	Lagbound_Read_FullMethodName           = "/lagbound.v1.Lagbound/Read"
-	Lagbound_Query_FullMethodName          = "/lagbound.v1.Lagbound/Query"
-	Lagbound_Count_FullMethodName          = "/lagbound.v1.Lagbound/Count"
-	Lagbound_Facets_FullMethodName         = "/lagbound.v1.Lagbound/Facets"
-	Lagbound_Search_FullMethodName         = "/lagbound.v1.Lagbound/Search"
-	Lagbound_CreatePurge_FullMethodName    = "/lagbound.v1.Lagbound/CreatePurge"
-	Lagbound_GetPurge_FullMethodName       = "/lagbound.v1.Lagbound/GetPurge"
-	Lagbound_CancelPurge_FullMethodName    = "/lagbound.v1.Lagbound/CancelPurge"
-	Lagbound_Verify_FullMethodName         = "/lagbound.v1.Lagbound/Verify"
-	Lagbound_Status_FullMethodName         = "/lagbound.v1.Lagbound/Status"
-	Lagbound_GetRoutes_FullMethodName      = "/lagbound.v1.Lagbound/GetRoutes"
-	Lagbound_Init_FullMethodName           = "/lagbound.v1.Lagbound/Init"
-	Lagbound_Decommission_FullMethodName   = "/lagbound.v1.Lagbound/Decommission"
-	Lagbound_Recover_FullMethodName        = "/lagbound.v1.Lagbound/Recover"
-	Lagbound_ReadChanges_FullMethodName    = "/lagbound.v1.Lagbound/ReadChanges"
-	Lagbound_ReadBackup_FullMethodName     = "/lagbound.v1.Lagbound/ReadBackup"
-	Lagbound_BeginRestore_FullMethodName   = "/lagbound.v1.Lagbound/BeginRestore"
-	Lagbound_RestoreRecords_FullMethodName = "/lagbound.v1.Lagbound/RestoreRecords"
-	Lagbound_FinishRestore_FullMethodName  = "/lagbound.v1.Lagbound/FinishRestore"
-	Lagbound_AbortRestore_FullMethodName   = "/lagbound.v1.Lagbound/AbortRestore"
-	Lagbound_AddIndex_FullMethodName       = "/lagbound.v1.Lagbound/AddIndex"
-	Lagbound_DropIndex_FullMethodName      = "/lagbound.v1.Lagbound/DropIndex"
-	Lagbound_SetExpiry_FullMethodName      = "/lagbound.v1.Lagbound/SetExpiry"
-	Lagbound_ClearExpiry_FullMethodName    = "/lagbound.v1.Lagbound/ClearExpiry"
+	Lagbound_Put_FullMethodName             = "/lagbound.v1.Lagbound/Put"
+	Lagbound_Patch_FullMethodName           = "/lagbound.v1.Lagbound/Patch"
+	Lagbound_Delete_FullMethodName          = "/lagbound.v1.Lagbound/Delete"
+	Lagbound_Get_FullMethodName             = "/lagbound.v1.Lagbound/Get"
+	Lagbound_Write_FullMethodName           = "/lagbound.v1.Lagbound/Write"
+	Lagbound_Read_FullMethodName            = "/lagbound.v1.Lagbound/Read"
+	Lagbound_Query_FullMethodName           = "/lagbound.v1.Lagbound/Query"
+	Lagbound_Count_FullMethodName           = "/lagbound.v1.Lagbound/Count"
+	Lagbound_Facets_FullMethodName          = "/lagbound.v1.Lagbound/Facets"
+	Lagbound_Search_FullMethodName          = "/lagbound.v1.Lagbound/Search"
+	Lagbound_CreatePurge_FullMethodName     = "/lagbound.v1.Lagbound/CreatePurge"
+	Lagbound_GetPurge_FullMethodName        = "/lagbound.v1.Lagbound/GetPurge"
+	Lagbound_CancelPurge_FullMethodName     = "/lagbound.v1.Lagbound/CancelPurge"
+	Lagbound_Verify_FullMethodName          = "/lagbound.v1.Lagbound/Verify"
+	Lagbound_Status_FullMethodName          = "/lagbound.v1.Lagbound/Status"
+	Lagbound_GetRoutes_FullMethodName       = "/lagbound.v1.Lagbound/GetRoutes"
+	Lagbound_Init_FullMethodName            = "/lagbound.v1.Lagbound/Init"
+	Lagbound_Decommission_FullMethodName    = "/lagbound.v1.Lagbound/Decommission"
+	Lagbound_FinalizeUpgrade_FullMethodName = "/lagbound.v1.Lagbound/FinalizeUpgrade"
+	Lagbound_Recover_FullMethodName         = "/lagbound.v1.Lagbound/Recover"
+	Lagbound_ReadChanges_FullMethodName     = "/lagbound.v1.Lagbound/ReadChanges"
+	Lagbound_ReadBackup_FullMethodName      = "/lagbound.v1.Lagbound/ReadBackup"
+	Lagbound_BeginRestore_FullMethodName    = "/lagbound.v1.Lagbound/BeginRestore"
+	Lagbound_RestoreRecords_FullMethodName  = "/lagbound.v1.Lagbound/RestoreRecords"
+	Lagbound_FinishRestore_FullMethodName   = "/lagbound.v1.Lagbound/FinishRestore"
+	Lagbound_AbortRestore_FullMethodName    = "/lagbound.v1.Lagbound/AbortRestore"
+	Lagbound_AddIndex_FullMethodName        = "/lagbound.v1.Lagbound/AddIndex"
+	Lagbound_DropIndex_FullMethodName       = "/lagbound.v1.Lagbound/DropIndex"
+	Lagbound_SetExpiry_FullMethodName       = "/lagbound.v1.Lagbound/SetExpiry"
+	Lagbound_ClearExpiry_FullMethodName     = "/lagbound.v1.Lagbound/ClearExpiry"
 )
 
 // LagboundClient is the client API for Lagbound service.
@@ -93,6 +94,9 @@ type LagboundClient interface {
 	Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*InitResponse, error)
 	// Decommission moves every replica off a node, and returns when none is left.
 	Decommission(ctx context.Context, in *DecommissionRequest, opts ...grpc.CallOption) (*DecommissionResponse, error)
+	// FinalizeUpgrade activates the formats and features of the nodes' release, which ends the
+	// possibility of a rollback. It overrides --postpone-finalization, and needs every node.
+	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error)
 	// Recover continues the shards that have lost a majority of their replicas for good.
 	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error)
 	// ReadChanges returns the changes after a cursor, in order for each id.
@@ -306,6 +310,16 @@ func (c *lagboundClient) Decommission(ctx context.Context, in *DecommissionReque
 	return out, nil
 }
 
+func (c *lagboundClient) FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinalizeUpgradeResponse)
+	err := c.cc.Invoke(ctx, Lagbound_FinalizeUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *lagboundClient) Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RecoverResponse)
@@ -459,6 +473,9 @@ type LagboundServer interface {
 	Init(context.Context, *InitRequest) (*InitResponse, error)
 	// Decommission moves every replica off a node, and returns when none is left.
 	Decommission(context.Context, *DecommissionRequest) (*DecommissionResponse, error)
+	// FinalizeUpgrade activates the formats and features of the nodes' release, which ends the
+	// possibility of a rollback. It overrides --postpone-finalization, and needs every node.
+	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error)
 	// Recover continues the shards that have lost a majority of their replicas for good.
 	Recover(context.Context, *RecoverRequest) (*RecoverResponse, error)
 	// ReadChanges returns the changes after a cursor, in order for each id.
@@ -545,6 +562,9 @@ func (UnimplementedLagboundServer) Init(context.Context, *InitRequest) (*InitRes
 }
 func (UnimplementedLagboundServer) Decommission(context.Context, *DecommissionRequest) (*DecommissionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Decommission not implemented")
+}
+func (UnimplementedLagboundServer) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
 }
 func (UnimplementedLagboundServer) Recover(context.Context, *RecoverRequest) (*RecoverResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
@@ -924,6 +944,24 @@ func _Lagbound_Decommission_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Lagbound_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinalizeUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).FinalizeUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_FinalizeUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).FinalizeUpgrade(ctx, req.(*FinalizeUpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Lagbound_Recover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RecoverRequest)
 	if err := dec(in); err != nil {
@@ -1200,6 +1238,10 @@ var Lagbound_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Decommission",
 			Handler:    _Lagbound_Decommission_Handler,
+		},
+		{
+			MethodName: "FinalizeUpgrade",
+			Handler:    _Lagbound_FinalizeUpgrade_Handler,
 		},
 		{
 			MethodName: "Recover",

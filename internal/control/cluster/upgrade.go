@@ -2,8 +2,9 @@ package cluster
 
 import (
 	"context"
-	"slices"
 	"strings"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -14,16 +15,16 @@ import (
 )
 
 // FinalizeUpgrade raises the cluster version to that of this build, even if a node postpones that.
-// It needs every member, and reports whether this call raised the version. Repeating it is safe.
+// It needs every member. Repeating it is safe.
 //
 // First each member makes the previous release refuse its directory. Only then does one update
 // activate the new formats, so no node can return to a release that would misread them.
-func (m *Manager) FinalizeUpgrade(ctx context.Context) (isRaised bool, err error) {
-	_, err = m.Update(ctx, func(state *State) error {
-		if isRaised = !state.IsFinalized(); !isRaised {
+func (m *Manager) FinalizeUpgrade(ctx context.Context) error {
+	_, err := m.Update(ctx, func(state *State) error {
+		if state.IsFinalized() {
 			return nil
 		}
-		if err := checkFinalizable(state, m.CollectReports(ctx)); err != nil {
+		if err := checkFinalizable(state.DescribePendingUpgrade(m.CollectReports(ctx))); err != nil {
 			return err
 		}
 		// The update commits only if state is still the newest, and so no other node has joined.
@@ -34,33 +35,41 @@ func (m *Manager) FinalizeUpgrade(ctx context.Context) (isRaised bool, err error
 		state.ClusterVersion = version.Current
 		return nil
 	})
-	if err != nil {
-		return false, err
+	if err == nil {
+		m.config.Logger.Info("the upgrade is finalized", "release", version.Current.GetRelease())
+		m.PublishAndWait(ctx, pollTimeout)
 	}
-	if isRaised {
-		m.config.Logger.Info("finalized the upgrade", "release", version.Current.GetRelease())
+	return err
+}
+
+// DescribePendingUpgrade returns nil if s is finalized. reports has the live nodes.
+func (s *State) DescribePendingUpgrade(reports map[transport.NodeID]*peerpb.NodeReport) *lagboundv1.PendingUpgrade {
+	if s.IsFinalized() {
+		return nil
 	}
-	m.PublishAndWait(ctx, pollTimeout)
-	return isRaised, nil
+	upgrade := &lagboundv1.PendingUpgrade{Release: version.Current.GetRelease()}
+	for _, node := range s.ListNonVacantNodes() {
+		switch report := reports[node.ID]; {
+		case report == nil:
+			upgrade.DownNodes = append(upgrade.DownNodes, node.Name)
+		case report.BuildVersion < uint32(version.Current):
+			upgrade.OutdatedNodes = append(upgrade.OutdatedNodes, node.Name)
+		case report.PostponesFinalization:
+			upgrade.PostponingNodes = append(upgrade.PostponingNodes, node.Name)
+		}
+	}
+	return upgrade
 }
 
 // checkFinalizable keeps a finalization that cannot succeed from ending the rollback of some nodes.
-func checkFinalizable(state *State, reports map[transport.NodeID]*peerpb.NodeReport) error {
-	var outdatedNames, silentNames []string
-	for _, node := range state.ListNonVacantNodes() {
-		if report := reports[node.ID]; report == nil {
-			silentNames = append(silentNames, node.Name)
-		} else if report.BuildVersion < uint32(version.Current) {
-			outdatedNames = append(outdatedNames, node.Name)
-		}
-	}
+func checkFinalizable(upgrade *lagboundv1.PendingUpgrade) error {
 	switch {
-	case len(outdatedNames) > 0:
+	case len(upgrade.OutdatedNodes) > 0:
 		return apierror.New(apierror.InvalidArgument, "finalization needs release %s on every node; upgrade %s",
-			version.Current.GetRelease(), strings.Join(outdatedNames, ", "))
-	case len(silentNames) > 0:
+			upgrade.Release, strings.Join(upgrade.OutdatedNodes, ", "))
+	case len(upgrade.DownNodes) > 0:
 		return apierror.New(apierror.Unavailable, "finalization needs every node; start, replace or decommission %s",
-			strings.Join(silentNames, ", "))
+			strings.Join(upgrade.DownNodes, ", "))
 	}
 	return nil
 }
@@ -104,7 +113,7 @@ func (m *Manager) runFinalizationLoop() {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(m.lifetime, updateTimeout)
-		if _, err := m.FinalizeUpgrade(ctx); err != nil && m.lifetime.Err() == nil {
+		if err := m.FinalizeUpgrade(ctx); err != nil && m.lifetime.Err() == nil {
 			m.config.Logger.Warn("cannot finalize the upgrade", "error", err)
 		}
 		cancel()
@@ -115,7 +124,6 @@ func (m *Manager) isFinalizationDue(state *State) bool {
 	if state.IsFinalized() || len(state.ListNodesBelow(version.Current)) > 0 {
 		return false
 	}
-	reports := m.CollectReports(m.lifetime)
-	isPostponing := func(node Node) bool { return reports[node.ID].GetPostponesFinalization() }
-	return checkFinalizable(state, reports) == nil && !slices.ContainsFunc(state.Nodes, isPostponing)
+	upgrade := state.DescribePendingUpgrade(m.CollectReports(m.lifetime))
+	return checkFinalizable(upgrade) == nil && len(upgrade.PostponingNodes) == 0
 }

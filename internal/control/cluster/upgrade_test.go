@@ -62,14 +62,14 @@ func TestFinalizationWaitsForEveryNode(t *testing.T) {
 		c.nodes[0].restartWithBuild(version.Current)
 		c.nodes[1].restartWithBuild(version.Current)
 		c.requireRollbackPossible()
-		_, err := c.nodes[0].FinalizeUpgrade(c.newContext())
+		err := c.nodes[0].FinalizeUpgrade(c.newContext())
 		require.ErrorContains(t, err, "upgrade n3")
 
 		// The metadata still records n2's upgrade, although it may return on either release.
 		c.nodes[1].crash()
 		c.nodes[2].restartWithBuild(version.Current)
 		c.requireRollbackPossible()
-		_, err = c.nodes[0].FinalizeUpgrade(c.newContext())
+		err = c.nodes[0].FinalizeUpgrade(c.newContext())
 		require.ErrorContains(t, err, "decommission n2")
 		c.requireRollbackPossible()
 
@@ -87,10 +87,8 @@ func TestOneNodePostponesFinalizationUntilTheCommand(t *testing.T) {
 			node.restartWithBuild(version.Current)
 		}
 		c.requireRollbackPossible()
-		for _, expectedIsRaised := range []bool{true, false} {
-			isRaised, err := c.nodes[2].FinalizeUpgrade(c.newContext())
-			require.NoError(t, err)
-			require.Equal(t, expectedIsRaised, isRaised)
+		for range 2 {
+			require.NoError(t, c.nodes[2].FinalizeUpgrade(c.newContext()))
 		}
 		c.waitUntilFinalized()
 	})

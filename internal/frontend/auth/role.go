@@ -26,7 +26,7 @@ var requiredRoles = map[string]Role{
 
 	"Verify": Admin, "Init": Admin, "Decommission": Admin, "Recover": Admin,
 	"ReadBackup": Admin, "BeginRestore": Admin, "RestoreRecords": Admin, "FinishRestore": Admin, "AbortRestore": Admin,
-	"AddIndex": Admin, "DropIndex": Admin, "SetExpiry": Admin, "ClearExpiry": Admin,
+	"AddIndex": Admin, "DropIndex": Admin, "SetExpiry": Admin, "ClearExpiry": Admin, "FinalizeUpgrade": Admin,
 }
 
 // GetRequiredRole returns the lowest role that may call an RPC of the public

@@ -135,6 +135,12 @@ func (sampleService) Recover(context.Context, *lagboundv1.RecoverRequest) (*lagb
 	return newSample[lagboundv1.RecoverResponse](), nil
 }
 
+func (sampleService) FinalizeUpgrade(
+	context.Context, *lagboundv1.FinalizeUpgradeRequest,
+) (*lagboundv1.FinalizeUpgradeResponse, error) {
+	return newSample[lagboundv1.FinalizeUpgradeResponse](), nil
+}
+
 func (sampleService) Decommission(context.Context, *lagboundv1.DecommissionRequest) (*lagboundv1.DecommissionResponse, error) {
 	return newSample[lagboundv1.DecommissionResponse](), nil
 }

@@ -39,6 +39,8 @@ func listRPCRoutes(service lagboundv1.LagboundServer) []route {
 		newRPCRoute(http.MethodPost, "/v1/verify", "Verify", parseEmpty[lagboundv1.VerifyRequest], service.Verify),
 		statusRoute,
 		newRPCRoute(http.MethodGet, "/v1/routes", "GetRoutes", parseEmpty[lagboundv1.GetRoutesRequest], service.GetRoutes),
+		newRPCRoute(http.MethodPost, "/v1/finalize-upgrade", "FinalizeUpgrade",
+			parseEmpty[lagboundv1.FinalizeUpgradeRequest], service.FinalizeUpgrade),
 		newRPCRoute(http.MethodPost, "/v1/init", "Init", newBodyParser(jsonapi.DecodeInitRequest), service.Init),
 		newRPCRoute(http.MethodPost, "/v1/decommission", "Decommission", newBodyParser(jsonapi.DecodeDecommissionRequest), service.Decommission),
 		newRPCRoute(http.MethodPost, "/v1/recover", "Recover", newBodyParser(jsonapi.DecodeRecoverRequest), service.Recover),

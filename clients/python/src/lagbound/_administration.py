@@ -33,6 +33,10 @@ class Administration:
         """Compare every index with its base data, and replicas with each other."""
         return cast(Verification, self._post("/v1/verify", Policy.LONG_RUNNING))
 
+    def finalize_upgrade(self) -> None:
+        """Activate the features of the nodes' release. No rollback is possible after this."""
+        self._transport.send("POST", "/v1/finalize-upgrade", None, Policy.IDEMPOTENT)
+
     def _call_index(self, method: str, field: str, body: bytes | None) -> None:
         path = f"/v1/indexes/{quote(field, safe='')}"
         self._transport.send(method, path, body, Policy.IDEMPOTENT)

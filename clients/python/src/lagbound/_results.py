@@ -193,6 +193,15 @@ class PurgeStatus(TypedDict):
     created_at: str
 
 
+class PendingUpgrade(TypedDict):
+    """The nodes that keep the upgrade to `release` from being finalized."""
+
+    release: str
+    outdated_nodes: list[str]
+    down_nodes: list[str]
+    postponing_nodes: list[str]
+
+
 class Status(TypedDict):
     """The response of GET /v1/status. `record_count` leaves out `missing_shards`."""
 
@@ -208,6 +217,8 @@ class Status(TypedDict):
     expiry: Expiry | None
     purges: list[PurgeStatus]
     restoring_backup_id: str
+    cluster_version: str
+    pending_upgrade: PendingUpgrade | None
     missing_shards: list[int]
 
 
