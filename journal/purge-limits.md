@@ -15,8 +15,8 @@ the metadata dropped a finished purge's filter, and no node logged it.
 
 `max_count` is compared with one strong count before the job is stored. A running total would need coordination between shards, and would leave half a purge.
 
-A 0.5.0 node drops an unknown gRPC field, and would purge without the limit. It refuses a request with both `filter` and `legacy_filter`, so the Go client sends both.
-Over HTTP, it refuses the unknown key.
+A wrong guess: that a 0.5.0 node would drop the unknown gRPC field, and purge without the limit. The Go client at first marked such a request.
+A real 0.5.0 node refuses any unknown field, so the mark was deleted.
 
 ## The filter in the status
 

@@ -133,13 +133,9 @@ func restoreExpiry(ctx context.Context, connection *client.Client, manifest *Man
 	if err != nil {
 		return err
 	}
-	response, err := connection.SetExpiry(ctx, &lagboundv1.SetExpiryRequest{
+	_, err = connection.SetExpiry(ctx, &lagboundv1.SetExpiryRequest{
 		Field: expiry.Field, IntervalSeconds: expiry.IntervalSeconds, DailyAt: expiry.DailyAt, Suspended: expiry.Suspended,
 	})
-	if err == nil && expiry.Suspended && !response.GetExpiry().GetSuspended() {
-		_, err = connection.ClearExpiry(ctx, &lagboundv1.ClearExpiryRequest{})
-		return errors.Join(errors.New("a node of release 0.5.0 cannot suspend it: pass --no-expiry"), err)
-	}
 	return err
 }
 
