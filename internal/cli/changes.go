@@ -85,7 +85,7 @@ func (c *changesCommand) printChanges(ctx context.Context, streams *streams, con
 			return err
 		}
 		if len(page.GetMissingShards()) > 0 {
-			fmt.Fprintf(streams.stderr, "Shards %s are unavailable, so their changes are delayed.\n", formatMissingShards(page))
+			fmt.Fprintf(streams.stderr, "Some changes are delayed: %s.\n", describeMissingShards(page))
 		}
 		if _, err := streams.stdout.Write(c.formatChanges(page.GetChanges())); err != nil {
 			return err

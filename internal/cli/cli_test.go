@@ -170,14 +170,14 @@ func TestInvalidInputSendsNothing(t *testing.T) {
 func TestTablesEscapeControlCharacters(t *testing.T) {
 	startFakeNode(t, &lagboundv1.QueryResponse{
 		Records:       []*lagboundv1.Record{{Id: "a\x1b[2J\n", Version: 3, Fields: client.Fields{"seller": client.Keyword("é\t\u202e")}}, {Id: "b", Version: 4}},
-		MissingShards: []uint64{2},
+		MissingShards: []uint64{2}, MissingRanges: []*lagboundv1.HashRange{{LastHash: 1<<63 - 1}},
 	}, nil)
 	result := runCommand("", "query")
 	require.Equal(t, `ID          VERSION  seller
 a\x1b[2J\n  3        é\t\u202e
 b           4        -
 `, result.stdout)
-	require.Contains(t, result.stderr, "shards [2] are unavailable")
+	require.Contains(t, result.stderr, "shards [2] are unavailable (key hashes 0000000000000000-7fffffffffffffff)")
 }
 
 func TestInconsistentVerifyFails(t *testing.T) {

@@ -78,14 +78,21 @@ func formatState(state fmt.Stringer) string {
 // warnIfPartial reports the shards that --allow-partial left out.
 func (s *streams) warnIfPartial(response jsonapi.PartialResponse) {
 	if len(response.GetMissingShards()) > 0 {
-		fmt.Fprintf(s.stderr, "lagbound: the result is partial: shards %s are unavailable\n", formatMissingShards(response))
+		fmt.Fprintf(s.stderr, "lagbound: the result is partial: %s\n", describeMissingShards(response))
 	}
 }
 
-func formatMissingShards(response jsonapi.PartialResponse) string {
-	text := fmt.Sprint(response.GetMissingShards())
+func describeMissingShards(response jsonapi.PartialResponse) string {
+	text := fmt.Sprint("shards ", response.GetMissingShards())
 	if response.GetMissingShardsUnconfirmed() {
 		text += " and any that have split from them"
+	}
+	var ranges []string
+	for _, hashes := range response.GetMissingRanges() {
+		ranges = append(ranges, fmt.Sprintf("%016x-%016x", hashes.GetFirstHash(), hashes.GetLastHash()))
+	}
+	if text += " are unavailable"; len(ranges) > 0 {
+		text += " (key hashes " + strings.Join(ranges, ", ") + ")"
 	}
 	return text
 }

@@ -56,7 +56,7 @@ func (c *Coordinator) ReadChanges(ctx context.Context, message *lagboundv1.ReadC
 	}
 	return &lagboundv1.ReadChangesResponse{
 		Changes: reader.changes, Cursor: reader.cursor.Encode(table.State.ClusterID),
-		MissingShards: missingShards, MissingShardsUnconfirmed: missing.isUnconfirmed,
+		MissingRanges: missing.ranges, MissingShards: missingShards, MissingShardsUnconfirmed: missing.isUnconfirmed,
 	}, nil
 }
 

@@ -48,7 +48,8 @@ func (s *session) countMatches(ctx context.Context, selection *request.Selection
 		return nil, err
 	}
 	return &lagboundv1.CountResponse{
-		Count: count, MissingShards: missingShards, MissingShardsUnconfirmed: s.missing.isUnconfirmed,
+		Count: count, MissingRanges: s.missing.ranges,
+		MissingShards: missingShards, MissingShardsUnconfirmed: s.missing.isUnconfirmed,
 	}, nil
 }
 

@@ -53,7 +53,7 @@ func (c *Coordinator) Facets(ctx context.Context, message *lagboundv1.FacetsRequ
 		return nil, err
 	}
 	response.MissingShards = missingShards
-	response.MissingShardsUnconfirmed = session.missing.isUnconfirmed
+	response.MissingRanges, response.MissingShardsUnconfirmed = session.missing.ranges, session.missing.isUnconfirmed
 	return response, nil
 }
 

@@ -4,23 +4,29 @@ import (
 	"context"
 	"slices"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 )
 
-// missingShardLister names the shards that one response omits.
+// missingShardLister names the key ranges and shards that one response omits.
 type missingShardLister struct {
 	coordinator *Coordinator
+	// ranges are sorted, and neither overlap nor touch. Unlike shard IDs, no split outdates them.
+	ranges []*lagboundv1.HashRange
 	// isUnconfirmed says that the IDs come from this node's last metadata, which may lack splits.
 	isUnconfirmed bool
 }
 
-// listIDs returns the IDs of the shards in missingRanges. No replica has said whether those have split, so it
-// asks the metadata leader. Shards serve without that leader too, so its answer is required only if none has.
+// listIDs sets l.ranges to missingRanges, and returns the IDs of their shards. No replica has said whether those have
+// split, so it asks the metadata leader. Shards serve without that leader, so its answer is required only if none has.
 func (l *missingShardLister) listIDs(ctx context.Context, missingRanges []record.Range, hasResult bool) ([]uint64, error) {
 	if len(missingRanges) == 0 {
 		return nil, nil
+	}
+	for _, merged := range record.Complement(record.Complement(missingRanges)) {
+		l.ranges = append(l.ranges, &lagboundv1.HashRange{FirstHash: merged.First, LastHash: merged.Last})
 	}
 	c := l.coordinator
 	failure := c.outages.findFailure(uint64(cluster.MetadataGroup))

@@ -11,6 +11,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -86,10 +87,15 @@ func TestAvailableShardsAnswerWithoutTheMetadata(t *testing.T) {
 	})
 }
 
-func TestMissingShardsAreUnconfirmedWithoutTheMetadata(t *testing.T) {
+func TestMissingRangesCoverTheChildOfAnUnknownSplit(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 3)
+		parent := f.router.GetTable().Shards[2].Range
+		requireParentRange := func(missingRanges []*lagboundv1.HashRange) {
+			require.Len(t, missingRanges, 1)
+			require.Equal(t, parent, record.Range{First: missingRanges[0].FirstHash, Last: missingRanges[0].LastHash})
+		}
 		f.change(func(data *fakeData) {
 			// The shard has split, and both halves have moved to nodes beyond the partition.
 			data.shards[2].members = nil
@@ -100,12 +106,15 @@ func TestMissingShardsAreUnconfirmedWithoutTheMetadata(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []uint64{3}, count.MissingShards)
 		require.True(t, count.MissingShardsUnconfirmed)
+		requireParentRange(count.MissingRanges)
 		page, err := f.Query(t.Context(), &lagboundv1.QueryRequest{AllowPartial: true})
 		require.NoError(t, err)
 		require.True(t, page.MissingShardsUnconfirmed)
+		requireParentRange(page.MissingRanges)
 		hits, err := f.Search(t.Context(), &lagboundv1.SearchRequest{AllowPartial: true, Embedding: []float32{1, 0, 0, 0}})
 		require.NoError(t, err)
 		require.True(t, hits.MissingShardsUnconfirmed)
+		requireParentRange(hits.MissingRanges)
 	})
 }
 
@@ -127,6 +136,8 @@ func TestFeedNamesTheChildOfAnUnknownSplitOrMarksItsList(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, expectedIDs, page.MissingShards)
 				require.Equal(t, state == nil, page.MissingShardsUnconfirmed)
+				require.Len(t, page.MissingRanges, 1)
+				require.Equal(t, f.router.GetTable().Shards[0].Range.Last, page.MissingRanges[0].LastHash)
 			})
 		})
 	}

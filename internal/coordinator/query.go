@@ -93,7 +93,7 @@ func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryReques
 	if err != nil {
 		return nil, err
 	}
-	response.MissingShardsUnconfirmed = session.missing.isUnconfirmed
+	response.MissingRanges, response.MissingShardsUnconfirmed = session.missing.ranges, session.missing.isUnconfirmed
 	response.NextCursor = encodeNextCursor(query, collector)
 	if response.Records, err = collector.convertHits(ctx); err != nil {
 		return nil, err

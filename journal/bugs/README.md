@@ -111,7 +111,7 @@
 - [W13: after `recover`, a canceled purge resumed, and ended as `done` with matches left](W13-canceled-purge-after-recover.md)
 - [W14: retries and search cursors took two ids with one 64-bit hash for one](W14-colliding-ids.md)
 - [W15: a reused idempotency key applied a different operation on the same id](W15-reused-idempotency-key.md)
-- [W16: `missing_shards` omitted the children of splits (open)](W16-missing-child-shards.md)
+- [W16: `missing_shards` omitted the children of splits](W16-missing-child-shards.md)
 - [W17: a minority showed a wrong record total](W17-stale-record-total.md)
 - [W18: the dashboard showed false values](W18-dashboard-values.md)
 - [W19: recall was 0.41 if the query used only the records' small dimensions](W19-unequal-record-scales.md)

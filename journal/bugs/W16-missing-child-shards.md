@@ -1,4 +1,4 @@
-# W16: `missing_shards` omitted the children of splits (open)
+# W16: `missing_shards` omitted the children of splits
 
 **Found by** a model tester of suspected faults.
 
@@ -16,10 +16,12 @@ It names the shards of its last metadata, and sets `missing_shards_unconfirmed`.
 shards are promised to serve without the metadata. The other side could instead stop splitting while any shard lacks a majority, but repairs need splits.
 Listing the metadata group as shard 0 would break programs that look the IDs up. The change feed names its missing shards in the same way.
 
-The mark is no fix, because the promise is that an unavailable shard is named. `w16_missing_shards_omits_child.py` shows the remaining case.
+The mark is no fix, because the promise is that an unavailable shard is named. Release 0.6.0 therefore returns `missing_ranges`: the key ranges that the coordinator
+left out, which it knows without any metadata. JSON has their hashes in hexadecimal, because they exceed 2^53. A complete result omits the key, because
+the HTTP client of 0.5.0's `bench` refuses unknown keys. A node that reaches nothing still answers `UNAVAILABLE`, for the reason in [R17](R17-partial-result-at-isolated-endpoint.md).
 
 **Tests.** `TestMissingShardsIncludeTheChildOfAnUnknownSplit`, `TestPartialRequestFailsWithoutAnyShardOrTheMetadata`,
-`TestMissingShardsAreUnconfirmedWithoutTheMetadata` and `TestFeedNamesTheChildOfAnUnknownSplitOrMarksItsList`.
+`TestMissingRangesCoverTheChildOfAnUnknownSplit` and `TestFeedNamesTheChildOfAnUnknownSplitOrMarksItsList`.
 
 **Cost.** A result that omits a shard takes one call to the metadata leader, with a timeout of 500 ms, unless that leader is known to be unavailable. The last node of three
 answers `UNAVAILABLE` instead of an empty partial result. Five responses have a new field.

@@ -137,6 +137,7 @@ func (c *Client) Query(ctx context.Context, request QueryRequest) Query {
 		query.Pages = []Page{{
 			Call: call, Count: int(response.GetCount()),
 			MissingShards: response.GetMissingShards(), IsUnconfirmed: response.GetMissingShardsUnconfirmed(),
+			MissingRanges: convertRanges(response.GetMissingRanges()),
 		}}
 	case request.Kind == Search:
 		query.Pages = c.searchPages(ctx, &request, func() *Client { return c })
@@ -151,6 +152,7 @@ func (c *Client) Query(ctx context.Context, request QueryRequest) Query {
 			query.Pages = append(query.Pages, Page{
 				Call: call, Records: decodeRecords(response.GetRecords()), HasCursor: message.Cursor != "",
 				MissingShards: response.GetMissingShards(), IsUnconfirmed: response.GetMissingShardsUnconfirmed(),
+				MissingRanges: convertRanges(response.GetMissingRanges()),
 			})
 		}
 	}

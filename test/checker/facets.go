@@ -82,6 +82,7 @@ func (c *Client) countFacets(ctx context.Context, request *QueryRequest) Page {
 	page := Page{
 		Call: call, Count: int(response.GetCount()),
 		MissingShards: response.GetMissingShards(), IsUnconfirmed: response.GetMissingShardsUnconfirmed(),
+		MissingRanges: convertRanges(response.GetMissingRanges()),
 	}
 	for _, field := range response.GetIncompleteFacets() {
 		if message.Facets[field] == nil {

@@ -201,6 +201,8 @@ type Page struct {
 	Count         int           `json:",omitempty"`
 	Facets        []FacetResult `json:",omitempty"`
 	MissingShards []uint64      `json:",omitempty"`
+	// MissingRanges is empty in a response of release 0.5.0.
+	MissingRanges []HashRange `json:",omitempty"`
 	// IsUnconfirmed is missing_shards_unconfirmed.
 	IsUnconfirmed bool `json:",omitempty"`
 }

@@ -7,12 +7,25 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 )
 
 // HashRange is an inclusive range of the values of HashID.
 type HashRange struct{ First, Last uint64 }
 
 func (r HashRange) contains(hash uint64) bool { return r.First <= hash && hash <= r.Last }
+
+func containsHash(ranges []HashRange, hash uint64) bool {
+	return slices.ContainsFunc(ranges, func(r HashRange) bool { return r.contains(hash) })
+}
+
+func convertRanges(messages []*lagboundv1.HashRange) (ranges []HashRange) {
+	for _, message := range messages {
+		ranges = append(ranges, HashRange{message.GetFirstHash(), message.GetLastHash()})
+	}
+	return ranges
+}
 
 var splitPattern = regexp.MustCompile(
 	`(?:"split a shard" shard=\d+ new_|"a split created a shard" )shard=(\d+) (?:new_)?range=(\w{16})-(\w{16})`)
@@ -62,17 +75,22 @@ func (h *History) findShardTimes() map[uint64]time.Duration {
 
 // missingShards holds the records that a partial result may omit.
 type missingShards struct {
-	ranges []HashRange
+	// A record must be both in reportedRanges, from missing_ranges, and in ranges, from missing_shards.
+	reportedRanges, ranges []HashRange
 	// unknownIDs are the listed shards that exist, but whose range is unknown. Each lies within one initial shard.
 	unknownIDs []uint64
 }
 
 func (m *missingShards) contains(key *keyHistory) bool {
-	return slices.ContainsFunc(m.ranges, func(r HashRange) bool { return r.contains(key.hash) })
+	return containsHash(m.reportedRanges, key.hash) && containsHash(m.ranges, key.hash)
 }
 
 // addMissingShards adds the shards that page lists, without the children that had split off before its call.
 func (c *queryCheck) addMissingShards(page *Page) {
+	c.missing.reportedRanges = append(c.missing.reportedRanges, page.MissingRanges...)
+	if len(page.MissingShards) > 0 && len(page.MissingRanges) == 0 {
+		c.missing.reportedRanges = append(c.missing.reportedRanges, HashRange{0, math.MaxUint64})
+	}
 	for _, id := range page.MissingShards {
 		missing, isKnown := c.history.findShardRange(id)
 		if !isKnown {
@@ -82,7 +100,7 @@ func (c *queryCheck) addMissingShards(page *Page) {
 			continue
 		}
 		for childID, child := range c.history.ChildRanges {
-			// An unconfirmed list may lack children, which is the known issue W16.
+			// An unconfirmed list may lack children.
 			if listedAt, exists := c.shardTimes[childID]; exists && listedAt < page.Start && !page.IsUnconfirmed &&
 				child.First > missing.First {
 				missing.Last = min(missing.Last, child.First-1)
@@ -95,9 +113,9 @@ func (c *queryCheck) addMissingShards(page *Page) {
 // requiredCounts counts the records that a result must include, by the result of getRangeIndex.
 type requiredCounts map[uint64]int
 
-// getRangeIndex returns the initial shard of key, or 0 if the range of every missing shard is known.
+// getRangeIndex returns the initial shard of key, or 0 if key cannot be in a missing shard whose range is unknown.
 func (c *queryCheck) getRangeIndex(key *keyHistory) uint64 {
-	if len(c.missing.unknownIDs) == 0 {
+	if len(c.missing.unknownIDs) == 0 || !containsHash(c.missing.reportedRanges, key.hash) {
 		return 0
 	}
 	return c.history.findInitialShard(key.hash)
@@ -115,8 +133,10 @@ func (c *queryCheck) addRequired(counts requiredCounts, keys []*keyHistory) {
 	}
 }
 
-// sumRequired assumes that the missing shards with unknown ranges are the largest.
+// sumRequired assumes that the missing shards with unknown ranges are the largest. It modifies counts.
 func (c *queryCheck) sumRequired(counts requiredCounts) (sum int) {
+	sum = counts[0]
+	delete(counts, 0)
 	for _, count := range slices.Sorted(maps.Values(counts))[:max(0, len(counts)-len(c.missing.unknownIDs))] {
 		sum += count
 	}

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -47,6 +48,25 @@ func TestMissingShardsAreChecked(t *testing.T) {
 				query.IsStrong, query.AllowsPartial = true, true
 				s.addPages(query.QueryRequest, page)
 			})
+		}
+	}
+}
+
+// Each result omits "a", which is in the upper half of the hashes, and lists a shard that may hold it.
+func TestMissingRangesAreChecked(t *testing.T) {
+	for missingRange, expected := range map[HashRange]Promise{{1 << 63, math.MaxUint64}: "", {0, 1<<63 - 1}: P2} {
+		for _, shardID := range []uint64{1, 2} {
+			for _, request := range []QueryRequest{listStrong, countAll} {
+				requireFirstViolation(t, fmt.Sprint(missingRange, shardID), expected, func(s *script) {
+					s.InitialShardCount = 1
+					s.addWrite(Write{Kind: Put, ID: "a", Content: Content{Seller: "x"}}, "", 2, true)
+					s.Statuses = append(s.Statuses, Status{Call: s.newCall(""), ShardIDs: []uint64{1, 2}})
+					request.IsStrong, request.AllowsPartial = true, true
+					s.addPages(request, Page{
+						Call: s.newCall(""), MissingShards: []uint64{shardID}, MissingRanges: []HashRange{missingRange},
+					})
+				})
+			}
 		}
 	}
 }

@@ -59,8 +59,8 @@ func (a *analysis) newQueryCheck(query *Query, pages []Page) *queryCheck {
 	}
 	for i := range pages {
 		c.addMissingShards(&pages[i])
-		if len(pages[i].MissingShards) > 0 && !query.AllowsPartial {
-			c.reportQuery(P2, "missing_shards is not empty without allow_partial")
+		if len(pages[i].MissingShards)+len(pages[i].MissingRanges) > 0 && !query.AllowsPartial {
+			c.reportQuery(P2, "missing_shards or missing_ranges is not empty without allow_partial")
 		}
 	}
 	return c
@@ -182,7 +182,8 @@ func (c *queryCheck) checkCoverage(returned map[string]int, lastRank float64) {
 		}
 		// A record that changes between pages may move behind the cursor.
 		if _, isReturned := returned[key.id]; !isReturned && (len(c.pages) == 1 || key.isUnchanged(c.start, c.end)) {
-			if incompleteRanges[c.getRangeIndex(key)] = true; len(incompleteRanges) <= len(c.missing.unknownIDs) {
+			incompleteRanges[c.getRangeIndex(key)] = true
+			if !incompleteRanges[0] && len(incompleteRanges) <= len(c.missing.unknownIDs) {
 				continue
 			}
 			var states []Content

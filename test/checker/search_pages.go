@@ -40,6 +40,7 @@ func (c *Client) searchPages(ctx context.Context, request *QueryRequest, getNext
 			Call: call, Records: decodeRecords(response.GetRecords()),
 			HasCursor: message.Cursor != "", MissingShards: response.GetMissingShards(),
 			IsUnconfirmed: response.GetMissingShardsUnconfirmed(),
+			MissingRanges: convertRanges(response.GetMissingRanges()),
 		})
 		if message.Cursor == "" || len(pages) >= request.MaxPages {
 			return pages

@@ -167,6 +167,13 @@ func TestAllowPartialAnswersWithoutAnUnavailableShard(t *testing.T) {
 			runConcurrently(fmt.Sprint("partial-", i, consistency), func(c *testClient) {
 				reply := c.requireSuccess(request.route, body+"true}")
 				require.Equal(c.t, lostShards, reply.MissingShards)
+				for _, id := range slices.Concat(lostIDs, availableIDs) {
+					hash := fmt.Sprintf("%x", sha256.Sum256([]byte(id)))[:16]
+					isMissing := slices.ContainsFunc(reply.MissingRanges, func(hashes map[string]string) bool {
+						return hashes["first_hash"] <= hash && hash <= hashes["last_hash"]
+					})
+					require.Equal(c.t, slices.Contains(lostIDs, id), isMissing, id)
+				}
 				if request.route == "POST /v1/count" {
 					require.Equal(c.t, len(availableIDs), reply.Count)
 				} else {

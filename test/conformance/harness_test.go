@@ -157,9 +157,10 @@ type response struct {
 	Results       []result
 	Records       []*record
 	Count         int
-	NextCursor    string   `json:"next_cursor"`
-	MissingShards []uint64 `json:"missing_shards"`
-	PurgeID       string   `json:"purge_id"`
+	NextCursor    string              `json:"next_cursor"`
+	MissingShards []uint64            `json:"missing_shards"`
+	MissingRanges []map[string]string `json:"missing_ranges"`
+	PurgeID       string              `json:"purge_id"`
 	State         string
 	DeletedCount  int `json:"deleted_count"`
 }

@@ -72,7 +72,10 @@ func decodeMessage(text json.RawMessage, message protoreflect.Message) error {
 	if string(text) == "null" {
 		return nil
 	}
-	switch message.Interface().(type) {
+	switch typed := message.Interface().(type) {
+	case *lagboundv1.HashRange:
+		_, err := fmt.Sscanf(string(text), `{"first_hash":"%16x","last_hash":"%16x"}`, &typed.FirstHash, &typed.LastHash)
+		return err
 	case *lagboundv1.FacetBuckets:
 		return decodeField(text, message, "buckets")
 	case *lagboundv1.ReadResult:

@@ -2069,6 +2069,59 @@ func (x *QueryRequest) GetWithEmbedding() bool {
 	return false
 }
 
+// HashRange is an interval of key hashes that includes both ends. Route describes hashes.
+type HashRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstHash     uint64                 `protobuf:"varint,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
+	LastHash      uint64                 `protobuf:"varint,2,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HashRange) Reset() {
+	*x = HashRange{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashRange) ProtoMessage() {}
+
+func (x *HashRange) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
+func (*HashRange) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *HashRange) GetFirstHash() uint64 {
+	if x != nil {
+		return x.FirstHash
+	}
+	return 0
+}
+
+func (x *HashRange) GetLastHash() uint64 {
+	if x != nil {
+		return x.LastHash
+	}
+	return 0
+}
+
 type QueryResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -2076,13 +2129,15 @@ type QueryResponse struct {
 	MissingShards []uint64               `protobuf:"varint,3,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
 	// The node could not reach the metadata group, so missing_shards may lack shards that have split from a listed one.
 	MissingShardsUnconfirmed bool `protobuf:"varint,4,opt,name=missing_shards_unconfirmed,json=missingShardsUnconfirmed,proto3" json:"missing_shards_unconfirmed,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Exactly the keys that the response omits, in ascending order. missing_shards is a hint at their shards.
+	MissingRanges []*HashRange `protobuf:"bytes,15,rep,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2149,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2162,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{24}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *QueryResponse) GetRecords() []*Record {
@@ -2138,6 +2193,13 @@ func (x *QueryResponse) GetMissingShardsUnconfirmed() bool {
 	return false
 }
 
+func (x *QueryResponse) GetMissingRanges() []*HashRange {
+	if x != nil {
+		return x.MissingRanges
+	}
+	return nil
+}
+
 type CountRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Filter        map[string]*Condition  `protobuf:"bytes,1,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -2149,7 +2211,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2223,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2236,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{25}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CountRequest) GetFilter() map[string]*Condition {
@@ -2204,13 +2266,15 @@ type CountResponse struct {
 	MissingShards []uint64               `protobuf:"varint,2,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
 	// The node could not reach the metadata group, so missing_shards may lack shards that have split from a listed one.
 	MissingShardsUnconfirmed bool `protobuf:"varint,3,opt,name=missing_shards_unconfirmed,json=missingShardsUnconfirmed,proto3" json:"missing_shards_unconfirmed,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Exactly the keys that the response omits, in ascending order. missing_shards is a hint at their shards.
+	MissingRanges []*HashRange `protobuf:"bytes,15,rep,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2286,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2299,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{26}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CountResponse) GetCount() uint64 {
@@ -2259,6 +2323,13 @@ func (x *CountResponse) GetMissingShardsUnconfirmed() bool {
 	return false
 }
 
+func (x *CountResponse) GetMissingRanges() []*HashRange {
+	if x != nil {
+		return x.MissingRanges
+	}
+	return nil
+}
+
 // Facet says how to count one field.
 type Facet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2272,7 +2343,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2355,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2368,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{27}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Facet) GetLimit() uint32 {
@@ -2327,7 +2398,7 @@ type FacetsRequest struct {
 
 func (x *FacetsRequest) Reset() {
 	*x = FacetsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2410,7 @@ func (x *FacetsRequest) String() string {
 func (*FacetsRequest) ProtoMessage() {}
 
 func (x *FacetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2423,7 @@ func (x *FacetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetsRequest.ProtoReflect.Descriptor instead.
 func (*FacetsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{28}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FacetsRequest) GetFilter() map[string]*Condition {
@@ -2397,7 +2468,7 @@ type FacetBucket struct {
 
 func (x *FacetBucket) Reset() {
 	*x = FacetBucket{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2480,7 @@ func (x *FacetBucket) String() string {
 func (*FacetBucket) ProtoMessage() {}
 
 func (x *FacetBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2493,7 @@ func (x *FacetBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetBucket.ProtoReflect.Descriptor instead.
 func (*FacetBucket) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{29}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FacetBucket) GetValue() string {
@@ -2463,7 +2534,7 @@ type FacetBuckets struct {
 
 func (x *FacetBuckets) Reset() {
 	*x = FacetBuckets{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2546,7 @@ func (x *FacetBuckets) String() string {
 func (*FacetBuckets) ProtoMessage() {}
 
 func (x *FacetBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2559,7 @@ func (x *FacetBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetBuckets.ProtoReflect.Descriptor instead.
 func (*FacetBuckets) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{30}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FacetBuckets) GetBuckets() []*FacetBucket {
@@ -2508,13 +2579,15 @@ type FacetsResponse struct {
 	MissingShards    []uint64 `protobuf:"varint,4,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
 	// The node could not reach the metadata group, so missing_shards may lack shards that have split from a listed one.
 	MissingShardsUnconfirmed bool `protobuf:"varint,5,opt,name=missing_shards_unconfirmed,json=missingShardsUnconfirmed,proto3" json:"missing_shards_unconfirmed,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Exactly the keys that the response omits, in ascending order. missing_shards is a hint at their shards.
+	MissingRanges []*HashRange `protobuf:"bytes,15,rep,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FacetsResponse) Reset() {
 	*x = FacetsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2599,7 @@ func (x *FacetsResponse) String() string {
 func (*FacetsResponse) ProtoMessage() {}
 
 func (x *FacetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2612,7 @@ func (x *FacetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetsResponse.ProtoReflect.Descriptor instead.
 func (*FacetsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{31}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FacetsResponse) GetCount() uint64 {
@@ -2577,6 +2650,13 @@ func (x *FacetsResponse) GetMissingShardsUnconfirmed() bool {
 	return false
 }
 
+func (x *FacetsResponse) GetMissingRanges() []*HashRange {
+	if x != nil {
+		return x.MissingRanges
+	}
+	return nil
+}
+
 // GroupBy limits the results that share a value of a keyword or int64 field.
 // Records without a value are not limited.
 type GroupBy struct {
@@ -2590,7 +2670,7 @@ type GroupBy struct {
 
 func (x *GroupBy) Reset() {
 	*x = GroupBy{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2682,7 @@ func (x *GroupBy) String() string {
 func (*GroupBy) ProtoMessage() {}
 
 func (x *GroupBy) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2695,7 @@ func (x *GroupBy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupBy.ProtoReflect.Descriptor instead.
 func (*GroupBy) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{32}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GroupBy) GetField() string {
@@ -2656,7 +2736,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2748,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2761,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{33}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SearchRequest) GetEmbedding() []float32 {
@@ -2769,13 +2849,15 @@ type SearchResponse struct {
 	NextCursor string `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	// The node could not reach the metadata group, so missing_shards may lack shards that have split from a listed one.
 	MissingShardsUnconfirmed bool `protobuf:"varint,4,opt,name=missing_shards_unconfirmed,json=missingShardsUnconfirmed,proto3" json:"missing_shards_unconfirmed,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Exactly the keys that the response omits, in ascending order. missing_shards is a hint at their shards.
+	MissingRanges []*HashRange `protobuf:"bytes,15,rep,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +2869,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +2882,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{34}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SearchResponse) GetRecords() []*Record {
@@ -2831,6 +2913,13 @@ func (x *SearchResponse) GetMissingShardsUnconfirmed() bool {
 	return false
 }
 
+func (x *SearchResponse) GetMissingRanges() []*HashRange {
+	if x != nil {
+		return x.MissingRanges
+	}
+	return nil
+}
+
 type CreatePurgeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// On expires_at or the scheduled expiry field, a range that has no lower bound and includes 1 starts at 1.
@@ -2847,7 +2936,7 @@ type CreatePurgeRequest struct {
 
 func (x *CreatePurgeRequest) Reset() {
 	*x = CreatePurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2948,7 @@ func (x *CreatePurgeRequest) String() string {
 func (*CreatePurgeRequest) ProtoMessage() {}
 
 func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +2961,7 @@ func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeRequest.ProtoReflect.Descriptor instead.
 func (*CreatePurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{35}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CreatePurgeRequest) GetFilter() map[string]*Condition {
@@ -2914,7 +3003,7 @@ type CreatePurgeResponse struct {
 
 func (x *CreatePurgeResponse) Reset() {
 	*x = CreatePurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3015,7 @@ func (x *CreatePurgeResponse) String() string {
 func (*CreatePurgeResponse) ProtoMessage() {}
 
 func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3028,7 @@ func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeResponse.ProtoReflect.Descriptor instead.
 func (*CreatePurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{36}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CreatePurgeResponse) GetPurgeId() string {
@@ -2965,7 +3054,7 @@ type GetPurgeRequest struct {
 
 func (x *GetPurgeRequest) Reset() {
 	*x = GetPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2977,7 +3066,7 @@ func (x *GetPurgeRequest) String() string {
 func (*GetPurgeRequest) ProtoMessage() {}
 
 func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2990,7 +3079,7 @@ func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeRequest.ProtoReflect.Descriptor instead.
 func (*GetPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{37}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetPurgeRequest) GetPurgeId() string {
@@ -3014,7 +3103,7 @@ type GetPurgeResponse struct {
 
 func (x *GetPurgeResponse) Reset() {
 	*x = GetPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3115,7 @@ func (x *GetPurgeResponse) String() string {
 func (*GetPurgeResponse) ProtoMessage() {}
 
 func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3128,7 @@ func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeResponse.ProtoReflect.Descriptor instead.
 func (*GetPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetPurgeResponse) GetState() PurgeState {
@@ -3079,7 +3168,7 @@ type CancelPurgeRequest struct {
 
 func (x *CancelPurgeRequest) Reset() {
 	*x = CancelPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3180,7 @@ func (x *CancelPurgeRequest) String() string {
 func (*CancelPurgeRequest) ProtoMessage() {}
 
 func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3193,7 @@ func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeRequest.ProtoReflect.Descriptor instead.
 func (*CancelPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CancelPurgeRequest) GetPurgeId() string {
@@ -3127,7 +3216,7 @@ type CancelPurgeResponse struct {
 
 func (x *CancelPurgeResponse) Reset() {
 	*x = CancelPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3228,7 @@ func (x *CancelPurgeResponse) String() string {
 func (*CancelPurgeResponse) ProtoMessage() {}
 
 func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3241,7 @@ func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeResponse.ProtoReflect.Descriptor instead.
 func (*CancelPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CancelPurgeResponse) GetState() PurgeState {
@@ -3191,7 +3280,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3203,7 +3292,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3305,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
 }
 
 // record_count counts records. The other counts are summed over replicas.
@@ -3235,7 +3324,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3336,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3349,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *VerifyResponse) GetConsistent() bool {
@@ -3346,7 +3435,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3358,7 +3447,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3371,7 +3460,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3504,7 +3593,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3605,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3618,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -3565,7 +3654,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3577,7 +3666,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3590,7 +3679,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ShardStatus) GetId() uint64 {
@@ -3634,7 +3723,7 @@ type Schema struct {
 
 func (x *Schema) Reset() {
 	*x = Schema{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +3735,7 @@ func (x *Schema) String() string {
 func (*Schema) ProtoMessage() {}
 
 func (x *Schema) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +3748,7 @@ func (x *Schema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schema.ProtoReflect.Descriptor instead.
 func (*Schema) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Schema) GetDimensions() uint32 {
@@ -3697,7 +3786,7 @@ type PurgeStatus struct {
 
 func (x *PurgeStatus) Reset() {
 	*x = PurgeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3798,7 @@ func (x *PurgeStatus) String() string {
 func (*PurgeStatus) ProtoMessage() {}
 
 func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3811,7 @@ func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeStatus.ProtoReflect.Descriptor instead.
 func (*PurgeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PurgeStatus) GetPurgeId() string {
@@ -3771,7 +3860,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3872,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3885,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *StatusRequest) GetLinearizable() bool {
@@ -3842,7 +3931,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +3943,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +3956,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StatusResponse) GetRecordCount() uint64 {
@@ -3990,7 +4079,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4002,7 +4091,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4015,7 +4104,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
 }
 
 // Route covers the ids whose SHA-256 digest starts with a big-endian uint64
@@ -4031,7 +4120,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4043,7 +4132,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4056,7 +4145,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -4087,7 +4176,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4188,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4201,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -4157,7 +4246,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4169,7 +4258,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4182,7 +4271,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *InitRequest) GetSchema() *Schema {
@@ -4244,7 +4333,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4256,7 +4345,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4269,7 +4358,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *InitResponse) GetCreated() bool {
@@ -4288,7 +4377,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4300,7 +4389,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4313,7 +4402,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DecommissionRequest) GetName() string {
@@ -4331,7 +4420,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4343,7 +4432,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4356,7 +4445,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -4367,7 +4456,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4379,7 +4468,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4392,7 +4481,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -4405,7 +4494,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4417,7 +4506,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4430,7 +4519,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() string {
@@ -4456,7 +4545,7 @@ type PendingUpgrade struct {
 
 func (x *PendingUpgrade) Reset() {
 	*x = PendingUpgrade{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4468,7 +4557,7 @@ func (x *PendingUpgrade) String() string {
 func (*PendingUpgrade) ProtoMessage() {}
 
 func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4481,7 +4570,7 @@ func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingUpgrade.ProtoReflect.Descriptor instead.
 func (*PendingUpgrade) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *PendingUpgrade) GetRelease() string {
@@ -4524,7 +4613,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4536,7 +4625,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4549,7 +4638,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -4582,7 +4671,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4594,7 +4683,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4607,7 +4696,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RecoverResponse) GetRecovered() bool {
@@ -4652,7 +4741,7 @@ type RecoveredShard struct {
 
 func (x *RecoveredShard) Reset() {
 	*x = RecoveredShard{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4664,7 +4753,7 @@ func (x *RecoveredShard) String() string {
 func (*RecoveredShard) ProtoMessage() {}
 
 func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4677,7 +4766,7 @@ func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredShard.ProtoReflect.Descriptor instead.
 func (*RecoveredShard) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RecoveredShard) GetId() uint64 {
@@ -4724,7 +4813,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4736,7 +4825,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4749,7 +4838,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReadChangesRequest) GetCursor() string {
@@ -4804,7 +4893,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4816,7 +4905,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4829,7 +4918,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Change) GetRecord() *Record {
@@ -4870,13 +4959,15 @@ type ReadChangesResponse struct {
 	MissingShards []uint64 `protobuf:"varint,3,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
 	// The node could not reach the metadata group, so missing_shards may lack shards that have split from a listed one.
 	MissingShardsUnconfirmed bool `protobuf:"varint,4,opt,name=missing_shards_unconfirmed,json=missingShardsUnconfirmed,proto3" json:"missing_shards_unconfirmed,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Exactly the keys that the response omits, in ascending order. missing_shards is a hint at their shards.
+	MissingRanges []*HashRange `protobuf:"bytes,15,rep,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4888,7 +4979,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4901,7 +4992,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*Change {
@@ -4932,6 +5023,13 @@ func (x *ReadChangesResponse) GetMissingShardsUnconfirmed() bool {
 	return false
 }
 
+func (x *ReadChangesResponse) GetMissingRanges() []*HashRange {
+	if x != nil {
+		return x.MissingRanges
+	}
+	return nil
+}
+
 type ReadBackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without a cursor, opens a snapshot from this hash to the end of its shard.
@@ -4945,7 +5043,7 @@ type ReadBackupRequest struct {
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4957,7 +5055,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4970,7 +5068,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReadBackupRequest) GetFirstHash() uint64 {
@@ -5003,7 +5101,7 @@ type ReadBackupResponse struct {
 
 func (x *ReadBackupResponse) Reset() {
 	*x = ReadBackupResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5015,7 +5113,7 @@ func (x *ReadBackupResponse) String() string {
 func (*ReadBackupResponse) ProtoMessage() {}
 
 func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5028,7 +5126,7 @@ func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ReadBackupResponse) GetRecords() []*Record {
@@ -5072,7 +5170,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5084,7 +5182,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5097,7 +5195,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *BeginRestoreRequest) GetBackupId() string {
@@ -5133,7 +5231,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5145,7 +5243,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5158,7 +5256,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *BeginRestoreResponse) GetDone() bool {
@@ -5186,7 +5284,7 @@ type RestoreRecordsRequest struct {
 
 func (x *RestoreRecordsRequest) Reset() {
 	*x = RestoreRecordsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5198,7 +5296,7 @@ func (x *RestoreRecordsRequest) String() string {
 func (*RestoreRecordsRequest) ProtoMessage() {}
 
 func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5211,7 +5309,7 @@ func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *RestoreRecordsRequest) GetBackupId() string {
@@ -5236,7 +5334,7 @@ type RestoreRecordsResponse struct {
 
 func (x *RestoreRecordsResponse) Reset() {
 	*x = RestoreRecordsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5248,7 +5346,7 @@ func (x *RestoreRecordsResponse) String() string {
 func (*RestoreRecordsResponse) ProtoMessage() {}
 
 func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5261,7 +5359,7 @@ func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
 }
 
 type FinishRestoreRequest struct {
@@ -5275,7 +5373,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5287,7 +5385,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5300,7 +5398,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *FinishRestoreRequest) GetBackupId() string {
@@ -5326,7 +5424,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5338,7 +5436,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5351,7 +5449,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *FinishRestoreResponse) GetRecordCount() uint64 {
@@ -5373,7 +5471,7 @@ type AbortRestoreRequest struct {
 
 func (x *AbortRestoreRequest) Reset() {
 	*x = AbortRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5385,7 +5483,7 @@ func (x *AbortRestoreRequest) String() string {
 func (*AbortRestoreRequest) ProtoMessage() {}
 
 func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5398,7 +5496,7 @@ func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AbortRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *AbortRestoreRequest) GetBackupId() string {
@@ -5425,7 +5523,7 @@ type AbortRestoreResponse struct {
 
 func (x *AbortRestoreResponse) Reset() {
 	*x = AbortRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5437,7 +5535,7 @@ func (x *AbortRestoreResponse) String() string {
 func (*AbortRestoreResponse) ProtoMessage() {}
 
 func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5450,7 +5548,7 @@ func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AbortRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *AbortRestoreResponse) GetAborted() bool {
@@ -5473,7 +5571,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5485,7 +5583,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5498,7 +5596,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *IndexStatus) GetField() string {
@@ -5533,7 +5631,7 @@ type AddIndexRequest struct {
 
 func (x *AddIndexRequest) Reset() {
 	*x = AddIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5545,7 +5643,7 @@ func (x *AddIndexRequest) String() string {
 func (*AddIndexRequest) ProtoMessage() {}
 
 func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5558,7 +5656,7 @@ func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
 func (*AddIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *AddIndexRequest) GetField() string {
@@ -5583,7 +5681,7 @@ type AddIndexResponse struct {
 
 func (x *AddIndexResponse) Reset() {
 	*x = AddIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5595,7 +5693,7 @@ func (x *AddIndexResponse) String() string {
 func (*AddIndexResponse) ProtoMessage() {}
 
 func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5608,7 +5706,7 @@ func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
 func (*AddIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
 }
 
 type DropIndexRequest struct {
@@ -5620,7 +5718,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5632,7 +5730,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5645,7 +5743,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *DropIndexRequest) GetField() string {
@@ -5663,7 +5761,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5675,7 +5773,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5688,7 +5786,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
 }
 
 // Each purge deletes the records whose field is from 1 to the current Unix time.
@@ -5711,7 +5809,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5723,7 +5821,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5736,7 +5834,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *SetExpiryRequest) GetField() string {
@@ -5791,7 +5889,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5803,7 +5901,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5816,7 +5914,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Expiry) GetField() string {
@@ -5870,7 +5968,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5882,7 +5980,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5895,7 +5993,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *SetExpiryResponse) GetExpiry() *Expiry {
@@ -5913,7 +6011,7 @@ type ClearExpiryRequest struct {
 
 func (x *ClearExpiryRequest) Reset() {
 	*x = ClearExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5925,7 +6023,7 @@ func (x *ClearExpiryRequest) String() string {
 func (*ClearExpiryRequest) ProtoMessage() {}
 
 func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5938,7 +6036,7 @@ func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
 }
 
 type ClearExpiryResponse struct {
@@ -5949,7 +6047,7 @@ type ClearExpiryResponse struct {
 
 func (x *ClearExpiryResponse) Reset() {
 	*x = ClearExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5961,7 +6059,7 @@ func (x *ClearExpiryResponse) String() string {
 func (*ClearExpiryResponse) ProtoMessage() {}
 
 func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5974,7 +6072,7 @@ func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -6130,24 +6228,30 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01B\b\n" +
-	"\x06_limit\"\xc4\x01\n" +
+	"\x06_limit\"G\n" +
+	"\tHashRange\x12\x1d\n" +
+	"\n" +
+	"first_hash\x18\x01 \x01(\x04R\tfirstHash\x12\x1b\n" +
+	"\tlast_hash\x18\x02 \x01(\x04R\blastHash\"\x83\x02\n" +
 	"\rQueryResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.lagbound.v1.RecordR\arecords\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12%\n" +
 	"\x0emissing_shards\x18\x03 \x03(\x04R\rmissingShards\x12<\n" +
-	"\x1amissing_shards_unconfirmed\x18\x04 \x01(\bR\x18missingShardsUnconfirmed\"\x81\x02\n" +
+	"\x1amissing_shards_unconfirmed\x18\x04 \x01(\bR\x18missingShardsUnconfirmed\x12=\n" +
+	"\x0emissing_ranges\x18\x0f \x03(\v2\x16.lagbound.v1.HashRangeR\rmissingRanges\"\x81\x02\n" +
 	"\fCountRequest\x12=\n" +
 	"\x06filter\x18\x01 \x03(\v2%.lagbound.v1.CountRequest.FilterEntryR\x06filter\x12:\n" +
 	"\vconsistency\x18\x02 \x01(\x0e2\x18.lagbound.v1.ConsistencyR\vconsistency\x12#\n" +
 	"\rallow_partial\x18\x03 \x01(\bR\fallowPartial\x1aQ\n" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\"\x8a\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\"\xc9\x01\n" +
 	"\rCountResponse\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12%\n" +
 	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\x12<\n" +
-	"\x1amissing_shards_unconfirmed\x18\x03 \x01(\bR\x18missingShardsUnconfirmed\"L\n" +
+	"\x1amissing_shards_unconfirmed\x18\x03 \x01(\bR\x18missingShardsUnconfirmed\x12=\n" +
+	"\x0emissing_ranges\x18\x0f \x03(\v2\x16.lagbound.v1.HashRangeR\rmissingRanges\"L\n" +
 	"\x05Facet\x12\x19\n" +
 	"\x05limit\x18\x01 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x1e\n" +
 	"\n" +
@@ -6174,13 +6278,14 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x04_gteB\x05\n" +
 	"\x03_lt\"B\n" +
 	"\fFacetBuckets\x122\n" +
-	"\abuckets\x18\x01 \x03(\v2\x18.lagbound.v1.FacetBucketR\abuckets\"\xcf\x02\n" +
+	"\abuckets\x18\x01 \x03(\v2\x18.lagbound.v1.FacetBucketR\abuckets\"\x8e\x03\n" +
 	"\x0eFacetsResponse\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12?\n" +
 	"\x06facets\x18\x02 \x03(\v2'.lagbound.v1.FacetsResponse.FacetsEntryR\x06facets\x12+\n" +
 	"\x11incomplete_facets\x18\x03 \x03(\tR\x10incompleteFacets\x12%\n" +
 	"\x0emissing_shards\x18\x04 \x03(\x04R\rmissingShards\x12<\n" +
-	"\x1amissing_shards_unconfirmed\x18\x05 \x01(\bR\x18missingShardsUnconfirmed\x1aT\n" +
+	"\x1amissing_shards_unconfirmed\x18\x05 \x01(\bR\x18missingShardsUnconfirmed\x12=\n" +
+	"\x0emissing_ranges\x18\x0f \x03(\v2\x16.lagbound.v1.HashRangeR\rmissingRanges\x1aT\n" +
 	"\vFacetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
 	"\x05value\x18\x02 \x01(\v2\x19.lagbound.v1.FacetBucketsR\x05value:\x028\x01\"D\n" +
@@ -6205,13 +6310,14 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01B\x04\n" +
 	"\x02_kB\x05\n" +
-	"\x03_ef\"\xc5\x01\n" +
+	"\x03_ef\"\x84\x02\n" +
 	"\x0eSearchResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.lagbound.v1.RecordR\arecords\x12%\n" +
 	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\tR\n" +
 	"nextCursor\x12<\n" +
-	"\x1amissing_shards_unconfirmed\x18\x04 \x01(\bR\x18missingShardsUnconfirmed\"\xa6\x03\n" +
+	"\x1amissing_shards_unconfirmed\x18\x04 \x01(\bR\x18missingShardsUnconfirmed\x12=\n" +
+	"\x0emissing_ranges\x18\x0f \x03(\v2\x16.lagbound.v1.HashRangeR\rmissingRanges\"\xa6\x03\n" +
 	"\x12CreatePurgeRequest\x12C\n" +
 	"\x06filter\x18\x03 \x03(\v2+.lagbound.v1.CreatePurgeRequest.FilterEntryR\x06filter\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12V\n" +
@@ -6389,12 +6495,13 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x11embedding_changed\x18\x03 \x01(\bR\x10embeddingChanged\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x04 \x01(\bR\n" +
-	"superseded\"\xc1\x01\n" +
+	"superseded\"\x80\x02\n" +
 	"\x13ReadChangesResponse\x12-\n" +
 	"\achanges\x18\x01 \x03(\v2\x13.lagbound.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12%\n" +
 	"\x0emissing_shards\x18\x03 \x03(\x04R\rmissingShards\x12<\n" +
-	"\x1amissing_shards_unconfirmed\x18\x04 \x01(\bR\x18missingShardsUnconfirmed\"J\n" +
+	"\x1amissing_shards_unconfirmed\x18\x04 \x01(\bR\x18missingShardsUnconfirmed\x12=\n" +
+	"\x0emissing_ranges\x18\x0f \x03(\v2\x16.lagbound.v1.HashRangeR\rmissingRanges\"J\n" +
 	"\x11ReadBackupRequest\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x04R\tfirstHash\x12\x16\n" +
@@ -6553,7 +6660,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 101)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 102)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                  // 0: lagbound.v1.ErrorCode
 	(ErrorReason)(0),                // 1: lagbound.v1.ErrorReason
@@ -6587,94 +6694,95 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(*Filter)(nil),                  // 29: lagbound.v1.Filter
 	(*OrderBy)(nil),                 // 30: lagbound.v1.OrderBy
 	(*QueryRequest)(nil),            // 31: lagbound.v1.QueryRequest
-	(*QueryResponse)(nil),           // 32: lagbound.v1.QueryResponse
-	(*CountRequest)(nil),            // 33: lagbound.v1.CountRequest
-	(*CountResponse)(nil),           // 34: lagbound.v1.CountResponse
-	(*Facet)(nil),                   // 35: lagbound.v1.Facet
-	(*FacetsRequest)(nil),           // 36: lagbound.v1.FacetsRequest
-	(*FacetBucket)(nil),             // 37: lagbound.v1.FacetBucket
-	(*FacetBuckets)(nil),            // 38: lagbound.v1.FacetBuckets
-	(*FacetsResponse)(nil),          // 39: lagbound.v1.FacetsResponse
-	(*GroupBy)(nil),                 // 40: lagbound.v1.GroupBy
-	(*SearchRequest)(nil),           // 41: lagbound.v1.SearchRequest
-	(*SearchResponse)(nil),          // 42: lagbound.v1.SearchResponse
-	(*CreatePurgeRequest)(nil),      // 43: lagbound.v1.CreatePurgeRequest
-	(*CreatePurgeResponse)(nil),     // 44: lagbound.v1.CreatePurgeResponse
-	(*GetPurgeRequest)(nil),         // 45: lagbound.v1.GetPurgeRequest
-	(*GetPurgeResponse)(nil),        // 46: lagbound.v1.GetPurgeResponse
-	(*CancelPurgeRequest)(nil),      // 47: lagbound.v1.CancelPurgeRequest
-	(*CancelPurgeResponse)(nil),     // 48: lagbound.v1.CancelPurgeResponse
-	(*VerifyRequest)(nil),           // 49: lagbound.v1.VerifyRequest
-	(*VerifyResponse)(nil),          // 50: lagbound.v1.VerifyResponse
-	(*NodeStatus)(nil),              // 51: lagbound.v1.NodeStatus
-	(*ReplicaStatus)(nil),           // 52: lagbound.v1.ReplicaStatus
-	(*ShardStatus)(nil),             // 53: lagbound.v1.ShardStatus
-	(*Schema)(nil),                  // 54: lagbound.v1.Schema
-	(*PurgeStatus)(nil),             // 55: lagbound.v1.PurgeStatus
-	(*StatusRequest)(nil),           // 56: lagbound.v1.StatusRequest
-	(*StatusResponse)(nil),          // 57: lagbound.v1.StatusResponse
-	(*GetRoutesRequest)(nil),        // 58: lagbound.v1.GetRoutesRequest
-	(*Route)(nil),                   // 59: lagbound.v1.Route
-	(*GetRoutesResponse)(nil),       // 60: lagbound.v1.GetRoutesResponse
-	(*InitRequest)(nil),             // 61: lagbound.v1.InitRequest
-	(*InitResponse)(nil),            // 62: lagbound.v1.InitResponse
-	(*DecommissionRequest)(nil),     // 63: lagbound.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),    // 64: lagbound.v1.DecommissionResponse
-	(*FinalizeUpgradeRequest)(nil),  // 65: lagbound.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil), // 66: lagbound.v1.FinalizeUpgradeResponse
-	(*PendingUpgrade)(nil),          // 67: lagbound.v1.PendingUpgrade
-	(*RecoverRequest)(nil),          // 68: lagbound.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 69: lagbound.v1.RecoverResponse
-	(*RecoveredShard)(nil),          // 70: lagbound.v1.RecoveredShard
-	(*ReadChangesRequest)(nil),      // 71: lagbound.v1.ReadChangesRequest
-	(*Change)(nil),                  // 72: lagbound.v1.Change
-	(*ReadChangesResponse)(nil),     // 73: lagbound.v1.ReadChangesResponse
-	(*ReadBackupRequest)(nil),       // 74: lagbound.v1.ReadBackupRequest
-	(*ReadBackupResponse)(nil),      // 75: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),     // 76: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),    // 77: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),   // 78: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil),  // 79: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),    // 80: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),   // 81: lagbound.v1.FinishRestoreResponse
-	(*AbortRestoreRequest)(nil),     // 82: lagbound.v1.AbortRestoreRequest
-	(*AbortRestoreResponse)(nil),    // 83: lagbound.v1.AbortRestoreResponse
-	(*IndexStatus)(nil),             // 84: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),         // 85: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),        // 86: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),        // 87: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),       // 88: lagbound.v1.DropIndexResponse
-	(*SetExpiryRequest)(nil),        // 89: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                  // 90: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),       // 91: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),      // 92: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),     // 93: lagbound.v1.ClearExpiryResponse
-	nil,                             // 94: lagbound.v1.Record.FieldsEntry
-	nil,                             // 95: lagbound.v1.PutRequest.FieldsEntry
-	nil,                             // 96: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                             // 97: lagbound.v1.Operation.FieldsEntry
-	nil,                             // 98: lagbound.v1.Filter.ConditionsEntry
-	nil,                             // 99: lagbound.v1.QueryRequest.FilterEntry
-	nil,                             // 100: lagbound.v1.CountRequest.FilterEntry
-	nil,                             // 101: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                             // 102: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                             // 103: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                             // 104: lagbound.v1.SearchRequest.FilterEntry
-	nil,                             // 105: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                             // 106: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	nil,                             // 107: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                             // 108: lagbound.v1.Schema.FieldsEntry
+	(*HashRange)(nil),               // 32: lagbound.v1.HashRange
+	(*QueryResponse)(nil),           // 33: lagbound.v1.QueryResponse
+	(*CountRequest)(nil),            // 34: lagbound.v1.CountRequest
+	(*CountResponse)(nil),           // 35: lagbound.v1.CountResponse
+	(*Facet)(nil),                   // 36: lagbound.v1.Facet
+	(*FacetsRequest)(nil),           // 37: lagbound.v1.FacetsRequest
+	(*FacetBucket)(nil),             // 38: lagbound.v1.FacetBucket
+	(*FacetBuckets)(nil),            // 39: lagbound.v1.FacetBuckets
+	(*FacetsResponse)(nil),          // 40: lagbound.v1.FacetsResponse
+	(*GroupBy)(nil),                 // 41: lagbound.v1.GroupBy
+	(*SearchRequest)(nil),           // 42: lagbound.v1.SearchRequest
+	(*SearchResponse)(nil),          // 43: lagbound.v1.SearchResponse
+	(*CreatePurgeRequest)(nil),      // 44: lagbound.v1.CreatePurgeRequest
+	(*CreatePurgeResponse)(nil),     // 45: lagbound.v1.CreatePurgeResponse
+	(*GetPurgeRequest)(nil),         // 46: lagbound.v1.GetPurgeRequest
+	(*GetPurgeResponse)(nil),        // 47: lagbound.v1.GetPurgeResponse
+	(*CancelPurgeRequest)(nil),      // 48: lagbound.v1.CancelPurgeRequest
+	(*CancelPurgeResponse)(nil),     // 49: lagbound.v1.CancelPurgeResponse
+	(*VerifyRequest)(nil),           // 50: lagbound.v1.VerifyRequest
+	(*VerifyResponse)(nil),          // 51: lagbound.v1.VerifyResponse
+	(*NodeStatus)(nil),              // 52: lagbound.v1.NodeStatus
+	(*ReplicaStatus)(nil),           // 53: lagbound.v1.ReplicaStatus
+	(*ShardStatus)(nil),             // 54: lagbound.v1.ShardStatus
+	(*Schema)(nil),                  // 55: lagbound.v1.Schema
+	(*PurgeStatus)(nil),             // 56: lagbound.v1.PurgeStatus
+	(*StatusRequest)(nil),           // 57: lagbound.v1.StatusRequest
+	(*StatusResponse)(nil),          // 58: lagbound.v1.StatusResponse
+	(*GetRoutesRequest)(nil),        // 59: lagbound.v1.GetRoutesRequest
+	(*Route)(nil),                   // 60: lagbound.v1.Route
+	(*GetRoutesResponse)(nil),       // 61: lagbound.v1.GetRoutesResponse
+	(*InitRequest)(nil),             // 62: lagbound.v1.InitRequest
+	(*InitResponse)(nil),            // 63: lagbound.v1.InitResponse
+	(*DecommissionRequest)(nil),     // 64: lagbound.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),    // 65: lagbound.v1.DecommissionResponse
+	(*FinalizeUpgradeRequest)(nil),  // 66: lagbound.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 67: lagbound.v1.FinalizeUpgradeResponse
+	(*PendingUpgrade)(nil),          // 68: lagbound.v1.PendingUpgrade
+	(*RecoverRequest)(nil),          // 69: lagbound.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 70: lagbound.v1.RecoverResponse
+	(*RecoveredShard)(nil),          // 71: lagbound.v1.RecoveredShard
+	(*ReadChangesRequest)(nil),      // 72: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                  // 73: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),     // 74: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),       // 75: lagbound.v1.ReadBackupRequest
+	(*ReadBackupResponse)(nil),      // 76: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),     // 77: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),    // 78: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),   // 79: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil),  // 80: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),    // 81: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),   // 82: lagbound.v1.FinishRestoreResponse
+	(*AbortRestoreRequest)(nil),     // 83: lagbound.v1.AbortRestoreRequest
+	(*AbortRestoreResponse)(nil),    // 84: lagbound.v1.AbortRestoreResponse
+	(*IndexStatus)(nil),             // 85: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),         // 86: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),        // 87: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),        // 88: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),       // 89: lagbound.v1.DropIndexResponse
+	(*SetExpiryRequest)(nil),        // 90: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                  // 91: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),       // 92: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),      // 93: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),     // 94: lagbound.v1.ClearExpiryResponse
+	nil,                             // 95: lagbound.v1.Record.FieldsEntry
+	nil,                             // 96: lagbound.v1.PutRequest.FieldsEntry
+	nil,                             // 97: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                             // 98: lagbound.v1.Operation.FieldsEntry
+	nil,                             // 99: lagbound.v1.Filter.ConditionsEntry
+	nil,                             // 100: lagbound.v1.QueryRequest.FilterEntry
+	nil,                             // 101: lagbound.v1.CountRequest.FilterEntry
+	nil,                             // 102: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                             // 103: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                             // 104: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                             // 105: lagbound.v1.SearchRequest.FilterEntry
+	nil,                             // 106: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                             // 107: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	nil,                             // 108: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                             // 109: lagbound.v1.Schema.FieldsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
 	1,   // 1: lagbound.v1.Error.reason:type_name -> lagbound.v1.ErrorReason
 	10,  // 2: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
-	94,  // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	95,  // 4: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	96,  // 5: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	95,  // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	96,  // 4: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	97,  // 5: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
 	11,  // 6: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
 	2,   // 7: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	97,  // 8: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	98,  // 8: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
 	20,  // 9: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
 	8,   // 10: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
 	22,  // 11: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
@@ -6690,127 +6798,132 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	9,   // 21: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
 	27,  // 22: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
 	29,  // 23: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
-	98,  // 24: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
-	99,  // 25: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	99,  // 24: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	100, // 25: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
 	30,  // 26: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
 	3,   // 27: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
 	11,  // 28: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
-	100, // 29: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
-	3,   // 30: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
-	101, // 31: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	102, // 32: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
-	3,   // 33: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
-	37,  // 34: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	103, // 35: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
-	104, // 36: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
-	3,   // 37: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
-	40,  // 38: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
-	11,  // 39: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	105, // 40: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	106, // 41: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	4,   // 42: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	4,   // 43: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 44: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	107, // 45: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
-	6,   // 46: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
-	52,  // 47: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	108, // 48: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
-	4,   // 49: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
-	51,  // 50: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
-	53,  // 51: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
-	54,  // 52: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	84,  // 53: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	90,  // 54: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
-	55,  // 55: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	67,  // 56: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
-	59,  // 57: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	54,  // 58: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	70,  // 59: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	11,  // 60: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	72,  // 61: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	11,  // 62: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	54,  // 63: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	11,  // 64: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	7,   // 65: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	90,  // 66: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	9,   // 67: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	9,   // 68: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	9,   // 69: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	9,   // 70: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	28,  // 71: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 72: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 73: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 74: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	35,  // 75: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	38,  // 76: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	28,  // 77: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 78: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 79: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
-	12,  // 80: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	14,  // 81: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	16,  // 82: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	18,  // 83: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	21,  // 84: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	24,  // 85: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	31,  // 86: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	33,  // 87: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	36,  // 88: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	41,  // 89: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	43,  // 90: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	45,  // 91: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	47,  // 92: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	49,  // 93: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	56,  // 94: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	58,  // 95: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	61,  // 96: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	63,  // 97: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	65,  // 98: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
-	68,  // 99: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	71,  // 100: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	74,  // 101: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	76,  // 102: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	78,  // 103: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	80,  // 104: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	82,  // 105: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	85,  // 106: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	87,  // 107: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	89,  // 108: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	92,  // 109: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	13,  // 110: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	15,  // 111: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	17,  // 112: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	19,  // 113: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	23,  // 114: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	26,  // 115: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	32,  // 116: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	34,  // 117: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	39,  // 118: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	42,  // 119: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	44,  // 120: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	46,  // 121: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	48,  // 122: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	50,  // 123: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	57,  // 124: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	60,  // 125: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	62,  // 126: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	64,  // 127: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	66,  // 128: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
-	69,  // 129: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	73,  // 130: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	75,  // 131: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	77,  // 132: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	79,  // 133: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	81,  // 134: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	83,  // 135: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	86,  // 136: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	88,  // 137: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	91,  // 138: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	93,  // 139: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	110, // [110:140] is the sub-list for method output_type
-	80,  // [80:110] is the sub-list for method input_type
-	80,  // [80:80] is the sub-list for extension type_name
-	80,  // [80:80] is the sub-list for extension extendee
-	0,   // [0:80] is the sub-list for field type_name
+	32,  // 29: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	101, // 30: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	3,   // 31: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
+	32,  // 32: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	102, // 33: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	103, // 34: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	3,   // 35: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
+	38,  // 36: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
+	104, // 37: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	32,  // 38: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	105, // 39: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	3,   // 40: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
+	41,  // 41: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
+	11,  // 42: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
+	32,  // 43: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	106, // 44: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	107, // 45: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	4,   // 46: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	4,   // 47: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 48: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
+	108, // 49: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	6,   // 50: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
+	53,  // 51: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
+	109, // 52: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	4,   // 53: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
+	52,  // 54: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
+	54,  // 55: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
+	55,  // 56: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
+	85,  // 57: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	91,  // 58: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	56,  // 59: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
+	68,  // 60: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
+	60,  // 61: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	55,  // 62: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	71,  // 63: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	11,  // 64: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	73,  // 65: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	32,  // 66: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	11,  // 67: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	55,  // 68: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	11,  // 69: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	7,   // 70: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	91,  // 71: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	9,   // 72: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	9,   // 73: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	9,   // 74: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	9,   // 75: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	28,  // 76: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 77: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 78: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 79: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	36,  // 80: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	39,  // 81: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	28,  // 82: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 83: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 84: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
+	12,  // 85: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	14,  // 86: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	16,  // 87: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	18,  // 88: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	21,  // 89: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	24,  // 90: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	31,  // 91: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	34,  // 92: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	37,  // 93: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	42,  // 94: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	44,  // 95: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	46,  // 96: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	48,  // 97: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	50,  // 98: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	57,  // 99: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	59,  // 100: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	62,  // 101: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	64,  // 102: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	66,  // 103: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
+	69,  // 104: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	72,  // 105: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	75,  // 106: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	77,  // 107: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	79,  // 108: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	81,  // 109: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	83,  // 110: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	86,  // 111: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	88,  // 112: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	90,  // 113: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	93,  // 114: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	13,  // 115: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	15,  // 116: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	17,  // 117: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	19,  // 118: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	23,  // 119: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	26,  // 120: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	33,  // 121: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	35,  // 122: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	40,  // 123: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	43,  // 124: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	45,  // 125: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	47,  // 126: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	49,  // 127: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	51,  // 128: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	58,  // 129: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	61,  // 130: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	63,  // 131: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	65,  // 132: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	67,  // 133: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
+	70,  // 134: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	74,  // 135: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	76,  // 136: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	78,  // 137: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	80,  // 138: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	82,  // 139: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	84,  // 140: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	87,  // 141: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	89,  // 142: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	92,  // 143: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	94,  // 144: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	115, // [115:145] is the sub-list for method output_type
+	85,  // [85:115] is the sub-list for method input_type
+	85,  // [85:85] is the sub-list for extension type_name
+	85,  // [85:85] is the sub-list for extension extendee
+	0,   // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -6830,20 +6943,20 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[12].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[20].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[23].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[27].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[29].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[32].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[28].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[30].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[33].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[35].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[62].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[34].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[36].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[63].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[64].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   101,
+			NumMessages:   102,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -72,6 +72,8 @@ class FaultHandler(BaseHTTPRequestHandler):
             return
         if fault == "unconfirmed":
             data = data.replace(b'shards":[]', b'shards":[2],"missing_shards_unconfirmed":true')
+            upper_half = b'{"first_hash":"8000000000000000","last_hash":"ffffffffffffffff"}'
+            data = b'{"missing_ranges":[' + upper_half + b"]," + data[1:]
         if fault == "bad_gateway":
             status, data = 502, b"<html>"
         self.server.statuses.append(status)
@@ -323,6 +325,19 @@ def test_unconfirmed_missing_shards_are_reported(proxy: FaultProxy) -> None:
         assert proxied.count().missing_shards_unconfirmed
         assert proxied.query().missing_shards_unconfirmed
         assert proxied.read_changes().missing_shards_unconfirmed
+
+
+def test_missing_ranges_are_reported(proxy: FaultProxy) -> None:
+    with Client(proxy.address) as proxied:
+        assert not proxied.count().missing_ranges
+        proxy.faults = ["unconfirmed"]
+        (upper_half,) = proxied.count().missing_ranges
+        assert upper_half == (2**63, 2**64 - 1)
+        assert upper_half.contains_id("a")
+        assert not upper_half.contains_id("b")
+        assert proxied.query().missing_ranges == [upper_half]
+        assert proxied.count_facets({"seller": {}}).missing_ranges == [upper_half]
+        assert proxied.read_changes().missing_ranges == [upper_half]
 
 
 def test_slow_endpoint_is_avoided(cluster: Cluster, proxy: FaultProxy) -> None:

@@ -1,6 +1,7 @@
 package jsonapi
 
 import (
+	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -192,6 +193,7 @@ type recordPage interface {
 
 // PartialResponse is a response that may omit shards.
 type PartialResponse interface {
+	GetMissingRanges() []*lagboundv1.HashRange
 	GetMissingShards() []uint64
 	GetMissingShardsUnconfirmed() bool
 }
@@ -201,6 +203,14 @@ func (e *encoder) encodeMissingShards(response PartialResponse) {
 	if response.GetMissingShardsUnconfirmed() {
 		e.appendText(`,"missing_shards_unconfirmed":true`)
 	}
+	if missingRanges := response.GetMissingRanges(); len(missingRanges) > 0 {
+		encodeList(e, `,"missing_ranges":`, missingRanges, appendHashRange)
+	}
+}
+
+// appendHashRange writes hashes in hexadecimal, because JSON parsers may round numbers above 2^53.
+func appendHashRange(buffer []byte, hashes *lagboundv1.HashRange) []byte {
+	return fmt.Appendf(buffer, `{"first_hash":"%016x","last_hash":"%016x"}`, hashes.GetFirstHash(), hashes.GetLastHash())
 }
 
 func (e *encoder) encodeResponse(response proto.Message) {

@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple, TypedDict
 
-from lagbound._results import decode_missing_shards
+from lagbound._results import HashRange, decode_missing_shards
 
 
 class Facet(TypedDict, total=False):
@@ -36,6 +36,7 @@ class Facets:
     incomplete_facets: Sequence[str]
     missing_shards: Sequence[int]
     missing_shards_unconfirmed: bool = False
+    missing_ranges: Sequence[HashRange] = ()
 
 
 def decode_facets(response: Mapping[str, Any]) -> Facets:

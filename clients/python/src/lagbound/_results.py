@@ -1,9 +1,10 @@
 """Result types, and their conversion from JSON."""
 
+import hashlib
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
-from typing import Any, Literal, Self, TypeAlias, TypedDict
+from typing import Any, Literal, NamedTuple, Self, TypeAlias, TypedDict
 
 import numpy as np
 from numpy.typing import NDArray
@@ -34,12 +35,24 @@ class Record:
     distance: float | None = None
 
 
+class HashRange(NamedTuple):
+    """An interval of key hashes that includes both ends."""
+
+    first_hash: int
+    last_hash: int
+
+    def contains_id(self, record_id: str) -> bool:
+        """Return whether the record called `record_id` is in the range."""
+        key_hash = int.from_bytes(hashlib.sha256(record_id.encode()).digest()[:8], "big")
+        return self.first_hash <= key_hash <= self.last_hash
+
+
 class Records(list[Record]):
     """The records of a query or search.
 
-    `next_cursor` continues after a full page. `missing_shards` lists the shards
-    that `allow_partial` skipped. With `missing_shards_unconfirmed`, it may lack
-    shards that have split from a listed one.
+    `next_cursor` continues after a full page. `missing_ranges` has the keys that
+    `allow_partial` skipped, and `missing_shards` is a hint at their shards. With
+    `missing_shards_unconfirmed`, it may lack shards that have split from a listed one.
     """
 
     def __init__(
@@ -48,9 +61,11 @@ class Records(list[Record]):
         next_cursor: str | None = None,
         missing_shards: Sequence[int] = (),
         missing_shards_unconfirmed: bool = False,
+        missing_ranges: Sequence[HashRange] = (),
     ) -> None:
         super().__init__(records)
         self.next_cursor = next_cursor
+        self.missing_ranges = missing_ranges
         self.missing_shards = missing_shards
         self.missing_shards_unconfirmed = missing_shards_unconfirmed
 
@@ -76,8 +91,9 @@ class Records(list[Record]):
 
 
 class Count(int):
-    """A number of records. `missing_shards` lists the shards that `allow_partial` skipped."""
+    """A number of records. `missing_ranges` has the keys that `allow_partial` skipped."""
 
+    missing_ranges: Sequence[HashRange]
     missing_shards: Sequence[int]
     missing_shards_unconfirmed: bool
 
@@ -86,8 +102,10 @@ class Count(int):
         count: int,
         missing_shards: Sequence[int] = (),
         missing_shards_unconfirmed: bool = False,
+        missing_ranges: Sequence[HashRange] = (),
     ) -> Self:
         result = super().__new__(cls, count)
+        result.missing_ranges = missing_ranges
         result.missing_shards = missing_shards
         result.missing_shards_unconfirmed = missing_shards_unconfirmed
         return result
@@ -121,12 +139,13 @@ class Change:
 
 @dataclass(frozen=True, slots=True)
 class ChangePage:
-    """Changes, and the cursor after them. The changes of `missing_shards` follow in later pages."""
+    """Changes, and the cursor after them. The changes of `missing_ranges` follow in later pages."""
 
     changes: list[Change]
     cursor: str
     missing_shards: Sequence[int]
     missing_shards_unconfirmed: bool = False
+    missing_ranges: Sequence[HashRange] = ()
 
 
 class Schema(TypedDict):
@@ -283,9 +302,15 @@ def decode_changes(
     return ChangePage(changes, response["cursor"], *decode_missing_shards(response))
 
 
-def decode_missing_shards(response: Mapping[str, Any]) -> tuple[Sequence[int], bool]:
-    """Return `missing_shards` and `missing_shards_unconfirmed`."""
-    return response["missing_shards"], response.get("missing_shards_unconfirmed", False)
+def decode_missing_shards(
+    response: Mapping[str, Any],
+) -> tuple[Sequence[int], bool, Sequence[HashRange]]:
+    """Return `missing_shards`, `missing_shards_unconfirmed` and `missing_ranges`."""
+    ranges = [
+        HashRange(int(hashes["first_hash"], 16), int(hashes["last_hash"], 16))
+        for hashes in response.get("missing_ranges", ())
+    ]
+    return response["missing_shards"], response.get("missing_shards_unconfirmed", False), ranges
 
 
 def decode_page(response: Mapping[str, Any], with_embedding: bool) -> Records:
