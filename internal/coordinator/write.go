@@ -7,6 +7,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/callstart"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
@@ -18,6 +19,11 @@ const (
 	// operationBytes estimates an operation's state and result.
 	operationBytes = 256
 )
+
+var errUnverifiedResults = apierror.New(apierror.Unavailable,
+	"the write may repeat one whose result this node's data from release 0.3.0 lacks; for 11 minutes after the node's "+
+		"start, a write with an idempotency key needs a Lagbound-Call-Start that follows that start",
+).WithReason(lagboundv1.ErrorReason_ERROR_REASON_UNVERIFIED_RESULTS)
 
 // applyOperations returns one finished operation for each message.
 func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv1.Operation, idempotencyKey string, isElastic bool) ([]operation, error) {
@@ -42,6 +48,10 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 	}
 	if dispatcher.idempotencyKey, err = request.ParseIdempotencyKey(idempotencyKey); err != nil {
 		return nil, err
+	}
+	if idempotencyKey != "" && c.hasUnverifiedResults != nil && c.hasUnverifiedResults() &&
+		!callstart.IsAfterProcessStart(ctx) {
+		return nil, errUnverifiedResults
 	}
 	ctx, stop, err := c.router.GuardIsolation(ctx)
 	if err != nil {

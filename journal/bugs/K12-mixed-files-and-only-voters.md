@@ -1,4 +1,4 @@
-# K12: mixed files of 0.3.0 opened, and a shard's only voter was set aside (partly open)
+# K12: mixed files of 0.3.0 opened, and a shard's only voter was set aside
 
 **Found by** model testers who read the documents. A model developer tried each part on node processes.
 
@@ -25,12 +25,16 @@ Its outdated metadata is the same whether or not the learners have become voters
 `TestStaleSoleVoterIsSetAsideOnlyAfterItsRepair` failed without that, for a copy from before and from after the recovery. The cost is one call per peer, with a timeout of 1 s, before an outdated disk is set aside.
 By reasoning, a repaired node also exits if no peer that answers has recorded the repair yet. A later start sets its data aside.
 
-## Open
+## Fixed in 0.6.0
 
-**Older saved results of 0.3.0 that no frame reveals.** If the cleaner has deleted the frames of all missing results, the node opens, and a retry applies again.
-`test/knownbugs/scripts/k12_mixed_files_of_old_release.py` shows it with `--change-retention 1s`, and no idempotency key on any later write.
+**Older saved results of 0.3.0 that no frame reveals.** If the cleaner has deleted the frames of all missing results, the node opened, and a retry applied again.
+A script showed it with `--change-retention 1s`, and no idempotency key on any later write.
 By reasoning, the same holds for results that came only from a snapshot. Such a store has the content of an intact one whose writes had no keys,
 so no check of it can tell them apart. Refusing every unknown key for 10 minutes after an upgrade would stop all keyed writes.
+
+A node now refuses only the keyed writes that may be retries: those whose `Lagbound-Call-Start` is absent or precedes its process. That lasts until one process
+has run for 11 minutes, and a marker in the store carries it across restarts. `TestOnlyDataWithoutStampsRefusesUndatedWritesWithAKey` fails without it.
+The check is the coordinator's, so it misses a retry at a node that was added during those minutes. It also misses a program that passes an earlier key to a new call.
 
 ## Not reproduced
 

@@ -458,7 +458,7 @@
 - [K5: a split while a node runs 0.3.0 (narrowed, and open)](K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](K10-backups-without-conditional-writes.md)
-- [K12: mixed files of 0.3.0 opened, and a shard's only voter was set aside (partly open)](K12-mixed-files-and-only-voters.md)
+- [K12: mixed files of 0.3.0 opened, and a shard's only voter was set aside](K12-mixed-files-and-only-voters.md)
 - [K13: lost nodes that return alone acknowledge writes that are discarded (open)](K13-lost-majority-returns-alone.md)
 - [K13: `recover` refused survivors that had missed a split](K13-recover-after-a-missed-split.md)
 - [K14: a move after a split copied a divergence, and replaced an intact replica](K14-divergence-copied-after-split.md)

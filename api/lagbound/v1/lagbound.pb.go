@@ -114,17 +114,20 @@ const (
 	ErrorReason_ERROR_REASON_KEY_REUSED_AFTER_FAILURE ErrorReason = 4
 	// A shard's records exceed the index memory of its nodes.
 	ErrorReason_ERROR_REASON_INDEX_FULL ErrorReason = 5
+	// The node has just upgraded data of release 0.3.0, and the write may be a retry from before that.
+	ErrorReason_ERROR_REASON_UNVERIFIED_RESULTS ErrorReason = 20
 )
 
 // Enum value maps for ErrorReason.
 var (
 	ErrorReason_name = map[int32]string{
-		0: "ERROR_REASON_UNSPECIFIED",
-		1: "ERROR_REASON_UPGRADE_NOT_FINALIZED",
-		2: "ERROR_REASON_TRANSFER_TIMEOUT",
-		3: "ERROR_REASON_KEY_REUSED",
-		4: "ERROR_REASON_KEY_REUSED_AFTER_FAILURE",
-		5: "ERROR_REASON_INDEX_FULL",
+		0:  "ERROR_REASON_UNSPECIFIED",
+		1:  "ERROR_REASON_UPGRADE_NOT_FINALIZED",
+		2:  "ERROR_REASON_TRANSFER_TIMEOUT",
+		3:  "ERROR_REASON_KEY_REUSED",
+		4:  "ERROR_REASON_KEY_REUSED_AFTER_FAILURE",
+		5:  "ERROR_REASON_INDEX_FULL",
+		20: "ERROR_REASON_UNVERIFIED_RESULTS",
 	}
 	ErrorReason_value = map[string]int32{
 		"ERROR_REASON_UNSPECIFIED":              0,
@@ -133,6 +136,7 @@ var (
 		"ERROR_REASON_KEY_REUSED":               3,
 		"ERROR_REASON_KEY_REUSED_AFTER_FAILURE": 4,
 		"ERROR_REASON_INDEX_FULL":               5,
+		"ERROR_REASON_UNVERIFIED_RESULTS":       20,
 	}
 )
 
@@ -6575,14 +6579,15 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x1aERROR_CODE_OUTCOME_UNKNOWN\x10\b\x12 \n" +
 	"\x1cERROR_CODE_CAPACITY_EXCEEDED\x10\t\x12\x1d\n" +
 	"\x19ERROR_CODE_CURSOR_EXPIRED\x10\n" +
-	"*\xdb\x01\n" +
+	"*\x80\x02\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12&\n" +
 	"\"ERROR_REASON_UPGRADE_NOT_FINALIZED\x10\x01\x12!\n" +
 	"\x1dERROR_REASON_TRANSFER_TIMEOUT\x10\x02\x12\x1b\n" +
 	"\x17ERROR_REASON_KEY_REUSED\x10\x03\x12)\n" +
 	"%ERROR_REASON_KEY_REUSED_AFTER_FAILURE\x10\x04\x12\x1b\n" +
-	"\x17ERROR_REASON_INDEX_FULL\x10\x05*|\n" +
+	"\x17ERROR_REASON_INDEX_FULL\x10\x05\x12#\n" +
+	"\x1fERROR_REASON_UNVERIFIED_RESULTS\x10\x14*|\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_KIND_PUT\x10\x01\x12\x18\n" +

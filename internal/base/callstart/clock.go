@@ -54,16 +54,24 @@ func (c *clock) checkHeader(values []string) error {
 		return nil
 	}
 	now := c.readMilliseconds()
-	for text := range strings.SplitSeq(strings.Join(values, ","), ",") {
-		clockID, start, isValid := parseTime(text)
-		if isValid && clockID == c.id && start >= now-MaxAge.Milliseconds() && start <= now {
-			return nil
-		}
+	if c.hasStartBetween(values, now-MaxAge.Milliseconds(), now) {
+		return nil
 	}
 	err := apierror.New(apierror.Unavailable,
 		"Lagbound-Call-Start has no time of the last %s on clock %s, so the write may be outdated", MaxAge, c.id)
 	err.NodeTime = formatTime(c.id, now)
 	return err
+}
+
+// hasStartBetween reports whether values have a time on this clock from first to last, in milliseconds.
+func (c *clock) hasStartBetween(values []string, first, last int64) bool {
+	for text := range strings.SplitSeq(strings.Join(values, ","), ",") {
+		clockID, start, isValid := parseTime(text)
+		if isValid && clockID == c.id && start >= first && start <= last {
+			return true
+		}
+	}
+	return false
 }
 
 func formatTime(clockID string, milliseconds int64) string {

@@ -11,6 +11,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/callstart"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/frontend/auth"
@@ -124,13 +125,14 @@ func (s *server) getClusterID() string {
 }
 
 func (m unaryMethod) invoke(ctx context.Context, service any, c *call) (*encodedResponse, error) {
+	callStart := metadata.ValueFromIncomingContext(ctx, lagboundv1.CallStartHeader)
 	decode := func(message any) error {
 		if err := c.readRequest(ctx, message.(proto.Message)); err != nil {
 			return err
 		}
-		return m.class.CheckCallStart(metadata.ValueFromIncomingContext(ctx, lagboundv1.CallStartHeader))
+		return m.class.CheckCallStart(callStart)
 	}
-	response, err := m.handler(service, request.WithEncodedRecords(ctx), decode, nil)
+	response, err := m.handler(service, request.WithEncodedRecords(callstart.WithHeader(ctx, callStart)), decode, nil)
 	switch {
 	case err == nil:
 		if batch, isBatch := response.(*lagboundv1.WriteResponse); isBatch {

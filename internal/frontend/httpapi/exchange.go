@@ -10,6 +10,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/callstart"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/coordinator/spill"
@@ -52,6 +53,7 @@ func (e *exchange) protectConnection() {
 // newCallContext returns the context of the service's call, in which a read may spill.
 func (e *exchange) newCallContext() context.Context {
 	ctx := inflight.WithReservation(e.request.Context(), e.reservation)
+	ctx = callstart.WithHeader(ctx, e.request.Header.Values(lagboundv1.CallStartHeader))
 	if e.class == inflight.Control {
 		ctx = request.WithAdminKeys(ctx, e.request.Header.Values(lagboundv1.IdempotencyKeyHeader))
 	}

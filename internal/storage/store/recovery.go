@@ -36,6 +36,9 @@ func (s *Store) recoverState() error {
 	if err := s.checkLineage(checkpointStamp); err != nil {
 		return err
 	}
+	if err := s.detectUnverifiedResults(checkpointStamp); err != nil {
+		return err
+	}
 	if err := s.results.SetUpperBound(s.GetStamp()); err != nil {
 		return err
 	}

@@ -72,6 +72,8 @@ type Config struct {
 // Store is safe for concurrent use. Its mutexes are acquired in the order in which
 // they are declared.
 type Store struct {
+	hasUnverifiedResults atomic.Bool
+
 	config  Config
 	log     *datalog.Log
 	results *resultstore.Store

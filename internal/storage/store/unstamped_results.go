@@ -3,12 +3,46 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/storage/datalog"
 	"github.com/lagbound/lagbound/internal/storage/resultstore"
 )
+
+const unverifiedResultsName = "unverified-results"
+
+var unverifiedResultsFormat = safefile.Format{Name: "unverified", Version: 1}
+
+// detectUnverifiedResults durably marks a store whose saved results only release 0.3.0 or an earlier one has opened.
+// It must precede the first stamp of those results, and replayLog.
+func (s *Store) detectUnverifiedResults(checkpointStamp lineage.Stamp) error {
+	_, upperBound, err := s.results.ReadBounds()
+	if err != nil {
+		return err
+	}
+	path := s.getPath(unverifiedResultsName)
+	// After a checkpoint without any shard, replayLog restores every result.
+	if checkpointStamp == (lineage.Stamp{}) && upperBound == (lineage.Stamp{}) && len(s.current.states.listIDs()) > 0 {
+		err = safefile.WriteBytes(s.config.FS, path, unverifiedResultsFormat, nil)
+	} else if _, err = s.config.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	s.hasUnverifiedResults.Store(true)
+	return err
+}
+
+// HasUnverifiedResults reports whether the store may lack saved results of release 0.3.0. Once the cleaner has
+// deleted their frames, a store with older files of saved results equals an intact one.
+func (s *Store) HasUnverifiedResults() bool { return s.hasUnverifiedResults.Load() }
+
+// ExpireUnverifiedResults records that no client may retry a write of release 0.3.0 any more.
+func (s *Store) ExpireUnverifiedResults() error {
+	s.hasUnverifiedResults.Store(false)
+	return s.config.FS.Remove(s.getPath(unverifiedResultsName))
+}
 
 // checkUnstampedResults replaces the lower bound of the saved results for a checkpoint without a stamp, which
 // release 0.3.0 or an earlier one wrote. It returns safefile.ErrMixedFiles if a frame before the checkpoint has

@@ -1,0 +1,41 @@
+package compatibility
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+)
+
+// A directory of 0.3.0 that lacks saved results can equal an intact one, so both must refuse a possible retry.
+func TestOnlyDataWithoutStampsRefusesUndatedWritesWithAKey(t *testing.T) {
+	t.Parallel()
+	for release, isRefused := range map[string]bool{"0.3.0": true, "0.4.0": false, "0.5.0": false} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			directory, _ := unpackFixture(t, "testdata/"+release+".zip")
+			for _, key := range []string{"first start", "restart"} {
+				node := startNode(t, directory)
+				node.requireReady()
+				node.putRecord(t) // The Go client dates its calls.
+				connection, err := grpc.NewClient(node.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+				require.NoError(t, err)
+				plainClient := lagboundv1.NewLagboundClient(connection)
+				_, err = plainClient.Put(t.Context(), &lagboundv1.PutRequest{Id: "plain"})
+				require.NoError(t, err)
+				_, err = plainClient.Put(t.Context(), &lagboundv1.PutRequest{Id: "plain", IdempotencyKey: key})
+				require.Equal(t, isRefused, err != nil, "%s: %v", key, err)
+				if isRefused {
+					reason := apierror.From(err, apierror.OutcomeUnknown).Reason
+					require.Equal(t, lagboundv1.ErrorReason_ERROR_REASON_UNVERIFIED_RESULTS, reason)
+				}
+				require.NoError(t, connection.Close())
+				require.NoError(t, node.cluster.Stop(t.Context()))
+			}
+		})
+	}
+}
