@@ -35,6 +35,29 @@ func TestNodeRefusesAnAttemptOfAnExpiredCall(t *testing.T) {
 	require.Empty(t, headers)
 }
 
+func TestEveryAttemptOfAWriteHasItsDateAndKey(t *testing.T) {
+	const attemptCount = 3
+	type attempt struct{ key, callStart string }
+	attempts := make(chan attempt, attemptCount)
+	node := (&fakeNode{store: newFakeStore(), onWrite: func(
+		ctx context.Context, _ int64, request *lagboundv1.WriteRequest,
+	) (*lagboundv1.WriteResponse, error) {
+		callStart := strings.Join(metadata.ValueFromIncomingContext(ctx, lagboundv1.CallStartHeader), ",")
+		if attempts <- (attempt{request.IdempotencyKey, callStart}); len(attempts) < attemptCount {
+			return nil, apierror.New(apierror.OutcomeUnknown, "injected")
+		}
+		return &lagboundv1.WriteResponse{Results: []*lagboundv1.OperationResult{{Version: 1}}}, nil
+	}}).start(t)
+	require.NoError(t, GetFirstError(writeOperations(t, newTestClient(t, Config{}, node.address), newPut("a", "1"))))
+	require.Len(t, attempts, attemptCount)
+	first := <-attempts
+	require.NotEmpty(t, first.key)
+	require.NotEmpty(t, first.callStart)
+	for range attemptCount - 1 {
+		require.Equal(t, first, <-attempts)
+	}
+}
+
 func TestWritesThroughARoundRobinBalancerReadEachClockOnce(t *testing.T) {
 	const nodeCount = 5
 	store := newFakeStore()

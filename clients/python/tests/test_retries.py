@@ -30,6 +30,7 @@ class FaultProxy(ThreadingHTTPServer):
         self.client_ports: list[int] = []
         self.body_lengths: list[int] = []
         self.idempotency_keys: list[str | None] = []
+        self.call_starts: list[str | None] = []
         self.health_checks = threading.Semaphore(0)
         self.has_closed = threading.Event()
 
@@ -54,6 +55,7 @@ class FaultHandler(BaseHTTPRequestHandler):
         fault = faults.pop(0) if len(faults) > 1 else faults[0]
         self.server.client_ports.append(self.client_address[1])
         self.server.idempotency_keys.append(self.headers["Idempotency-Key"])
+        self.server.call_starts.append(self.headers["Lagbound-Call-Start"])
         body = self.rfile.read(int(self.headers["Content-Length"] or 0))
         self.server.body_lengths.append(len(body))
         if fault == "silent":
@@ -229,6 +231,16 @@ def test_purge_is_not_repeated_after_lost_response(proxy: FaultProxy) -> None:
     with Client(proxy.address) as proxied, pytest.raises(lagbound.OutcomeUnknownError):
         proxied.create_purge({"seller": "nobody"})
     assert len(proxy.client_ports) == 2
+
+
+def test_every_attempt_of_a_write_has_its_date_and_key(proxy: FaultProxy) -> None:
+    proxy.faults = ["forward", "drop_response", "forward"]
+    with Client(proxy.address) as proxied:
+        proxied.delete("a")
+    (key,) = set(proxy.idempotency_keys)
+    assert key
+    assert len(proxy.call_starts) >= 3
+    assert all(proxy.call_starts)
 
 
 def test_attempts_of_an_administrative_call_share_one_key(proxy: FaultProxy) -> None:
