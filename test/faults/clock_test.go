@@ -10,6 +10,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/test/overlay"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // listClockPatches adds an offset to the wall clock of time.Now, in one build. Go
@@ -41,7 +42,7 @@ func (c *testCluster) jumpClocks() {
 }
 
 func TestClockJumps(t *testing.T) {
-	requireLong(t)
+	testtier.RequireLong(t)
 	t.Parallel()
 	binary := buildPatched(t, "clock", listClockPatches(t))
 	jump := fault{"jump-clocks", (*testCluster).jumpClocks}

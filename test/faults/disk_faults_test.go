@@ -14,6 +14,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/test/driver"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func (n *testNode) removeData() {
@@ -237,7 +238,7 @@ func (c *testCluster) createResultTables(node *testNode) {
 // TestCorruptFilesChangeNoAnswer damages each kind of file that the catalog's faults leave intact.
 // Every replica then looks up the saved results of a retry, which must not re-create its records.
 func TestCorruptFilesChangeNoAnswer(t *testing.T) {
-	requireLong(t)
+	testtier.RequireLong(t)
 	t.Parallel()
 	for i, pattern := range []string{
 		"store/results/*.sst", "store/results/*.blob", "store/results/MANIFEST-*",

@@ -14,12 +14,13 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/test/clustertest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // TestExternalClusterOnLocalProcesses runs the check of TestExternalCluster, with
 // faults that it is not told about. The last node joins halfway.
 func TestExternalClusterOnLocalProcesses(t *testing.T) {
-	requireLong(t)
+	testtier.RequireLong(t)
 	t.Parallel()
 	acquireClusterSlot(t)
 	// A node may hold all bulk records, and the records that make their shards split.

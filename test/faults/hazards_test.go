@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/test/checker"
 	"github.com/lagbound/lagbound/test/driver"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // TestWritesContinueWithOneServingReplica keeps a Raft majority, in which one
@@ -52,7 +53,7 @@ func (c *testCluster) fillCapacity(first checker.Embedding) (ids []string) {
 }
 
 func TestFullNodesAcceptDeletesAndReuseMemory(t *testing.T) {
-	requireLong(t)
+	testtier.RequireLong(t)
 	c, nodes := startScenario(t, clusterConfig{memoryLimit: 128 << 20})
 	ids := c.fillCapacity(100)
 	c.logEvent("the cluster is full at %d records", len(ids))
@@ -103,7 +104,7 @@ var shortAbsence = patch{"internal/node/storage.go", "MaxAbsence: n.config.Repla
 
 // TestTruncatedRaftLog retains so little log that the workload truncates it continually.
 func TestTruncatedRaftLog(t *testing.T) {
-	requireLong(t)
+	testtier.RequireLong(t)
 	t.Parallel()
 	binary := buildPatched(t, "short-log", []patch{shortRaftLog, shortAbsence})
 	for seed := uint64(4000); seed < 4012; seed++ {

@@ -16,6 +16,7 @@ import (
 	"github.com/lagbound/lagbound/test/clustertest"
 	"github.com/lagbound/lagbound/test/driver"
 	"github.com/lagbound/lagbound/test/overlay"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const (
@@ -24,7 +25,6 @@ const (
 )
 
 var (
-	isLong       = flag.Bool("long", false, "run 200 seeds, the planted bugs and the clock jumps")
 	clusterLimit = flag.Int("clusters", max(2, runtime.GOMAXPROCS(0)/coresPerCluster), "clusters that run at once")
 	keepFiles    = flag.Bool("keep", false, "keep the history and logs of passing runs too")
 	historyPath  = flag.String("history", "", "absolute path of the history.json that TestSavedHistory checks")
@@ -41,8 +41,8 @@ func TestMain(m *testing.M) {
 	flag.DurationVar(&recoveryTimeout, "recovery-timeout", recoveryTimeout, "limit on each wait for the cluster")
 	flag.IntVar(&checker.Dimensions, "dimensions", checker.Dimensions, "length of the embeddings")
 	flag.Var(&seeds, "seeds",
-		"seeds of the TestSeeded tests, as N or FIRST-LAST (default: up to 3 from 1, or up to 200 with -long)")
-	flag.Parse()
+		"seeds of the TestSeeded tests, as N or FIRST-LAST (default: up to 3 from 1, or up to 200 with -tags long)")
+	testtier.RequireIntegrationPackage()
 	clusterSlots = make(chan struct{}, max(1, *clusterLimit))
 	var err error
 	if buildDirectory, err = os.MkdirTemp("", "lagbound-build-"); err == nil {
@@ -59,12 +59,6 @@ func TestMain(m *testing.M) {
 func acquireClusterSlot(t *testing.T) {
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
-}
-
-func requireLong(t *testing.T) {
-	if !*isLong {
-		t.Skip("runs with -long")
-	}
 }
 
 // patch replaces text that occurs once in a source file, for one build.

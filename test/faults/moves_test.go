@@ -11,6 +11,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/test/driver"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // move is the replacement of one follower of the only shard by the only node without a replica.
@@ -83,7 +84,7 @@ func TestMoveSurvivesCrashOfDestination(t *testing.T) {
 	} {
 		t.Run(failpoint, func(t *testing.T) {
 			if i > 0 {
-				requireLong(t)
+				testtier.RequireLong(t)
 			}
 			m := prepareMove(t, uint64(5000+i))
 			m.crashDuring(m.destination, m.destination.arm(faultinject.Trigger{Failpoint: failpoint}))
@@ -129,7 +130,7 @@ func TestSplitSurvivesCrash(t *testing.T) {
 	for i, failpoint := range []string{"split/before-flush", "split/after-flush", "digest/after-scan"} {
 		t.Run(failpoint, func(t *testing.T) {
 			if i > 0 {
-				requireLong(t)
+				testtier.RequireLong(t)
 			}
 			c, nodes := startScenario(t, clusterConfig{seed: uint64(5200 + i), shardCount: 1, lagBound: 2 * time.Second})
 			if failpoint == "digest/after-scan" {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func findFault(t *testing.T, name string) fault {
@@ -111,7 +112,7 @@ func listPlantedFeatureBugs(t *testing.T) []plantedBug {
 	}
 }
 
-// TestPlantedBugsApply runs without -long, so that an edit of patched source fails at once.
+// TestPlantedBugsApply runs without -tags long, so that an edit of patched source fails at once.
 func TestPlantedBugsApply(t *testing.T) {
 	for _, bug := range slices.Concat(listPlantedBugs(t), listPlantedFeatureBugs(t)) {
 		_, err := newBuild(bug.patches).ApplyPatches()
@@ -122,7 +123,7 @@ func TestPlantedBugsApply(t *testing.T) {
 // TestPlantedBugs shows that the harness detects a violation of each promise. The
 // bugs exist only in overlays of the source.
 func TestPlantedBugs(t *testing.T) {
-	requireLong(t)
+	testtier.RequireLong(t)
 	t.Parallel()
 	for _, bug := range listPlantedBugs(t) {
 		bug.runSubtest(t, 3, (*testCluster).runSchedule)

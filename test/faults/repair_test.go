@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/faultinject"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func (n *testNode) waitForLogSegments(description string, isExpected func(segmentCount int) bool) {
@@ -25,7 +26,7 @@ func (n *testNode) waitForLogSegments(description string, isExpected func(segmen
 // TestReturningNodeNeedsNoSnapshot restarts both other nodes during the outage, so that
 // the log must survive restarts and changes of leader.
 func TestReturningNodeNeedsNoSnapshot(t *testing.T) {
-	requireLong(t)
+	testtier.RequireLong(t)
 	c, nodes := startScenario(t, clusterConfig{seed: 5400, binary: buildPatched(t, "small-segments", []patch{shortRaftLog})})
 	c.StartWorkload()
 	nodes[0].kill()
@@ -44,7 +45,7 @@ func TestReturningNodeNeedsNoSnapshot(t *testing.T) {
 }
 
 func TestLostReplicasSplitAndMoveOnce(t *testing.T) {
-	requireLong(t)
+	testtier.RequireLong(t)
 	binary := buildPatched(t, "small-repairs", []patch{
 		{"internal/control/placement/repair.go", "maxRepairRecordCount = 2 << 20", "maxRepairRecordCount = 1"},
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lagbound/lagbound/test/checker"
 	"github.com/lagbound/lagbound/test/driver"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const faultsPerSchedule = 3
@@ -118,11 +119,11 @@ func TestSeededSchedules(t *testing.T) {
 }
 
 // runSeeds runs a parallel subtest for each seed of -seeds. The default is 1 to
-// shortCount, or to longCount with -long.
+// shortCount, or to longCount with -tags long.
 func runSeeds(t *testing.T, shortCount, longCount uint64, run func(t *testing.T, seed uint64)) {
 	t.Parallel()
 	defaults := driver.SeedRange{First: 1, Last: shortCount}
-	if *isLong {
+	if testtier.IsLong {
 		defaults.Last = longCount
 	}
 	selected := cmp.Or(seeds, defaults)

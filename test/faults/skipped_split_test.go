@@ -13,6 +13,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/faultinject"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const firstSplitMessage = `"split a shard" shard=1 new_shard=2 `
@@ -112,7 +113,7 @@ func TestSplitChildRecoversFromOneReplicaWhileAFollowerIsDown(t *testing.T) {
 }
 
 func TestSplitChildRecoversAfterBothFollowersSkipTheSplit(t *testing.T) {
-	requireLong(t)
+	testtier.RequireLong(t)
 	replacementTimeout := time.Minute + recoveryTimeout
 	c, leader, crashed := startSkippedSplit(t)
 	isCrashed := func(replica *lagboundv1.ReplicaStatus) bool { return replica.Node == crashed.Name }
@@ -125,7 +126,7 @@ func TestSplitChildRecoversAfterBothFollowersSkipTheSplit(t *testing.T) {
 
 // The child's records are then only in the parent replica of a node that has yet to apply the split.
 func TestSplitChildRecoversAfterItsOnlyReplicaIsLost(t *testing.T) {
-	requireLong(t)
+	testtier.RequireLong(t)
 	c, leader, lagging, crashed := prepareSkippedSplit(t, time.Minute)
 	hasFired := lagging.arm(faultinject.Trigger{Failpoint: "snapshot/after-ingest"})
 	lagging.start()
@@ -140,7 +141,7 @@ func TestSplitChildRecoversAfterItsOnlyReplicaIsLost(t *testing.T) {
 }
 
 func TestSplitChildRecoversAfterCrashesDuringItsFirstTransfer(t *testing.T) {
-	requireLong(t)
+	testtier.RequireLong(t)
 	c, leader, lagging, crashed := prepareSkippedSplit(t, time.Minute)
 	// The first crash follows the install of the parent, and the others interrupt that of the child.
 	for _, name := range []string{

@@ -16,6 +16,7 @@ import (
 	"github.com/lagbound/lagbound/internal/cli/bench"
 	"github.com/lagbound/lagbound/test/checker"
 	"github.com/lagbound/lagbound/test/driver"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // These tests log times, which depend on the machine, and assert only the promises.
@@ -23,7 +24,7 @@ import (
 const probeInterval = 20 * time.Millisecond
 
 func getRepeatCount() int {
-	if *isLong {
+	if testtier.IsLong {
 		return 10
 	}
 	return 2
