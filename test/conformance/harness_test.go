@@ -21,7 +21,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	v1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/cli"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/test/clustertest"
 	"github.com/lagbound/lagbound/test/testtier"
@@ -53,9 +52,7 @@ var (
 
 // TestMain lets the test binary act as the lagbound binary.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		os.Exit(cli.Run(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
-	}
+	clustertest.RunSubcommand()
 	testtier.RequireIntegrationPackage()
 	m.Run()
 	if shared.cluster != nil {
@@ -97,11 +94,9 @@ func startShared() (err error) {
 
 // startNodes returns nodes that are in no cluster yet.
 func startNodes(t *testing.T, config localcluster.Config) *testClient {
-	config.Binary, config.Directory = os.Args[0], t.TempDir()
 	config.OnExit = func(_ *localcluster.Node, err error) { t.Error(err) }
-	nodes, err := localcluster.Start(config)
-	require.NoError(t, err)
-	t.Cleanup(nodes.Kill)
+	nodes := clustertest.NewCluster(t, config)
+	require.NoError(t, nodes.StartNodes())
 	return &testClient{Cluster: nodes, t: t}
 }
 
