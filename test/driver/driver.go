@@ -51,8 +51,6 @@ type Driver[N ComparableNode] struct {
 	RateDivisor, RecordDivisor int
 	// SnapshotDivisor confines snapshots to the last part of that many of the hash range. Zero means 1.
 	SnapshotDivisor int
-	// OmitsUpserts restricts the workload to the requests that release 0.3.0 supports.
-	OmitsUpserts atomic.Bool
 	// UsesLists adds the field sizes, and filters with it, exists, $id and $or.
 	UsesLists atomic.Bool
 	// ListNodes returns the nodes that have not been decommissioned, except those in excluded.

@@ -33,7 +33,6 @@ type Generator struct {
 	// hotSetIndex selects the hot ids.
 	hotSetIndex   int
 	recordDivisor int
-	omitsUpserts  bool
 	usesLists     bool
 }
 
@@ -127,7 +126,7 @@ func (g Generator) GenerateWrite(id string, lastVersion uint64) *checker.Write {
 		if g.usesLists && g.IsChosen(30) {
 			write.Parts |= checker.SizesPart
 		}
-		write.IsUpsert = choice >= 70 && !g.omitsUpserts
+		write.IsUpsert = choice >= 70
 	default:
 		write.Kind = checker.Delete
 	}

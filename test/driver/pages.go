@@ -27,9 +27,6 @@ func (g Generator) generateFacets() []checker.Facet {
 // sendBrowseQuery asks for facets, or for the pages of a search, perhaps with groups, from several nodes.
 // Facets and strong searches wait for a builder, and require mayBlock.
 func (w *Workload[N]) sendBrowseQuery(ctx context.Context, random Generator, node N, mayBlock bool) {
-	if random.omitsUpserts {
-		return
-	}
 	if mayBlock && random.IsChosen(65) {
 		node.GetClient().Query(ctx, random.generateFacetQuery())
 		return
@@ -66,7 +63,7 @@ func (w *Workload[N]) SendPartialQuery(_ context.Context, random Generator, node
 func (g Generator) generatePartialQuery() (request checker.QueryRequest) {
 	kinds := []checker.QueryKind{checker.FieldQuery, checker.Count, checker.Search}
 	switch choice := g.IntN(5); {
-	case choice < len(kinds) || g.omitsUpserts:
+	case choice < len(kinds):
 		request = g.GenerateQuery(kinds[g.IntN(len(kinds))], g.IsChosen(50))
 	case choice == len(kinds):
 		request = g.generateFacetQuery()
@@ -79,9 +76,6 @@ func (g Generator) generatePartialQuery() (request checker.QueryRequest) {
 
 // sendFinalBrowseQueries asks node for facets and grouped pages, whose answers no write leaves in doubt.
 func (d *Driver[N]) sendFinalBrowseQueries(node N) {
-	if d.OmitsUpserts.Load() {
-		return
-	}
 	facets := d.NewGenerator(rand.New(rand.NewPCG(d.Seed, 0))).generateFacets()
 	d.Query(node, checker.QueryRequest{Kind: checker.Count, IsStrong: true, Facets: facets})
 	d.Query(node, checker.QueryRequest{

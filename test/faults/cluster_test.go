@@ -36,6 +36,8 @@ type clusterConfig struct {
 	lagBound                time.Duration
 	memoryLimit             int64
 	binary                  string
+	// omitsLists keeps keyword_list fields, which release 0.3.0 lacks, out of the schema.
+	omitsLists bool
 	// changeRetention is the nodes' --change-retention, or 0 for its default.
 	changeRetention time.Duration
 	// replaceAfter is the nodes' --replace-after, or 0 for one minute.
@@ -111,7 +113,7 @@ func startCluster(t *testing.T, config clusterConfig) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
 	defer cancel()
 	schema := &lagboundv1.Schema{Dimensions: uint32(checker.Dimensions)}
-	if config.binary != *previousBinary {
+	if !config.omitsLists {
 		schema.Fields = checker.FieldTypes
 		c.UsesLists.Store(true)
 	}

@@ -7,14 +7,11 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/faultinject"
-	"github.com/lagbound/lagbound/test/driver"
 )
 
 func TestLeadershipLeavesASlowNodeAndReturns(t *testing.T) {
@@ -62,34 +59,16 @@ func TestShardMovesToASlowNodeUnderLoad(t *testing.T) {
 	c.Converge()
 }
 
-// The leaders of release 0.3.0 promote no learner that reports a backlog, which a slow node imitates.
 func TestShardMovesToASlowNodeDuringAnUpgrade(t *testing.T) {
 	currentBinary := prepareUpgrade(t)
 	t.Parallel()
 	c := startCluster(t, clusterConfig{nodeCount: 4, binary: *previousBinary})
-	c.OmitsUpserts.Store(true)
 	c.StartWorkload()
 	slow, leaving, other := c.nodes[0], c.nodes[1], c.nodes[2]
-	slow.upgrade(currentBinary)
+	slow.restartWith(currentBinary)
 	c.WaitUntilRepaired()
 	c.delaySyncs(slow)
-	// Leaders of releases up to 0.4.0 promote such a learner only between writes. Occasional ones keep the node slow.
-	c.StopWorkload()
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	var writer sync.WaitGroup
-	t.Cleanup(writer.Wait)
-	writer.Go(func() {
-		for concurrent.Sleep(ctx, time.Second) {
-			for range 3 {
-				other.client.Write(ctx, "", driver.GenerateProbes())
-				time.Sleep(400 * time.Millisecond)
-			}
-		}
-	})
 	c.decommission(leaving.Name, func() *testNode { return other })
-	cancel()
-	writer.Wait()
 	leaving.isDecommissioned.Store(true)
 	slow.heal()
 	c.Converge()

@@ -5,20 +5,31 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/node"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/test/checker"
 	"github.com/lagbound/lagbound/test/driver"
 )
 
 var previousBinary = flag.String("previous-binary", os.Getenv("LAGBOUND_PREVIOUS_BINARY"),
 	"absolute path of the previous release, built with -tags faults")
+
+// postponeFinalization is a variable rather than a flag, because the previous release ignores it.
+const postponeFinalization = "LAGBOUND_POSTPONE_FINALIZATION=true"
 
 // mixedReleaseFaults names the faults that need no failpoint or file layout of the current release.
 var mixedReleaseFaults = []string{
@@ -36,50 +47,135 @@ func prepareUpgrade(t *testing.T) string {
 	return binary
 }
 
-// TestSeededUpgradeSchedules upgrades one node at a time from -previous-binary under
-// the feature workload, with a fault after each. Upserts and lists start after the last upgrade.
+// startPreviousRelease starts the feature workload on a cluster of -previous-binary.
+func startPreviousRelease(t *testing.T, seed uint64, currentBinary string) *featureWorkload {
+	config := []clusterConfig{{shardCount: 1}, {}, {nodeCount: 5}}[seed%3]
+	config.seed, config.lagBound, config.binary = seed, 2*time.Second, *previousBinary
+	f := &featureWorkload{testCluster: startCluster(t, config)}
+	f.binary = currentBinary
+	f.startFeatures()
+	return f
+}
+
+func (c *testCluster) chooseMixedReleaseFault() fault {
+	return findFault(c.t, chooseOne(c, mixedReleaseFaults...))
+}
+
+// TestSeededUpgradeSchedules upgrades one node at a time, with a fault after each, and lets the cluster finalize.
 func TestSeededUpgradeSchedules(t *testing.T) {
 	currentBinary := prepareUpgrade(t)
 	runSeeds(t, 3, 40, func(t *testing.T, seed uint64) {
-		config := []clusterConfig{{shardCount: 1}, {}, {nodeCount: 5}}[seed%3]
-		config.seed, config.lagBound, config.binary = seed, 2*time.Second, *previousBinary
-		f := &featureWorkload{testCluster: startCluster(t, config)}
-		f.binary = currentBinary
-		f.OmitsUpserts.Store(true)
-		f.startFeatures()
+		f := startPreviousRelease(t, seed, currentBinary)
 		nodes := f.getNodes()
 		joinIndex := f.random.IntN(len(nodes) - 1)
 		for i, nodeIndex := range f.random.Perm(len(nodes)) {
-			nodes[nodeIndex].upgrade(currentBinary)
+			nodes[nodeIndex].restartWith(currentBinary)
 			f.WaitUntilRepaired()
-			faults := []fault{findFault(t, chooseOne(f.testCluster, mixedReleaseFaults...))}
+			faults := []fault{f.chooseMixedReleaseFault()}
 			if i == joinIndex {
 				f.onConnect = func(node *testNode) { node.Binary = currentBinary }
 				faults = append(faults, joinFault)
 			}
 			f.injectFaults(faults)
 		}
-		f.waitUntilUpgraded()
-		f.addIndex("sizes")
-		f.UsesLists.Store(true)
+		f.waitUntilFinalized()
 		f.injectFaults([]fault{chooseOne(f.testCluster, faultCatalog...)})
 		f.finishFeatures()
 	})
 }
 
-// waitUntilUpgraded adds upserts to the workload once every node evaluates them.
-func (c *testCluster) waitUntilUpgraded() {
-	for _, node := range c.getNodes() {
-		c.WaitUntil("upserts are evaluated", func(ctx context.Context) error {
-			return node.checkUpsertCodes(ctx, checker.VersionConflict)
-		})
-	}
-	c.OmitsUpserts.Store(false)
+// TestSeededRollbackSchedules upgrades every node, returns all to the previous release, and upgrades them again.
+// Each of the three phases has a fault, and is followed by the restoration of a disk from before it.
+func TestSeededRollbackSchedules(t *testing.T) {
+	currentBinary := prepareUpgrade(t)
+	runSeeds(t, 2, 40, func(t *testing.T, seed uint64) {
+		f := startPreviousRelease(t, seed, currentBinary)
+		f.postponeFinalization()
+		for phase, binary := range []string{currentBinary, *previousBinary, currentBinary} {
+			victim := f.chooseVictim()
+			victim.kill()
+			copyDirectory := victim.copyData()
+			victim.start()
+			nodes := f.getNodes()
+			faultIndex := f.random.IntN(len(nodes))
+			for i, nodeIndex := range f.random.Perm(len(nodes)) {
+				f.WaitUntilRepaired()
+				nodes[nodeIndex].restartKeepingData(binary)
+				if i == faultIndex {
+					f.injectFaults([]fault{f.chooseMixedReleaseFault()})
+					f.requireReplicasEqual()
+				}
+			}
+			if phase == 2 {
+				f.requireCommand(currentBinary, "finalize-upgrade")
+			}
+			victim.restoreData(copyDirectory)
+			f.WaitUntilRepaired()
+		}
+		f.waitUntilFinalized()
+		f.finishFeatures()
+	})
 }
 
-// upgrade restarts the node with binary, in one case of three after SIGKILL.
-func (n *testNode) upgrade(binary string) {
-	n.cluster.logEvent("upgrade %s", n)
+// With one replica, no peer can repair a file that the previous release misreads.
+func TestOnlyReplicasReturnToThePreviousRelease(t *testing.T) {
+	currentBinary := prepareUpgrade(t)
+	t.Parallel()
+	c := startCluster(t, clusterConfig{nodeCount: 2, replicaCount: 1, binary: *previousBinary})
+	c.postponeFinalization()
+	c.StartWorkload()
+	for _, stop := range []func(*testNode){func(node *testNode) { require.NoError(t, node.stop()) }, (*testNode).kill} {
+		for _, binary := range []string{currentBinary, *previousBinary} {
+			for _, node := range c.getNodes() {
+				stop(node)
+				node.restartKeepingData(binary)
+				require.NotContains(t, node.readLog(), "the index checkpoint is unusable")
+			}
+			c.RequireProgress(c.getNodes())
+			if binary == currentBinary {
+				require.Contains(t, c.requireCommand(binary, "status"), "0.5.0; the upgrade to 0.6.0 is postponed by n1, n2")
+			}
+		}
+	}
+	c.Converge()
+}
+
+func (c *testCluster) postponeFinalization() {
+	for _, node := range c.getNodes() {
+		node.Environment = append(node.Environment, postponeFinalization)
+	}
+}
+
+func (c *testCluster) waitUntilFinalized() {
+	for _, node := range c.getNodes() {
+		c.WaitUntil("the upgrade is finalized", func(ctx context.Context) error {
+			if status, call := node.client.GetStatus(ctx); status.GetClusterVersion() != version.Current.GetRelease() {
+				return fmt.Errorf("%s reports the pending upgrade %v, with call %+v", node, status.GetPendingUpgrade(), call)
+			}
+			return nil
+		})
+	}
+}
+
+// requireReplicasEqual runs verify, whose checksums must not depend on a replica's release.
+func (c *testCluster) requireReplicasEqual() {
+	response, err := c.Verify()
+	require.NoError(c.t, err)
+	require.True(c.t, response.GetConsistent(), "%v", response)
+}
+
+// requireCommand returns the output of a command of binary, which must succeed.
+func (c *testCluster) requireCommand(binary string, arguments ...string) string {
+	timeout := recoveryTimeout.String()
+	output, err := exec.CommandContext(c.t.Context(), binary, append(arguments, "--timeout", timeout,
+		"--connect-timeout", timeout, "--endpoints", strings.Join(c.processes.GetEndpoints(), ","))...).CombinedOutput()
+	require.NoError(c.t, err, "%s: %s", arguments, output)
+	return string(output)
+}
+
+// restartWith restarts the node with binary, in one case of three after SIGKILL.
+func (n *testNode) restartWith(binary string) {
+	n.cluster.logEvent("restart %s with %s", n, binary)
 	if n.cluster.random.IntN(3) == 0 {
 		n.kill()
 	} else {
@@ -89,90 +185,92 @@ func (n *testNode) upgrade(binary string) {
 	n.start()
 }
 
-// checkUpsertCodes sends an upsert for every shard, outside the history and with a
-// condition that fails. It returns an error unless each gets expected.
-func (n *testNode) checkUpsertCodes(ctx context.Context, expected checker.Code) error {
-	writer, err := checker.NewRecorder(0, 0, 0).Connect(n.Name, n.GRPCAddress)
-	if err != nil {
-		return err
+// restartKeepingData is restartWith, and fails if the node replaces its data, which would hide an unreadable format.
+func (n *testNode) restartKeepingData(binary string) {
+	readNodeID := func() transport.NodeID {
+		state, err := node.ReadClusterState(n.DataDirectory)
+		require.NoError(n.cluster.t, err)
+		return state.FindNodeByName(n.Name).ID
 	}
-	defer writer.Close()
-	writes := generateProbeUpserts()
-	for _, write := range writes {
-		write.IfVersion = new(uint64(1) << 52)
-	}
-	writer.Write(ctx, "", writes)
-	for _, write := range writes {
-		if call := write.Attempts[0].Call; call.Code != expected {
-			return fmt.Errorf("the upsert of %s got %+v, expected %s", write.ID, call, expected)
-		}
-	}
-	return nil
+	expectedID := readNodeID()
+	n.restartWith(binary)
+	n.cluster.WaitUntilRepaired()
+	require.Equal(n.cluster.t, expectedID, readNodeID(), "%s has set its data aside", n)
 }
 
-// A shard whose members are all upgraded must write no entry that the other nodes cannot apply.
+func (n *testNode) readLog() string {
+	content, err := os.ReadFile(n.LogPath)
+	require.NoError(n.cluster.t, err)
+	return string(content)
+}
+
+// requireRefusedAtStart starts the node, and requires that it logs refusal and does not become ready.
+func (n *testNode) requireRefusedAtStart(refusal string) {
+	initialCount := strings.Count(n.readLog(), refusal)
+	n.start()
+	n.cluster.WaitUntil(n.Name+" is refused", func(context.Context) error {
+		if strings.Count(n.readLog(), refusal) == initialCount {
+			return fmt.Errorf("the log lacks %q", refusal)
+		}
+		return nil
+	})
+	driver.RunWithTimeout(3*time.Second, func(ctx context.Context) { require.Error(n.cluster.t, n.WaitUntilReady(ctx)) })
+}
+
+// A shard whose members are all upgraded must write no entry or snapshot that the other nodes cannot read.
 func TestUpgradedShardMovesToAnOutdatedNode(t *testing.T) {
 	currentBinary := prepareUpgrade(t)
 	t.Parallel()
 	c := startCluster(t, clusterConfig{nodeCount: 4, binary: *previousBinary})
-	c.OmitsUpserts.Store(true)
 	c.StartWorkload()
 	var members []*testNode
 	for _, replica := range c.GetStatus(c.getNextNode()).Shards[0].Replicas {
 		member := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.Name == replica.Node })]
-		member.upgrade(currentBinary)
-		c.WaitUntilRepaired()
+		member.restartKeepingData(currentBinary)
 		members = append(members, member)
 	}
-	time.Sleep(2 * time.Second) // The members exchange their reports.
-	c.WaitUntil("upserts are refused", func(ctx context.Context) error {
-		return members[0].checkUpsertCodes(ctx, checker.InvalidArgument)
-	})
+	time.Sleep(2 * time.Second) // The metadata leader considers a finalization.
+	require.Equal(t, []string{c.getNodes(members...)[0].Name}, c.GetStatus(members[0]).PendingUpgrade.GetOutdatedNodes())
 	c.decommission(members[0].Name, func() *testNode { return members[1] })
 	members[0].isDecommissioned.Store(true)
 	c.Converge()
 }
 
-// An outdated node would stop at its first log entry, and drop the metadata that it does not know.
+// The workload also sends requests to the refused node, so the history covers its answers.
 func TestUpgradedClusterRefusesOutdatedNodes(t *testing.T) {
 	currentBinary := prepareUpgrade(t)
 	t.Parallel()
 	c := startCluster(t, clusterConfig{binary: *previousBinary})
-	c.OmitsUpserts.Store(true)
 	c.StartWorkload()
-	node, outdatedCopy := c.nodes[0], t.TempDir()
+	node := c.nodes[0]
 	require.NoError(t, node.stop())
-	require.NoError(t, os.CopyFS(outdatedCopy, os.DirFS(node.DataDirectory)))
+	outdatedCopy := node.copyData()
 	node.start()
 	for _, node := range c.nodes {
 		c.WaitUntilRepaired()
-		node.upgrade(currentBinary)
+		node.restartWith(currentBinary)
 	}
-	c.waitUntilUpgraded()
+	c.waitUntilFinalized()
+	c.WaitUntilRepaired()
 
-	requireRefusal := func(process *localcluster.Node) {
-		process.Binary = *previousBinary
-		require.NoError(t, process.Start())
-		defer process.Kill()
-		driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) {
-			require.ErrorContains(t, process.Wait(ctx), "runs an earlier release")
-		})
-	}
-	added, err := c.processes.AddNode()
-	require.NoError(t, err)
-	requireRefusal(added)
-	// The outdated node's answers are checked too, so the clients first finish the requests that it does not know.
-	c.OmitsUpserts.Store(true)
-	time.Sleep(4 * driver.RequestTimeout)
 	require.NoError(t, node.stop())
-	for _, directory := range []string{outdatedCopy, t.TempDir()} {
-		require.NoError(t, os.RemoveAll(node.DataDirectory))
-		require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(directory)))
-		requireRefusal(node.Node)
-	}
-	node.Binary = currentBinary
+	node.Binary = *previousBinary
 	node.start()
-	c.waitUntilUpgraded()
+	driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) {
+		require.ErrorContains(t, node.Wait(ctx), safefile.ErrUnsupportedVersion.Error())
+	})
+	node.restartKeepingData(currentBinary)
+
+	node.Binary = *previousBinary
+	for _, directory := range []string{outdatedCopy, t.TempDir()} {
+		node.kill()
+		node.removeData()
+		require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(directory)))
+		node.requireRefusedAtStart("its cluster allows no earlier one")
+	}
+	node.kill()
+	node.restartWith(currentBinary)
+	c.waitUntilFinalized()
 	c.Converge()
 }
 
@@ -180,37 +278,46 @@ func TestNodeThatMissedTheUpgradeReturns(t *testing.T) {
 	currentBinary := prepareUpgrade(t)
 	t.Parallel()
 	c := startCluster(t, clusterConfig{binary: *previousBinary})
-	c.OmitsUpserts.Store(true)
 	absent := c.nodes[0]
 	absent.kill()
 	for _, node := range c.getNodes(absent) {
-		node.upgrade(currentBinary)
+		node.restartWith(currentBinary)
 	}
 	c.StartWorkload()
-	c.WaitUntil("upserts are refused", func(ctx context.Context) error {
-		return c.nodes[1].checkUpsertCodes(ctx, checker.InvalidArgument)
-	})
-	time.Sleep(2 * time.Second) // The upgraded members exchange their reports, and log entries.
-	absent.start()
-	c.WaitUntilRepaired()
-	absent.upgrade(currentBinary)
-	c.waitUntilUpgraded()
+	c.RequireProgress(c.getNodes(absent))
+	time.Sleep(2 * time.Second) // The upgraded members log entries, and consider a finalization.
+	require.Equal(t, []string{absent.Name}, c.GetStatus(c.nodes[1]).PendingUpgrade.GetDownNodes())
+	absent.restartKeepingData(*previousBinary)
+	absent.restartWith(currentBinary)
+	c.waitUntilFinalized()
 	c.Converge()
+}
+
+// The clients rely on this, and send no marker with a new field. The history shows that nothing is purged.
+func TestPreviousReleaseRefusesNewRequestFields(t *testing.T) {
+	prepareUpgrade(t)
+	t.Parallel()
+	c := startCluster(t, clusterConfig{binary: *previousBinary})
+	c.Write(c.getNodes(), newPut("a", checker.Content{Seller: "s1"}))
+	_, err := c.newGoClient().CreatePurge(t.Context(),
+		&lagboundv1.CreatePurgeRequest{Filter: client.Filter{"seller": client.Equal("s1")}, MaxCount: new(uint64(0))})
+	require.ErrorContains(t, err, "which this node's release does not support")
+	c.ReadAllKeys()
 }
 
 func TestLastOutdatedNodeIsDecommissioned(t *testing.T) {
 	currentBinary := prepareUpgrade(t)
 	t.Parallel()
 	c := startCluster(t, clusterConfig{nodeCount: 5, binary: *previousBinary}) // Each node is a voter of the metadata.
-	c.OmitsUpserts.Store(true)
 	c.StartWorkload()
 	outdated := c.nodes[0]
 	for _, node := range c.getNodes(outdated) {
-		node.upgrade(currentBinary)
+		node.restartWith(currentBinary)
 		c.WaitUntilRepaired()
 	}
 	c.decommission(outdated.Name, func() *testNode { return c.nodes[1] })
 	outdated.isDecommissioned.Store(true)
+	c.waitUntilFinalized()
 	c.Converge()
 }
 
@@ -218,7 +325,6 @@ func TestUpgradedReplacementIsInvitedByOutdatedNodes(t *testing.T) {
 	currentBinary := prepareUpgrade(t)
 	t.Parallel()
 	c := startCluster(t, clusterConfig{binary: *previousBinary})
-	c.OmitsUpserts.Store(true)
 	c.StartWorkload()
 	node := c.nodes[0]
 	require.NoError(t, node.stop())

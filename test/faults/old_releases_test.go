@@ -1,0 +1,78 @@
+package faults
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/lagbound/lagbound/test/checker"
+)
+
+// runWithOldReleases runs test on a cluster of each release that cannot run beside the current one.
+func runWithOldReleases(t *testing.T, test func(c *testCluster, currentBinary string)) {
+	currentBinary := prepareUpgrade(t)
+	t.Parallel()
+	for _, variable := range []string{"LAGBOUND_BINARY_0_3_0", "LAGBOUND_BINARY_0_4_0"} {
+		t.Run(variable, func(t *testing.T) {
+			if os.Getenv(variable) == "" {
+				t.Skip("runs with " + variable)
+			}
+			t.Parallel()
+			c := startCluster(t, clusterConfig{binary: os.Getenv(variable), omitsLists: true})
+			c.writeNumberedRecords("initial", c.getNodes())
+			test(c, currentBinary)
+			c.waitUntilFinalized()
+			c.StartWorkload()
+			c.RequireProgress(c.getNodes())
+			c.Converge()
+		})
+	}
+}
+
+func (c *testCluster) writeNumberedRecords(prefix string, nodes []*testNode) {
+	writes := make([]*checker.Write, 100)
+	for i := range writes {
+		writes[i] = newPut(fmt.Sprint(prefix, i), checker.Content{Seller: "s1"})
+	}
+	c.Write(nodes, writes...)
+}
+
+// Whichever side has the majority serves, and the other takes part in nothing until all nodes are upgraded.
+func TestOldReleaseNeverRunsBesideTheCurrentOne(t *testing.T) {
+	runWithOldReleases(t, func(c *testCluster, currentBinary string) {
+		first, last := c.nodes[0], c.nodes[2]
+		first.kill()
+		first.Binary = currentBinary
+		first.requireRefusedAtStart("talks only to nodes of its own release")
+		c.writeNumberedRecords("old-majority", c.getNodes(first))
+
+		last.kill()
+		c.nodes[1].restartWith(currentBinary)
+		c.writeNumberedRecords("new-majority", c.getNodes(last))
+		last.requireRefusedAtStart("its cluster allows no earlier one")
+		last.restartKeepingData(currentBinary)
+	})
+}
+
+func TestStoppedClusterOfAnOldReleaseOpensWhole(t *testing.T) {
+	runWithOldReleases(t, func(c *testCluster, currentBinary string) {
+		c.processes.Kill()
+		for _, node := range c.getNodes() {
+			node.restartWith(currentBinary)
+		}
+	})
+}
+
+func TestOldReleaseRollsThroughThePreviousOneAfterASkip(t *testing.T) {
+	runWithOldReleases(t, func(c *testCluster, currentBinary string) {
+		c.nodes[0].kill()
+		c.nodes[0].Binary = currentBinary
+		c.nodes[0].requireRefusedAtStart("talks only to nodes of its own release")
+		for _, binary := range []string{*previousBinary, currentBinary} {
+			for _, node := range c.getNodes() {
+				node.restartKeepingData(binary)
+				c.writeNumberedRecords(node.Name, c.getNodes())
+			}
+		}
+	})
+}
