@@ -131,7 +131,6 @@ func (w *writeCall) planStages(operations []*lagboundv1.Operation) [][]*idGroup 
 	for index, operation := range operations {
 		state := &w.operations[index]
 		state.index = index
-		operation = operation.KeepUnreadParts()
 		byteCount := proto.Size(operation) + operationFramingBytes
 		state.operation, state.failure = operation, checkEncodable(operation, byteCount)
 		byteCount = computeBatchBytes(operation, byteCount)

@@ -24,6 +24,7 @@ type importCommand struct {
 	File string `arg:"" help:"A JSON Lines, CSV or Parquet file, a directory of Parquet files, or - for standard input."`
 	transferFlags
 	Mode             rowformat.Mode           `enum:"upsert,patch,replace" default:"upsert" placeholder:"MODE" help:"upsert (default) keeps what a row does not name, patch also never creates a record, and replace makes each row the whole record."`
+	ClearEmbeddings  bool                     `help:"With --mode replace, a row without an embedding removes the stored one, instead of being rejected."`
 	IgnoreColumns    []string                 `placeholder:"NAME" help:"Columns to drop."`
 	PayloadColumns   []string                 `placeholder:"NAME" help:"Columns to store as the members of a JSON object in the payload."`
 	TextPartitions   []string                 `placeholder:"NAME" help:"Partitions of a Parquet directory whose values are text, even 77.0 or nan."`
@@ -42,6 +43,9 @@ type importCommand struct {
 func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 	if err := checkConcurrency(c.Concurrency); err != nil {
 		return err
+	}
+	if c.ClearEmbeddings && c.Mode != rowformat.Replace {
+		return newInvalidArgument("--clear-embeddings requires --mode replace, and --mode is %s", c.Mode)
 	}
 	info, err := os.Stat(c.File)
 	isDirectory := c.File != standardStream && err == nil && info.IsDir()
@@ -72,6 +76,7 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 		options := rowformat.ReadOptions{
 			Schema: config.Schema, Mode: c.Mode, IgnoredColumns: c.IgnoreColumns, PayloadColumns: c.PayloadColumns,
 			ListSeparator: c.ListSeparator, HasSameColumns: c.SameColumns, TextPartitions: c.TextPartitions,
+			ClearsEmbeddings: c.ClearEmbeddings,
 			NumberPartitions: c.NumberPartitions, IsComplete: c.CompleteInput, Dialect: getOrDefault(c.Dialect, ""),
 		}
 		if !status.isConfirmed {

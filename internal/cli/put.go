@@ -11,6 +11,7 @@ import (
 
 type putCommand struct {
 	changeFlags
+	ClearEmbedding bool `help:"Remove the stored embedding. Otherwise a put without an embedding is refused if the record has one."`
 }
 
 func (c *putCommand) Run(ctx context.Context, streams *streams) error {
@@ -28,6 +29,7 @@ func (c *putCommand) Run(ctx context.Context, streams *streams) error {
 	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Put, &lagboundv1.PutRequest{
 		Id: change.Id, Fields: change.Fields, Embedding: change.Embedding, Payload: change.Payload,
 		IfVersion: change.IfVersion, IdempotencyKey: change.IdempotencyKey,
+		ClearEmbedding: c.ClearEmbedding || body.ClearEmbedding,
 	})
 	if err != nil {
 		return err

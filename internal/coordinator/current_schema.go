@@ -9,6 +9,8 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/control/cluster"
 )
 
 const schemaRefreshTimeout = time.Second
@@ -32,8 +34,11 @@ func (c *Coordinator) refreshSchema(ctx context.Context, cause error) (*record.S
 }
 
 // encodeWithCurrentSchema is encodeOperations, repeated if schema was stale.
-func (c *Coordinator) encodeWithCurrentSchema(ctx context.Context, schema *record.Schema, messages []*lagboundv1.Operation, size int) []operation {
-	operations := encodeOperations(schema, messages, size)
+func (c *Coordinator) encodeWithCurrentSchema(
+	ctx context.Context, state *cluster.State, messages []*lagboundv1.Operation, size int,
+) []operation {
+	schema, protectsEmbeddings := state.Schema, state.IsActive(version.RecordFormat)
+	operations := encodeOperations(schema, messages, size, protectsEmbeddings)
 	i := slices.IndexFunc(operations, func(encoded operation) bool { return encoded.err != nil && encoded.err.DependsOnSchema })
 	if i < 0 {
 		return operations
@@ -46,7 +51,7 @@ func (c *Coordinator) encodeWithCurrentSchema(ctx context.Context, schema *recor
 			}
 		}
 	} else if current.Version != schema.Version {
-		operations = encodeOperations(current, messages, size)
+		operations = encodeOperations(current, messages, size, protectsEmbeddings)
 	}
 	return operations
 }

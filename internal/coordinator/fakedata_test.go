@@ -15,6 +15,7 @@ import (
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
 type fakeRow struct {
@@ -229,6 +230,10 @@ func (s *fakeServer) applyWrite(write *peerpb.ShardWrite) *peerpb.ShardWriteResu
 		if hasFailed[decoded.Key] || decoded.HasIfVersion && decoded.IfVersion != row.base.Version && !isRepeated {
 			hasFailed[decoded.Key] = true
 			result.Errors = append(result.Errors, &peerpb.OperationError{Index: uint32(i), Error: apierror.New(apierror.VersionConflict, "conflict").ToProto()})
+		} else if decoded.ProtectEmbedding && row.base.HasEmbedding && !isRepeated {
+			hasFailed[decoded.Key] = true
+			result.Errors = append(result.Errors,
+				&peerpb.OperationError{Index: uint32(i), Error: statemachine.ErrOmittedEmbedding.ToProto()})
 		} else if !isRepeated {
 			version = s.data.applyOperation(decoded)
 			if len(write.IdempotencyKey) > 0 {

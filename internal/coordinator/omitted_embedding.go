@@ -8,12 +8,10 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
-
-var errOmittedEmbedding = apierror.New(apierror.InvalidArgument,
-	"the put has if_version and no embedding, so it would erase the stored one, which reads omit by default: "+
-		"read with with_embedding, or use a patch without upsert, which keeps the embedding unless it clears it")
 
 // conditionalPut is a put without an embedding that replaces one version of a record.
 type conditionalPut struct {
@@ -22,20 +20,13 @@ type conditionalPut struct {
 	ifVersion uint64
 }
 
-// isPutWithoutEmbedding also recognizes the patch to which a client converts a put that keeps the payload.
-func isPutWithoutEmbedding(message *lagboundv1.Operation) bool {
-	if message.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT {
-		return len(message.Embedding) == 0 && !message.ClearEmbedding
-	}
-	return message.Upsert && message.ReplaceFields && message.ClearEmbedding && message.Payload == "" && !message.ClearPayload
-}
-
 // failOmittedEmbeddings ends the conditional puts that would remove an embedding without clear_embedding.
+// It replaces Operation.ProtectEmbedding until version.RecordFormat is active.
 // The check does not race with other writes, because a put applies only to the version that was checked.
 func (c *Coordinator) failOmittedEmbeddings(ctx context.Context, messages []*lagboundv1.Operation, operations []operation) {
 	var puts []conditionalPut
 	for i, message := range messages {
-		if operations[i].err == nil && message.GetIfVersion() > 0 && isPutWithoutEmbedding(message) {
+		if operations[i].err == nil && message.GetIfVersion() > 0 && request.OmitsEmbedding(message) {
 			puts = append(puts, conditionalPut{&operations[i], record.NewKey(message.Id), message.GetIfVersion()})
 		}
 	}
@@ -76,7 +67,7 @@ func (c *Coordinator) checkConditionalPuts(ctx context.Context, puts []condition
 	}
 	err = session.readRecords(ctx, baseRead{keys: keys}, func(i int, base record.Record, _ *peerpb.StoredRecord) error {
 		if base.HasEmbedding && base.Version == puts[i].ifVersion {
-			puts[i].operation.fail(errOmittedEmbedding)
+			puts[i].operation.fail(statemachine.ErrOmittedEmbedding)
 		}
 		return nil
 	})

@@ -54,9 +54,10 @@ var encoderPool = sync.Pool{New: func() any { return new(request.OperationEncode
 
 // encodeOperations validates messages. An invalid one gets its error, and the
 // others are encoded into one buffer of about size bytes.
-func encodeOperations(schema *record.Schema, messages []*lagboundv1.Operation, size int) []operation {
+func encodeOperations(schema *record.Schema, messages []*lagboundv1.Operation, size int, protectsEmbeddings bool) []operation {
 	encoder := encoderPool.Get().(*request.OperationEncoder)
 	defer encoderPool.Put(encoder)
+	encoder.ProtectsEmbeddings = protectsEmbeddings
 	operations := make([]operation, len(messages))
 	latest := make(map[record.Key]*operation, len(messages))
 	buffer := make([]byte, 0, size)
@@ -67,7 +68,7 @@ func encodeOperations(schema *record.Schema, messages []*lagboundv1.Operation, s
 			current.ordinal, current.previous.hasSuccessor = current.previous.ordinal+1, true
 		}
 		latest[key] = current
-		encoded, err := encoder.Append(buffer, schema, key, message.KeepUnreadParts())
+		encoded, err := encoder.Append(buffer, schema, key, message)
 		if err != nil {
 			current.fail(apierror.From(err, apierror.InvalidArgument))
 			continue

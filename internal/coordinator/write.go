@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/callstart"
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 )
@@ -65,8 +66,10 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 	if err := memory.reserveHeadroom(min(charge, int(c.budget.Limit()/6))); err != nil {
 		return nil, err
 	}
-	operations := c.encodeWithCurrentSchema(ctx, table.State.Schema, messages, size)
-	c.failOmittedEmbeddings(ctx, messages, operations)
+	operations := c.encodeWithCurrentSchema(ctx, table.State, messages, size)
+	if !table.State.IsActive(version.RecordFormat) {
+		c.failOmittedEmbeddings(ctx, messages, operations)
+	}
 	pending := make([]*operation, 0, len(operations))
 	for i := range operations {
 		if operations[i].err == nil {
@@ -132,6 +135,7 @@ func (c *Coordinator) Put(ctx context.Context, message *lagboundv1.PutRequest) (
 	result, err := c.applyOperation(ctx, &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: message.Id, IfVersion: message.IfVersion,
 		Fields: message.Fields, Embedding: message.Embedding, Payload: message.Payload,
+		ClearEmbedding: message.ClearEmbedding,
 	}, message.IdempotencyKey)
 	if err != nil {
 		return nil, err

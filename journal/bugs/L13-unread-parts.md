@@ -21,11 +21,20 @@ their class. `orjson` even serialized Python's `UNCHANGED` as the payload `1`.
 | A conditional put keeps what it omits | A put that is meant to remove an embedding would be acknowledged and not applied. |
 | Responses carry an embedding mark | It misses the programs that never copy a key which they never saw, and breaks readers: `[]` violates the published OpenAPI schema, and 0.4.0's Python client cannot decode a page with rows of two lengths. |
 
-**What remains.** A plain put with neither `if_version` nor an embedding removes the embedding. Its bytes equal those of a deliberate replacement, which
-the API promises. The same holds for `import --mode replace` of rows without embeddings.
+**What remained in 0.5.0.** A plain put with neither `if_version` nor an embedding removed the embedding, and so did `import --mode replace`.
+Its bytes equal those of a deliberate replacement. The coordinator's read cannot cover it: without `if_version` the read races with other writers,
+and would refuse the retry of a put that was applied.
 
-**Tests.** `TestConditionalPutCannotOmitAStoredEmbedding`, `TestPlainPutKeepsThePayloadThatTheFeedOmitted`, `TestGoClientKeepsUnreadPartsOnWriteBack` and
-Python's `test_write_back.py`. The tester's script treats the refusal of its two plain puts as a failed setup.
+**Second fix.** Every put without an embedding needs `clear_embedding` to remove one. The coordinator sets `Operation.ProtectEmbedding`, and apply decides.
+The coordinator's read runs only until the cluster version is finalized. The clients no longer convert a put with an unread payload to a patch, which hid the omission.
 
-**Cost.** One key read for each conditional put without an embedding, which was not timed. Removing an embedding conditionally needs a patch, or
-`clear_embedding` in a gRPC batch. Go programs test for content with `HasEmbedding` and `HasPayload` instead of a length. The two marks cannot be stored by a write.
+| rejected option | reason |
+|---|---|
+| Log `clear_embedding`, and let apply refuse other puts in entries of version 5 | A 0.5.0 coordinator encodes that put without the flag, so a retry through another node would count as a reuse of its idempotency key. |
+| The new flag, as part of the fingerprint | The same, for a retry across finalization. `ComputeFingerprint` masks it. |
+
+**Tests.** `TestPlainPutErasesAnEmbeddingOnlyWithClearEmbedding`, `TestConditionalPutCannotOmitAStoredEmbedding`, `TestPlainPutKeepsThePayloadThatTheFeedOmitted`,
+`TestGoClientKeepsUnreadPartsOnWriteBack`, `TestFingerprintIgnoresProtectEmbedding` and Python's `test_write_back.py`.
+
+**Cost.** A program that replaces records to remove their embeddings must say so. Go programs test for content with `HasEmbedding` and `HasPayload` instead of a length.
+The two marks cannot be stored by a write.

@@ -42,8 +42,7 @@ func (w *Write) encode() *lagboundv1.Operation {
 		}
 	}
 	operation.Embedding, operation.Payload = content.Embedding.GenerateVector(), content.Payload
-	isConditionalPut := w.Kind == Put && operation.GetIfVersion() > 0
-	operation.ClearEmbedding = (isConditionalPut || w.Parts&EmbeddingPart != 0) && content.Embedding == 0
+	operation.ClearEmbedding = (w.Kind == Put || w.Parts&EmbeddingPart != 0) && content.Embedding == 0
 	operation.ClearPayload = w.Parts&PayloadPart != 0 && content.Payload == ""
 	return operation
 }

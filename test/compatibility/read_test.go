@@ -124,7 +124,7 @@ func (n *testNode) checkContents(expected expectations) {
 func (n *testNode) checkVersionsRise(expected expectations) {
 	request := &lagboundv1.WriteRequest{}
 	for id := range expected.Changes {
-		request.Operations = append(request.Operations, &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: id})
+		request.Operations = append(request.Operations, &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: id, ClearEmbedding: true})
 	}
 	response, err := n.client.Write(n.t.Context(), request)
 	require.NoError(n.t, err)

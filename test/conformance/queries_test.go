@@ -158,7 +158,7 @@ func TestPagingReturnsEachUnchangedRecordOnce(t *testing.T) {
 		occurrences := map[string]int{}
 		for _, found := range c.listPages(query, func() {
 			c.write(object{"op": "delete", "id": fmt.Sprint("paged-", 300+random.IntN(100))},
-				object{"op": "put", "id": fmt.Sprint("paged-", 300+random.IntN(100)), "fields": object{"seller": "paged", "price": random.IntN(400)}})
+				object{"op": "put", "clear_embedding": true, "id": fmt.Sprint("paged-", 300+random.IntN(100)), "fields": object{"seller": "paged", "price": random.IntN(400)}})
 		}) {
 			occurrences[found.ID]++
 		}

@@ -24,7 +24,7 @@ func TestPutReplacesAndPatchChangesOnlyWhatItNames(t *testing.T) {
 		{"PATCH", `{"fields": {"category": null}, "payload": {"b": null}}`, `"fields": {"price": 0}, "embedding": [1,2,3,4], "payload": {"b": null}`},
 		{"PATCH", `{"embedding": null}`, `"fields": {"price": 0}, "payload": {"b": null}`},
 		{"PATCH", `{"embedding": [4,3,2,1], "payload": null, "fields": {"category": ""}}`, `"fields": {"price": 0, "category": ""}, "embedding": [4,3,2,1]`},
-		{"PUT", "\uFEFF" + `{"payload": false}`, `"fields": {}, "payload": false`},
+		{"PUT", "\uFEFF" + `{"payload": false, "clear_embedding": true}`, `"fields": {}, "payload": false`},
 		{"PUT", `{}`, `"fields": {}`},
 	} {
 		version := c.requireSuccess(step.method+" /v1/records/edited", step.body).Version

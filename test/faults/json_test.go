@@ -16,11 +16,18 @@ import (
 
 type jsonObject = map[string]any
 
+func isPut(message protoreflect.Message) bool {
+	operation, _ := message.Interface().(*lagboundv1.Operation)
+	return operation.GetOp() == lagboundv1.OperationKind_OPERATION_KIND_PUT
+}
+
 func encodeObject(message protoreflect.Message) jsonObject {
 	object := jsonObject{}
 	for field, value := range message.Range {
 		name := string(field.Name())
 		switch cleared, isClear := strings.CutPrefix(name, "clear_"); {
+		case name == "clear_embedding" && isPut(message):
+			object[name] = true
 		case isClear:
 			object[cleared] = nil
 		case field.IsMap():

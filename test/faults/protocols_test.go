@@ -64,14 +64,6 @@ func callNextClient[Request, Response proto.Message](
 }
 
 func (s *rotatingService) Write(ctx context.Context, request *lagboundv1.WriteRequest, options ...grpc.CallOption) (*lagboundv1.WriteResponse, error) {
-	request = proto.CloneOf(request)
-	for _, operation := range request.Operations {
-		// HTTP has only this form of a conditional put that clears the embedding, and a retry may use any protocol.
-		if operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT && operation.ClearEmbedding && operation.GetIfVersion() > 0 {
-			operation.Op, operation.Upsert, operation.ReplaceFields = lagboundv1.OperationKind_OPERATION_KIND_PATCH, true, true
-			operation.ClearPayload = operation.Payload == ""
-		}
-	}
 	return callNextClient(ctx, s, dataClient.Write, request, options)
 }
 

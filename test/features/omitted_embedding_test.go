@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -83,5 +85,54 @@ func TestPlainPutKeepsThePayloadThatTheFeedOmitted(t *testing.T) {
 		status, body := c.sendHTTP(method, "/v1/records/a", string(encoded))
 		require.Equal(t, http.StatusOK, status, body)
 		require.Contains(t, c.requireSuccess("get a --json"), `"payload":{"n":1}`)
+	}
+}
+
+func TestPlainPutErasesAnEmbeddingOnlyWithClearEmbedding(t *testing.T) {
+	t.Parallel()
+	c, embedding := startCluster(t, localcluster.Config{NodeCount: 1}, 1), []float32{1, 2, 3, 4}
+	stub, path := c.newStub(), filepath.Join(t.TempDir(), "rows.jsonl")
+	require.NoError(t, os.WriteFile(path, []byte(`{"id": "m0", "price": 2}`+"\n"), 0o600))
+	requireOutcome := func(clears bool, err error) {
+		if clears {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "clear_embedding")
+		}
+	}
+	putByCommand := func(commandLine, flag string) func(bool) {
+		return func(clears bool) {
+			if clears {
+				c.requireSuccess(commandLine + " " + flag)
+			} else {
+				c.requireFailure(commandLine, "clear_embedding")
+			}
+		}
+	}
+	putByClient := func(payload string) func(bool) {
+		return func(clears bool) {
+			_, err := c.client.Put(t.Context(), &lagboundv1.PutRequest{Id: "m0", Payload: payload, ClearEmbedding: clears})
+			requireOutcome(clears, err)
+		}
+	}
+	for name, sendPut := range map[string]func(clears bool){
+		"put command":    putByCommand("put m0 -f price=2", "--clear-embedding"),
+		"import":         putByCommand("import --mode replace --checkpoint "+path+".checkpoint "+path, "--clear-embeddings"),
+		"Go client":      putByClient(""),
+		"unread payload": putByClient(lagboundv1.UnreadPayload),
+		"gRPC": func(clears bool) {
+			_, err := stub.Put(t.Context(), &lagboundv1.PutRequest{Id: "m0", ClearEmbedding: clears})
+			requireOutcome(clears, err)
+		},
+		"HTTP": func(clears bool) {
+			status, body := c.sendHTTP("PUT", "/v1/records/m0", fmt.Sprintf(`{"embedding": null, "clear_embedding": %t}`, clears))
+			require.Equal(t, map[bool]int{false: http.StatusBadRequest, true: http.StatusOK}[clears], status, body)
+		},
+	} {
+		c.write([]*lagboundv1.Operation{{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: "m0", Embedding: embedding}})
+		sendPut(false)
+		require.Equal(t, embedding, c.readListings(1)[0].Embedding, name)
+		sendPut(true)
+		require.Empty(t, c.readListings(1)[0].Embedding, name)
 	}
 }

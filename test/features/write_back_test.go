@@ -75,8 +75,8 @@ func TestGoClientKeepsUnreadPartsOnWriteBack(t *testing.T) {
 	unread := bare.Changes[0].Record
 	for expected, request := range map[string]*lagboundv1.PutRequest{
 		`{},"embedding":[1,2,3,4]`: {Id: "a", Embedding: unread.Embedding},
-		`{},"payload":{"n":1}`:     {Id: "a", Payload: unread.Payload},
-		`{}`:                       {Id: "a", Embedding: []float32{}},
+		`{},"payload":{"n":1}`:     {Id: "a", Payload: unread.Payload, ClearEmbedding: true},
+		`{}`:                       {Id: "a", Embedding: []float32{}, ClearEmbedding: true},
 	} {
 		c.requireSuccess(create)
 		_, err := c.client.Put(ctx, request)

@@ -806,6 +806,8 @@ type PutRequest struct {
 	// The version that the record must have. 0 means that it must be absent.
 	IfVersion      *uint64 `protobuf:"varint,5,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
 	IdempotencyKey string  `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// Removes the stored embedding. Without it, a put that has no embedding is INVALID_ARGUMENT if the record has one.
+	ClearEmbedding bool `protobuf:"varint,7,opt,name=clear_embedding,json=clearEmbedding,proto3" json:"clear_embedding,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -880,6 +882,13 @@ func (x *PutRequest) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *PutRequest) GetClearEmbedding() bool {
+	if x != nil {
+		return x.ClearEmbedding
+	}
+	return false
 }
 
 type PutResponse struct {
@@ -6108,7 +6117,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01B\v\n" +
-	"\t_distance\"\xbc\x02\n" +
+	"\t_distance\"\xe5\x02\n" +
 	"\n" +
 	"PutRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12;\n" +
@@ -6117,7 +6126,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\apayload\x18\x04 \x01(\tR\apayload\x12\"\n" +
 	"\n" +
 	"if_version\x18\x05 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12'\n" +
-	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x1aM\n" +
+	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12'\n" +
+	"\x0fclear_embedding\x18\a \x01(\bR\x0eclearEmbedding\x1aM\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01B\r\n" +

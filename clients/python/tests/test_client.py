@@ -206,7 +206,7 @@ def test_write_back_keeps_unread_embedding(client: Client, source: str, method: 
     np.testing.assert_array_equal(stored.embedding, [1, 2, 3, 4])
     expected = ({"seller": "s", "price": 2}, "x") if method == "patch" else ({"price": 2}, None)
     assert (stored.fields, stored.payload) == expected
-    client.put("a")
+    client.put("a", clear_embedding=True)
     assert client.get("a").embedding is None
 
 

@@ -12,8 +12,7 @@ import numpy as np
 import orjson
 import pytest
 
-from lagbound import UNCHANGED, Client, InvalidArgumentError, Put
-from lagbound._operations import encode_operation
+from lagbound import UNCHANGED, Client, InvalidArgumentError
 
 
 @pytest.mark.parametrize(
@@ -42,11 +41,6 @@ def test_conditional_put_cannot_omit_a_stored_embedding(client: Client) -> None:
         client.put("a", fields={"price": 2}, if_version=version)
     with pytest.raises(InvalidArgumentError, match="would erase"):
         client.put("a", payload=UNCHANGED, if_version=version)
-
-
-def test_serialized_mark_is_not_sent() -> None:
-    # A node before release 0.5.0 would store it.
-    assert b"payload" not in encode_operation(Put("a", payload=json.loads(json.dumps(UNCHANGED))))
 
 
 def test_empty_array_is_refused_unless_it_is_the_mark(client: Client) -> None:
@@ -105,3 +99,14 @@ def test_conditional_write_refuses_an_empty_matrix(client: Client) -> None:
     version = client.put("a", embedding=[1, 2, 3, 4])
     with pytest.raises(InvalidArgumentError, match=r"shape \(0, 4\)"):
         client.patch("a", embedding=np.empty((0, 4)), if_version=version)
+
+
+@pytest.mark.parametrize("payload", [None, UNCHANGED])
+def test_put_erases_an_embedding_only_with_clear_embedding(client: Client, payload: object) -> None:
+    client.put("a", embedding=[1, 2, 3, 4], payload=7)
+    with pytest.raises(InvalidArgumentError, match="clear_embedding"):
+        client.put("a", fields={"price": 2}, payload=payload)
+    np.testing.assert_array_equal(client.get("a").embedding, [1, 2, 3, 4])
+    client.put("a", payload=payload, clear_embedding=True)
+    assert client.get("a").embedding is None
+    assert client.get("a").payload == (None if payload is None else 7)

@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 
 	"github.com/lagbound/lagbound/internal/base/wire"
 )
@@ -25,6 +26,7 @@ const (
 	clearPayloadFlag
 	upsertFlag
 	replaceFieldsFlag
+	protectEmbeddingFlag
 	// A Patch with one of patchOptionFlags is encoded with kind 0. Releases without
 	// these options reject that kind, whereas they would ignore an unknown flag.
 	patchOptionFlags = upsertFlag | replaceFieldsFlag
@@ -50,6 +52,20 @@ type Operation struct {
 	Upsert bool
 	// ReplaceFields makes a Patch clear the fields that are not in Fields.
 	ReplaceFields bool
+	// ProtectEmbedding makes the operation fail if the record has an embedding. It requires entry version 5.
+	ProtectEmbedding bool
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// ComputeFingerprint returns the checksum by which an idempotency key recognizes an encoded operation.
+// It ignores ProtectEmbedding, which a retry gains if the cluster version is finalized after the first attempt.
+func ComputeFingerprint(encoded []byte) uint32 {
+	if encoded[0]&protectEmbeddingFlag == 0 {
+		return crc32.Checksum(encoded, castagnoli)
+	}
+	flagsChecksum := crc32.Checksum([]byte{encoded[0] &^ protectEmbeddingFlag}, castagnoli)
+	return crc32.Update(flagsChecksum, castagnoli, encoded[1:])
 }
 
 // HasPatchOptions reports whether releases before 0.4.0 cannot decode o.
@@ -76,6 +92,9 @@ func (o *Operation) Append(buffer []byte) []byte {
 	if o.ClearPayload {
 		flags |= clearPayloadFlag
 	}
+	if o.ProtectEmbedding {
+		flags |= protectEmbeddingFlag
+	}
 	buffer = append(append(buffer, flags), o.Key[:]...)
 	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, o.ID), o.IfVersion)
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, o.Fields), o.Embedding)
@@ -93,17 +112,18 @@ func ReadOperation(decoder *wire.Decoder) Operation {
 		kind = Patch
 	}
 	return Operation{
-		Kind:           kind,
-		Upsert:         flags&upsertFlag != 0,
-		ReplaceFields:  flags&replaceFieldsFlag != 0,
-		HasIfVersion:   flags&hasIfVersionFlag != 0,
-		ClearEmbedding: flags&clearEmbeddingFlag != 0,
-		ClearPayload:   flags&clearPayloadFlag != 0,
-		Key:            ReadKey(decoder),
-		ID:             decoder.ReadBytes(),
-		IfVersion:      decoder.ReadUvarint(),
-		Fields:         decoder.ReadBytes(),
-		Embedding:      decoder.ReadBytes(),
-		Payload:        decoder.ReadBytes(),
+		Kind:             kind,
+		Upsert:           flags&upsertFlag != 0,
+		ReplaceFields:    flags&replaceFieldsFlag != 0,
+		HasIfVersion:     flags&hasIfVersionFlag != 0,
+		ClearEmbedding:   flags&clearEmbeddingFlag != 0,
+		ClearPayload:     flags&clearPayloadFlag != 0,
+		ProtectEmbedding: flags&protectEmbeddingFlag != 0,
+		Key:              ReadKey(decoder),
+		ID:               decoder.ReadBytes(),
+		IfVersion:        decoder.ReadUvarint(),
+		Fields:           decoder.ReadBytes(),
+		Embedding:        decoder.ReadBytes(),
+		Payload:          decoder.ReadBytes(),
 	}
 }

@@ -91,3 +91,13 @@ func FuzzReadOperation(f *testing.F) {
 		}
 	})
 }
+
+func TestFingerprintIgnoresProtectEmbedding(t *testing.T) {
+	put := Operation{Kind: Put, ID: []byte("a")}
+	plain := put.Append(nil)
+	put.ProtectEmbedding = true
+	require.NotEqual(t, plain, put.Append(nil))
+	require.Equal(t, ComputeFingerprint(plain), ComputeFingerprint(put.Append(nil)))
+	put.Payload = []byte("1")
+	require.NotEqual(t, ComputeFingerprint(plain), ComputeFingerprint(put.Append(nil)))
+}

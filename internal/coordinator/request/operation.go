@@ -28,6 +28,9 @@ func MeasureOperations(operations []*lagboundv1.Operation) (int, error) {
 // OperationEncoder validates and encodes operations, reusing its scratch
 // buffers. It is not safe for concurrent use.
 type OperationEncoder struct {
+	// ProtectsEmbeddings sets ProtectEmbedding in the operations for which OmitsEmbedding is true.
+	ProtectsEmbeddings bool
+
 	id        [record.MaxIDBytes]byte
 	keywords  []byte
 	fields    record.Fields
@@ -37,9 +40,26 @@ type OperationEncoder struct {
 	extraFieldsBytes int
 }
 
+// OmitsEmbedding reports whether message is a put that has neither an embedding nor clear_embedding.
+// It also recognizes the patch to which a client of release 0.5.0 converts a conditional put that keeps the payload.
+func OmitsEmbedding(message *lagboundv1.Operation) bool {
+	if message.GetOp() == lagboundv1.OperationKind_OPERATION_KIND_PUT {
+		return len(message.Embedding) == 0 && !message.ClearEmbedding
+	}
+	return message.GetIfVersion() > 0 && message.Upsert && message.ReplaceFields && message.ClearEmbedding &&
+		message.Payload == "" && !message.ClearPayload
+}
+
 // Append appends the encoding of message, whose id has the given key, to buffer.
 // On an error it returns buffer unchanged.
 func (e *OperationEncoder) Append(buffer []byte, schema *record.Schema, key record.Key, message *lagboundv1.Operation) ([]byte, error) {
+	return e.appendVerbatim(buffer, schema, key, message.KeepUnreadParts(), e.ProtectsEmbeddings && OmitsEmbedding(message))
+}
+
+// appendVerbatim is Append for a message in which the markers of unread parts are ordinary values.
+func (e *OperationEncoder) appendVerbatim(
+	buffer []byte, schema *record.Schema, key record.Key, message *lagboundv1.Operation, protectsEmbedding bool,
+) ([]byte, error) {
 	if err := ValidateID("id", message.GetId()); err != nil {
 		return buffer, err
 	}
@@ -48,7 +68,7 @@ func (e *OperationEncoder) Append(buffer []byte, schema *record.Schema, key reco
 	}
 	operation := record.Operation{
 		Key: key, ID: append(e.id[:0], message.Id...), Upsert: message.Upsert, ReplaceFields: message.ReplaceFields,
-		HasIfVersion: message.IfVersion != nil, IfVersion: message.GetIfVersion(),
+		HasIfVersion: message.IfVersion != nil, IfVersion: message.GetIfVersion(), ProtectEmbedding: protectsEmbedding,
 	}
 	var err error
 	switch message.Op {
@@ -73,7 +93,7 @@ func (e *OperationEncoder) Append(buffer []byte, schema *record.Schema, key reco
 }
 
 // setContent sets the fields, embedding and payload of a put or a patch. In a
-// put, clearing a part is the same as omitting it.
+// put, clearing a part is encoded like omitting it.
 func (e *OperationEncoder) setContent(operation *record.Operation, schema *record.Schema, message *lagboundv1.Operation) error {
 	isPatch := operation.Kind == record.Patch
 	if err := e.encodeFields(schema, message.Fields, isPatch); err != nil {

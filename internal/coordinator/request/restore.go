@@ -32,10 +32,10 @@ func ParseRestoredRecords(
 			return nil, newInvalidError("records[%d].version is %d, expected 1 to %d, the max_version of the restore", i, version, maxVersion)
 		}
 		key, version := record.NewKey(message.Id), max(message.Version, minVersion)
-		encoded, err := encoder.Append(nil, schema, key, &lagboundv1.Operation{
+		encoded, err := encoder.appendVerbatim(nil, schema, key, &lagboundv1.Operation{
 			Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: message.Id, IfVersion: &version,
 			Fields: message.Fields, Embedding: message.Embedding, Payload: message.Payload,
-		})
+		}, false)
 		if err != nil {
 			return nil, addParameter(err, "records[%d].", i)
 		}

@@ -3,6 +3,7 @@ package jsonapi
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"strconv"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -16,9 +17,9 @@ const (
 )
 
 var (
-	putKeys       = []string{"fields", "embedding", "payload", "if_version"}
-	patchKeys     = []string{"fields", "embedding", "payload", "if_version", "upsert", "replace_fields"}
-	operationKeys = []string{"op", "id", "fields", "embedding", "payload", "if_version", "upsert", "replace_fields"}
+	putKeys       = []string{"fields", "embedding", "payload", "if_version", "clear_embedding"}
+	patchKeys     = slices.Concat(putKeys, []string{"upsert", "replace_fields"})
+	operationKeys = slices.Concat([]string{"op", "id"}, patchKeys)
 	recordKeys    = []string{"id", "version", "fields", "embedding", "payload", "distance"}
 
 	operationKinds = map[string]lagboundv1.OperationKind{
@@ -70,6 +71,7 @@ func DecodePutRequest(input Input) (*lagboundv1.PutRequest, error) {
 	}
 	return &lagboundv1.PutRequest{
 		Fields: operation.Fields, Embedding: operation.Embedding, Payload: operation.Payload, IfVersion: operation.IfVersion,
+		ClearEmbedding: operation.ClearEmbedding,
 	}, nil
 }
 
@@ -90,7 +92,7 @@ func DecodePatchRequest(input Input) (*lagboundv1.PatchRequest, error) {
 // change is an operation whose nulls are unresolved, since "op" may come last.
 type change struct {
 	*lagboundv1.Operation
-	hasNullFields bool
+	hasNullFields, hasNullEmbedding bool
 	// contentKey is one of the present keys that a delete forbids, and disabledKey one that a put cannot disable.
 	contentKey, disabledKey string
 }
@@ -107,7 +109,7 @@ func decodeChange(input Input, kind lagboundv1.OperationKind, keys []string) (*l
 }
 
 func (d *decoder) readChangeValue(key string, change *change) error {
-	if key == "fields" || key == "embedding" || key == "payload" {
+	if key == "fields" || key == "embedding" || key == "payload" || key == "clear_embedding" {
 		change.contentKey = key
 	}
 	isNull, err := d.skipNull()
@@ -115,7 +117,7 @@ func (d *decoder) readChangeValue(key string, change *change) error {
 	case isNull && key == "if_version":
 		err = d.newError(" is null, expected an integer: omit the key for an unconditional write")
 	case isNull:
-		change.ClearEmbedding = change.ClearEmbedding || key == "embedding"
+		change.hasNullEmbedding = change.hasNullEmbedding || key == "embedding"
 		change.ClearPayload = change.ClearPayload || key == "payload"
 		change.hasNullFields = change.hasNullFields || key == "fields"
 	case key == "op":
@@ -128,6 +130,8 @@ func (d *decoder) readChangeValue(key string, change *change) error {
 		change.Embedding, err = d.readEmbedding()
 	case key == "payload":
 		change.Payload, err = d.readPayload()
+	case key == "clear_embedding":
+		change.ClearEmbedding, err = d.readBool()
 	case key == "upsert":
 		change.Upsert, err = d.readBool()
 	case key == "replace_fields":
@@ -175,8 +179,9 @@ func (c *change) resolveNulls() error {
 	case c.Op == putKind && c.disabledKey != "":
 		return apierror.New(apierror.InvalidArgument, "op is put with %s false, expected patch", c.disabledKey)
 	}
+	c.ClearEmbedding = c.ClearEmbedding || c.Op == patchKind && c.hasNullEmbedding
 	if c.Op != patchKind {
-		c.ClearEmbedding, c.ClearPayload = false, false
+		c.ClearPayload = false
 		maps.DeleteFunc(c.Fields, func(_ string, value *lagboundv1.Value) bool { return value.GetKind() == nil })
 	} else if c.hasNullFields {
 		return apierror.New(apierror.InvalidArgument, "fields is null in a patch, expected an object that sets each field to clear to null")

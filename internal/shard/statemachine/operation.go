@@ -10,6 +10,11 @@ import (
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
+// ErrOmittedEmbedding refuses a put that would remove an embedding without clear_embedding.
+var ErrOmittedEmbedding = apierror.New(apierror.InvalidArgument,
+	"the put has no embedding, so it would erase the stored one, which reads omit by default: send the embedding, "+
+		"keep it with a patch, or remove it with clear_embedding (--clear-embeddings in an import)")
+
 // outcome is the result of an operation that succeeded.
 type outcome struct {
 	version uint64
@@ -20,6 +25,9 @@ func (t *transaction) applyOperation(operation *record.Operation) (outcome, *api
 	target := t.getRow(operation.Key)
 	if failure := checkCondition(operation, target); failure != nil {
 		return outcome{}, failure
+	}
+	if operation.ProtectEmbedding && target.record.HasEmbedding {
+		return outcome{}, ErrOmittedEmbedding
 	}
 	if failure := t.checkCapacity(operation, target); failure != nil {
 		return outcome{}, failure

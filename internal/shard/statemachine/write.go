@@ -3,7 +3,6 @@ package statemachine
 import (
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
@@ -12,8 +11,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/base/wire"
 )
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 var errTermChanged = apierror.New(apierror.Unavailable, "the leader changed while the write was on its way to the log")
 
@@ -30,6 +27,7 @@ type Write struct {
 	ends                      []int
 	weight                    uint64
 	hasPatchOptions, hasLists bool
+	needsVersion5             bool
 	// EnableFullResults sets these.
 	savesFullResults bool
 	hasSuccessors    []bool
@@ -55,6 +53,7 @@ func NewWrite(encoded, idempotencyKey []byte, ordinals []uint32) (*Write, error)
 		write.operations[i] = record.ReadOperation(&decoder)
 		write.ends[i] = len(encoded) - len(decoder.Remaining())
 		write.weight += computeWeight(&write.operations[i])
+		write.needsVersion5 = write.needsVersion5 || write.operations[i].ProtectEmbedding
 		for _, value := range write.operations[i].Fields.All() {
 			write.hasLists = write.hasLists || value.Type == record.KeywordList
 		}
@@ -80,7 +79,7 @@ func (w *Write) getOperationID(i int) operationID {
 }
 
 func (w *Write) computeFingerprint(i int) uint32 {
-	return crc32.Checksum(w.sliceEncoded(i, i+1), castagnoli)
+	return record.ComputeFingerprint(w.sliceEncoded(i, i+1))
 }
 
 // sliceEncoded returns the encoding of the operations from start to before end.
@@ -116,6 +115,9 @@ const PatchOptionsVersion = 3
 const ListsVersion = 3
 
 func (w *Write) getRequiredVersion() uint8 {
+	if w.needsVersion5 {
+		return Version5
+	}
 	if w.savesFullResults {
 		return Version4
 	}

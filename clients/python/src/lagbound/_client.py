@@ -120,14 +120,17 @@ class Client(Administration):
         embedding: ArrayLike | Unchanged | None = None,
         payload: object = None,
         if_version: int | None = None,
+        clear_embedding: bool = False,
         idempotency_key: str | None = None,
     ) -> int:
         """Create or replace a record, and return its version. `if_version=0` only creates.
 
         The stored embedding is kept if `embedding` is UNCHANGED, or is that of a record that was
-        read without `with_embedding`.
+        read without `with_embedding`. If `embedding` is None and the record has one, the put is
+        refused, unless `clear_embedding` is set.
         """
         put = Put(id, fields=fields, embedding=embedding, payload=payload, if_version=if_version)
+        put.clear_embedding = clear_embedding
         return self._write_one(put, idempotency_key).version
 
     def put_many(
@@ -137,6 +140,7 @@ class Client(Administration):
         *,
         fields: Sequence[Fields | None] | None = None,
         payloads: Sequence[object] | None = None,
+        clear_embedding: bool = False,
         idempotency_key: str | None = None,
         elastic: bool = False,
     ) -> NDArray[np.int64]:
@@ -159,7 +163,13 @@ class Client(Administration):
                 )
             columns.append([None] * len(id_list) if column is None else column)
         operations = (
-            Put(id, fields=row_fields, embedding=embedding, payload=payload)
+            Put(
+                id,
+                fields=row_fields,
+                embedding=embedding,
+                payload=payload,
+                clear_embedding=clear_embedding,
+            )
             for id, embedding, row_fields, payload in zip(id_list, *columns, strict=True)
         )
         results = self.write(operations, idempotency_key=idempotency_key, elastic=elastic)

@@ -26,7 +26,8 @@ class Put:
     """Create or replace a record. `if_version=0` requires it to be absent.
 
     The stored embedding is kept if `embedding` is UNCHANGED, or is that of a record that was
-    read without `with_embedding`.
+    read without `with_embedding`. If `embedding` is None and the record has one, the put is
+    refused, unless `clear_embedding` is set.
     """
 
     id: str
@@ -35,6 +36,7 @@ class Put:
     embedding: ArrayLike | Unchanged | None = None
     payload: object = None
     if_version: int | None = None
+    clear_embedding: bool = False
 
 
 @dataclass(slots=True)
@@ -85,13 +87,15 @@ def _convert_content(operation: Put | Patch) -> dict[str, object]:
     if isinstance(operation, Patch):
         if operation.upsert:
             content["upsert"] = True
-    elif "embedding" in content and "payload" in content:
-        content = {key: value for key, value in content.items() if value is not None}
-        content["op"] = "put"
-    else:
-        # A put that keeps a part is a patch that names all the others.
-        content.update(upsert=True, replace_fields=True)
-    return content
+        return content
+    if operation.clear_embedding:
+        content["clear_embedding"] = True
+    if "embedding" not in content:
+        # A put that keeps the embedding is a patch that names all the other parts.
+        return content | {"upsert": True, "replace_fields": True}
+    # The cluster recognizes UNCHANGED as a payload.
+    content.update(op="put", payload=operation.payload)
+    return {key: value for key, value in content.items() if value is not None}
 
 
 def encode_operation(operation: Operation) -> bytes:

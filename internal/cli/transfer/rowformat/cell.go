@@ -27,9 +27,10 @@ type cell struct {
 type rowBuilder struct {
 	operation *lagboundv1.Operation
 	// payload is the unterminated object of the payload columns.
-	payload       []byte
-	listSeparator string
-	err           error
+	payload         []byte
+	listSeparator   string
+	clearsEmbedding bool
+	err             error
 }
 
 func newRowBuilder(options *ReadOptions) rowBuilder {
@@ -37,7 +38,7 @@ func newRowBuilder(options *ReadOptions) rowBuilder {
 	if options.Mode != Replace {
 		operation.Op, operation.Upsert = lagboundv1.OperationKind_OPERATION_KIND_PATCH, options.Mode != Patch
 	}
-	return rowBuilder{operation: operation, listSeparator: options.ListSeparator}
+	return rowBuilder{operation: operation, listSeparator: options.ListSeparator, clearsEmbedding: options.ClearsEmbeddings}
 }
 
 func (b *rowBuilder) setError(err error) {
@@ -125,6 +126,9 @@ func (b *rowBuilder) appendPayloadMember(key string, value cell) {
 func (b *rowBuilder) buildRow(position int64) Row {
 	if len(b.payload) > 0 {
 		b.operation.Payload = "{" + string(b.payload[1:]) + "}"
+	}
+	if b.clearsEmbedding && len(b.operation.Embedding) == 0 {
+		b.operation.ClearEmbedding = true
 	}
 	return Row{Position: position, Operation: b.operation, Err: b.err}
 }

@@ -81,6 +81,8 @@ type ReadOptions struct {
 	// ConfirmSchema is nil if Schema is current. Otherwise it returns an error unless Schema has every declared field.
 	ConfirmSchema func() error
 	Mode          Mode
+	// ClearsEmbeddings lets a row without an embedding remove the stored one. It requires the mode Replace.
+	ClearsEmbeddings bool
 	// IgnoredColumns are dropped.
 	IgnoredColumns []string
 	// PayloadColumns become the members of a JSON object that is the payload.
