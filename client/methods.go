@@ -91,6 +91,12 @@ func (c *Client) FinalizeUpgrade(
 	return call(ctx, c, callPolicy{kind: mutationCall}, lagboundv1.LagboundClient.FinalizeUpgrade, request)
 }
 
+// Resume lets the nodes that wait after a reboot continue without the confirmation of the absent nodes
+// in request. It loses no acknowledged write unless the disk of a waiting node was rolled back.
+func (c *Client) Resume(ctx context.Context, request *lagboundv1.ResumeRequest) (*lagboundv1.ResumeResponse, error) {
+	return call(ctx, c, callPolicy{isLongRunning: true}, lagboundv1.LagboundClient.Resume, request)
+}
+
 // Decommission moves every replica off a node, and returns when none is left.
 func (c *Client) Decommission(ctx context.Context, request *lagboundv1.DecommissionRequest) (*lagboundv1.DecommissionResponse, error) {
 	return call(ctx, c, callPolicy{isLongRunning: true, kind: mutationCall}, lagboundv1.LagboundClient.Decommission, request)

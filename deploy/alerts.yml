@@ -37,6 +37,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Every replica of a shard is down. `lagbound status` names the shard. Bring back a majority of its nodes."
+      - alert: LagboundNodeAwaitsConfirmation
+        expr: lagbound_awaiting_confirmation == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} has rebooted while another voter is down, and waits for it. Bring that node back,
+            or run the `lagbound resume --without NAME` that `lagbound status` prints.
       - alert: LagboundReplicaFenced
         expr: lagbound_fenced_replicas > 0
         labels: {severity: critical}

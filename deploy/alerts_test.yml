@@ -78,3 +78,12 @@ tests:
       - {expr: *critical, eval_time: 2m, exp_samples: []}
       - {expr: *critical, eval_time: 3m, exp_samples: [{labels: '{alertname="LagboundShardWithoutLeader"}', value: 1}]}
       - {expr: *critical, eval_time: 9m, exp_samples: [{labels: '{alertname="LagboundShardWithoutLeader"}', value: 1}]}
+  # n1 waits briefly at 1 m, and from 4 m until it is resumed at 7 m.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="lagbound", instance="n1"}', values: 1x10}
+      - {series: 'lagbound_awaiting_confirmation{job="lagbound", instance="n1"}', values: 0 1 0 0 1 1 1 0x3}
+    promql_expr_test:
+      - {expr: *critical, eval_time: 1m, exp_samples: []}
+      - {expr: *critical, eval_time: 5m, exp_samples: [{labels: '{alertname="LagboundNodeAwaitsConfirmation"}', value: 1}]}
+      - {expr: *critical, eval_time: 8m, exp_samples: []}

@@ -52,6 +52,7 @@ type commands struct {
 	Restore      restoreCommand      `cmd:"" group:"Operate" help:"Load a backup into an empty cluster." set:"timeout=2m" set:"connect_timeout=15s"` //nolint:staticcheck // Kong reads repeated set tags.
 	Bench        benchCommand        `cmd:"" group:"Operate" help:"Measure a cluster under a generated workload, and check every answer." set:"timeout=1m"`
 	Finalize     finalizeCommand     `cmd:"" name:"finalize-upgrade" group:"Operate" help:"End a postponed upgrade, and with it the possibility of a rollback."`
+	Resume       resumeCommand       `cmd:"" group:"Operate" help:"Let the nodes that wait after a reboot continue without absent nodes."`
 	Decommission decommissionCommand `cmd:"" group:"Operate" help:"Move every replica off a node." set:"timeout=0"`
 	Recover      recoverCommand      `cmd:"" group:"Operate" help:"Continue shards whose majority is lost for good. A dry run by default." set:"timeout=5m"`
 	Version      versionCommand      `cmd:"" group:"Operate" help:"Print the version."`

@@ -18,6 +18,8 @@ import (
 type nodeCommand struct {
 	Name                 string        `required:"" help:"The node's name, unique in the cluster."`
 	DataDir              string        `required:"" placeholder:"DIR" help:"Data directory, created if absent."`
+	RunDir               string        `placeholder:"DIR" help:"Directory in memory, outside --data-dir, that lasts until a reboot (default: /dev/shm/lagbound-UID)."`
+	TrustDisk            bool          `help:"After a reboot, continue without the peers that are down. A disk that was rolled back can then lose acknowledged writes."`
 	MemoryLimit          byteSize      `default:"512MiB" help:"Limit on the process's resident memory."`
 	HTTPAddr             string        `name:"http-addr" default:"127.0.0.1:7400" help:"Address for HTTP clients."`
 	GRPCAddr             string        `name:"grpc-addr" default:"${endpoint}" help:"Address for gRPC clients."`
@@ -68,6 +70,7 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 	}
 	err := node.Run(ctx, node.Config{
 		Name: c.Name, Zone: c.Zone, DataDirectory: c.DataDir, MemoryLimit: int64(c.MemoryLimit),
+		RunDirectory: c.RunDir, TrustsDisk: c.TrustDisk,
 		ChangeRetention: c.ChangeRetention, ChangeRetentionBytes: int64(c.ChangeRetentionSize),
 		SnapshotBytesPerSecond: int64(c.SnapshotRate),
 		HTTPAddress:            c.HTTPAddr, GRPCAddress: c.GRPCAddr,

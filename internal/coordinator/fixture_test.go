@@ -75,6 +75,10 @@ func (fakeCluster) GetWarnings(nodeReports) []string { return []string{"example 
 
 func (fakeCluster) Init(context.Context, *lagboundv1.InitRequest) (bool, error) { return true, nil }
 
+func (fakeCluster) Resume(context.Context, *lagboundv1.ResumeRequest) (*lagboundv1.ResumeResponse, error) {
+	return &lagboundv1.ResumeResponse{}, nil
+}
+
 func (fakeCluster) Recover(context.Context, *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
 	return &lagboundv1.RecoverResponse{}, nil
 }

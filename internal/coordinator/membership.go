@@ -18,6 +18,15 @@ func (c *Coordinator) Init(ctx context.Context, message *lagboundv1.InitRequest)
 	return &lagboundv1.InitResponse{Created: created}, nil
 }
 
+// Resume lets the nodes that wait for a confirmation continue without some absent nodes.
+func (c *Coordinator) Resume(ctx context.Context, message *lagboundv1.ResumeRequest) (*lagboundv1.ResumeResponse, error) {
+	response, err := c.cluster.Resume(ctx, message)
+	if err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
+	}
+	return response, nil
+}
+
 // Decommission returns once the named node holds no replica.
 func (c *Coordinator) Decommission(ctx context.Context, message *lagboundv1.DecommissionRequest) (*lagboundv1.DecommissionResponse, error) {
 	ctx, err := c.newAdminContext(ctx, "node/"+message.Name, message)

@@ -16,6 +16,13 @@ type Config struct {
 	Name, Zone    string
 	DataDirectory string
 	MemoryLimit   int64
+	// RunDirectory holds the local stamp, and defaults to rundir.GetDefaultRoot.
+	RunDirectory string
+	// TrustsDisk lets a node without a local stamp continue after 3 s without the peers that have not confirmed it.
+	// A reboot then needs no operator while another voter is down. It is off because a disk that was rolled back
+	// can then lose acknowledged writes, and nodes that a recovery has given up can serve again. Turn it on only
+	// where disks are never restored, and lost machines never return. See journal/confirmed-starts.md.
+	TrustsDisk bool
 
 	HTTPAddress, GRPCAddress, PeerAddress string
 	// AdvertisePeerAddress defaults to PeerAddress.
@@ -46,6 +53,9 @@ type Config struct {
 	// FS replaces the operating system's file system, for tests. The process-wide
 	// memory limit is then left alone, since the process may hold several nodes.
 	FS vfs.FS
+	// RunFS and BootID replace the operating system's, in tests that set FS. Without RunFS, each start follows a reboot.
+	RunFS  vfs.FS
+	BootID string
 	// Listen and DialPeer replace the operating system's TCP, in tests that set FS.
 	Listen   func(address *net.TCPAddr) (net.Listener, error)
 	DialPeer func(ctx context.Context, address string) (net.Conn, error)

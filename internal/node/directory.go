@@ -10,7 +10,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/index/builder"
-	"github.com/lagbound/lagbound/internal/replication/membership"
 )
 
 // The data directory holds a lock file, the data of the node's current identity,
@@ -21,8 +20,6 @@ const (
 
 	identityName    = "identity"
 	retirementName  = "retirement"
-	unconfirmedName = "unconfirmed"
-	branchName      = "branch-pending"
 	soleReplicaName = "sole-replica"
 	raftName        = "raft"
 	storeName       = "store"
@@ -45,12 +42,6 @@ type dataDirectory struct {
 	identityMutex   sync.Mutex
 	// isNew means that the identity is not saved yet.
 	isNew bool
-	// isCopy means that the node started on a copy that its peers had not confirmed.
-	isCopy bool
-	// requiresBranch means that some replica may have had no leader since the first start on a copy.
-	requiresBranch bool
-	// forcedGroups are the groups that a recovery had continued from that copy before this start.
-	forcedGroups []membership.GroupID
 }
 
 func lockDataDirectory(fileSystem vfs.FS, root string) (*dataDirectory, error) {

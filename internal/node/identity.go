@@ -13,7 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lagbound/lagbound/internal/base/copycheck"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -75,7 +74,7 @@ func (d *dataDirectory) loadIdentity(name string) error {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if len(slices.DeleteFunc(entries, copycheck.IsMarkerFile)) == 0 {
+		if len(slices.DeleteFunc(entries, isOriginFile)) == 0 {
 			return fmt.Errorf("%w: %s is missing or empty", safefile.ErrCorrupt, d.getPath(part))
 		}
 	}

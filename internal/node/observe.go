@@ -32,8 +32,9 @@ func (n *node) completeReport(report *peerpb.NodeReport) {
 			report.FencedGroups = append(report.FencedGroups, uint64(id))
 		}
 	}
-	awaited, _ := n.host.GetCopyStatus()
-	for _, id := range awaited {
+	confirmation := n.host.GetConfirmationStatus()
+	report.RequiresRecovery, report.ConfirmationPending = confirmation.RequiresRecovery, confirmation.IsPending
+	for _, id := range confirmation.Awaited {
 		report.AwaitedVoters = append(report.AwaitedVoters, uint64(id))
 	}
 }

@@ -24,7 +24,7 @@ func (n *node) checkReady() error {
 	if state == nil || data == nil {
 		return errNotInitialized
 	}
-	if err := n.checkCopyIsConfirmed(state); err != nil {
+	if err := n.checkStartIsConfirmed(state); err != nil {
 		return err
 	}
 	if n.isAwaitingVote(cluster.MetadataGroup, state.Metadata) {

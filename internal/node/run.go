@@ -67,6 +67,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer directory.lock.Close()
+	if err := config.resolveRunDirectory(ownsProcess); err != nil {
+		return err
+	}
 
 	config.FS = safefile.NewDamageReportingFS(config.FS, config.DataDirectory)
 	disk := diskspace.Open(config.FS, config.DataDirectory, config.Logger)
@@ -127,6 +130,7 @@ func (n *node) handleFailure(err error, hasStarted bool) error {
 		return nil
 	case errors.Is(err, cluster.ErrDecommissioned):
 		logger.Info("the node was decommissioned, and stops")
+		n.removeRunDirectory()
 		return nil
 	case errors.Is(err, cluster.ErrJoinRefused), errors.Is(err, safefile.ErrUnsupportedVersion):
 		return err
@@ -138,6 +142,8 @@ func (n *node) handleFailure(err error, hasStarted bool) error {
 		if retireErr := n.directory.retireIdentity(err); retireErr != nil {
 			logger.Error("could not retire the node's identity", "error", retireErr)
 			time.Sleep(restartDelay)
+		} else {
+			n.removeRunDirectory()
 		}
 		return ErrRestart
 	case hasStarted, errors.Is(err, syscall.ENOSPC) && !errors.Is(err, context.Canceled):

@@ -24,7 +24,7 @@ func (n *node) adoptClusterVersion(state *cluster.State) error {
 		}
 	}
 	n.versionGate.Raise(state.GetClusterVersion())
-	return nil
+	return n.startLocalStamp()
 }
 
 // requireCurrentRelease durably makes earlier releases refuse the directory.

@@ -283,6 +283,7 @@ func TestNodeThatMissedTheUpgradeReturns(t *testing.T) {
 	for _, node := range c.getNodes(absent) {
 		node.restartWith(currentBinary)
 	}
+	c.resumeDuringUpgrade(absent)
 	c.StartWorkload()
 	c.RequireProgress(c.getNodes(absent))
 	time.Sleep(2 * time.Second) // The upgraded members log entries, and consider a finalization.

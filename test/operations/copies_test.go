@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,7 +14,7 @@ import (
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
 
-const copyWarning = "the data directory is a copy, so"
+const unconfirmedStartMessage = "each replica waits until its peers confirm"
 
 // replaceDirectory makes destination a copy of source that consists of new files.
 func replaceDirectory(t require.TestingT, destination, source string) {
@@ -59,12 +58,10 @@ func (c *testCluster) newNodeOnCopy(directory string) *localcluster.Node {
 	return node
 }
 
-// overrideCopyCheck follows docs/operations.md to let a stopped node vote on an unconfirmed copy.
+// overrideCopyCheck lets the next start of a stopped node vote without a confirmation.
 func (c *testCluster) overrideCopyCheck(node *localcluster.Node) {
-	require.NoError(c.t, node.Start())
-	waitForLog(c.t, node, "(?s)"+copyWarning+".*msg=started")
-	require.NoError(c.t, node.Stop(newContext(c.t)))
-	require.NoError(c.t, os.Remove(filepath.Join(node.DataDirectory, "current", "unconfirmed")))
+	require.NoError(c.t, node.SimulateReboot())
+	node.Environment = append(node.Environment, "LAGBOUND_TRUST_DISK=true")
 }
 
 func (c *testCluster) requireNoRetiredData() {
@@ -111,15 +108,15 @@ func TestOldCopyWaitsForItsOnlyWitness(t *testing.T) {
 			test.restore(t, restored.DataDirectory, olderCopy)
 			require.NoError(t, lagging.Start())
 			require.NoError(t, restored.Start())
-			waitForLog(t, restored, "(?s)"+copyWarning+".*msg=started")
+			waitForLog(t, restored, "(?s)"+unconfirmedStartMessage+".*msg=started")
 			// A restart must not turn the copy into an original.
 			require.NoError(t, restored.Stop(newContext(t)))
 			require.NoError(t, restored.Start())
 			waitUntil(t, func(t *assert.CollectT) {
 				_, body := c.sendRequest("GET", restored.GetURL("/readyz"), "", "")
-				require.Contains(t, body, "the nodes [n1] have not confirmed")
+				require.Contains(t, body, "the node waits for n1 to confirm")
 				_, body = c.sendRequest("GET", lagging.GetURL("/v1/status"), "", "")
-				require.Contains(t, body, "node n3 runs on a copied data directory, and waits for n1 to confirm")
+				require.Contains(t, body, "node n3 waits for n1 to confirm")
 			})
 			status, body := c.sendRequest("POST", restored.GetURL("/v1/query"), "", `{"consistency":"strong"}`)
 			require.Equal(t, http.StatusServiceUnavailable, status, body)
@@ -150,7 +147,7 @@ func TestMovedClusterServesAndRestartsWithAMinorityDown(t *testing.T) {
 	}
 	for _, node := range moved.nodes[:2] {
 		require.NoError(t, node.WaitUntilReady(newContext(t)))
-		require.Equal(t, 1, strings.Count(readFile(t, node.LogPath), copyWarning))
+		require.Equal(t, 1, strings.Count(readFile(t, node.LogPath), unconfirmedStartMessage))
 	}
 	moved.putRecords("after", 10)
 }

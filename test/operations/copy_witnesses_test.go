@@ -17,7 +17,7 @@ func (c *testCluster) waitUntilCopyAwaits(node *localcluster.Node, pattern strin
 	c.t.Helper()
 	waitUntil(c.t, func(t *assert.CollectT) {
 		_, body := c.sendRequest(http.MethodGet, node.GetURL("/readyz"), "", "")
-		require.Regexp(t, `the nodes \[`+pattern+`\] have not confirmed`, body)
+		require.Regexp(t, "the node waits for "+pattern+" to confirm", body)
 	})
 }
 
@@ -33,9 +33,13 @@ func TestCopyOfTheSoleSurvivorNeedsItsPeersOrARecovery(t *testing.T) {
 	c.recoverWithout(survivor, lost...)
 	require.NoError(t, survivor.Stop(newContext(t)))
 	replaceDirectory(t, survivor.DataDirectory, copyDataDirectory(t, survivor))
+	require.NoError(t, survivor.SimulateReboot())
 	require.NoError(t, survivor.Start())
 
-	c.waitUntilCopyAwaits(survivor, "n[23] n[23]")
+	waitUntil(t, func(t *assert.CollectT) {
+		_, body := c.sendRequest(http.MethodGet, survivor.GetURL("/readyz"), "", "")
+		require.Contains(t, body, "run `lagbound recover --accept-data-loss`")
+	})
 	status, body := c.sendRequest(http.MethodGet, survivor.GetURL("/v1/records/a0"), "", "")
 	require.Equal(t, http.StatusServiceUnavailable, status, body)
 
@@ -71,7 +75,7 @@ func TestCopyWithoutReplicasDoesNotConfirmItself(t *testing.T) {
 	require.NoError(t, restored.Start())
 	waitUntil(t, func(t *assert.CollectT) {
 		_, body := c.sendRequest(http.MethodGet, restored.GetURL("/readyz"), "", "")
-		require.Contains(t, body, "is a copy, and waits for the current metadata")
+		require.Contains(t, body, "waits for the current metadata")
 	})
 	for _, node := range c.nodes[:2] {
 		require.NoError(t, node.Start())
@@ -90,8 +94,9 @@ func TestRecoveredCopyServesAfterAnImmediateRestart(t *testing.T) {
 		node.Kill()
 	}
 	replaceDirectory(t, survivor.DataDirectory, copyDataDirectory(t, survivor))
+	require.NoError(t, survivor.SimulateReboot())
 	require.NoError(t, survivor.Start())
-	c.waitUntilCopyAwaits(survivor, "n[23] n[23]")
+	c.waitUntilCopyAwaits(survivor, "n2, n3")
 	c.recoverWithout(survivor, lost...)
 	survivor.Kill()
 	forcedGroups := regexp.MustCompile(`without its lost majority.* group=(\d+)`).FindAllStringSubmatch(readFile(t, survivor.LogPath), -1)

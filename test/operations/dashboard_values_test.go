@@ -144,7 +144,7 @@ func TestDashboardShowsAFullDiskAndBlockedJobs(t *testing.T) {
 			Node: "n9", State: lagboundv1.ReplicaState_REPLICA_STATE_RECOVERING, IndexLagMs: 9000,
 		})
 		s.status.Warnings = []string{
-			"node n9 runs on a copied data directory, and waits for n1 to confirm it before it votes or answers",
+			"node n9 waits for n1 to confirm that its data directory is current",
 			"only 1 of the 3 metadata voters are live: joins, repairs and purges wait for a majority",
 		}
 		s.status.Purges = []*lagboundv1.PurgeStatus{{PurgeId: "4", State: lagboundv1.PurgeState_PURGE_STATE_RUNNING}}

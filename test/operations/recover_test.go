@@ -231,6 +231,7 @@ func TestRecoverKeepsTheLogOfADivergedSurvivor(t *testing.T) {
 			require.NoError(t, opened.Close())
 			if replicaCount == 3 {
 				replaceDirectory(t, lagging.DataDirectory, copyDataDirectory(t, lagging))
+				require.NoError(t, lagging.SimulateReboot())
 			}
 			restartNodes(t, diverged, lagging)
 
@@ -271,6 +272,7 @@ func TestRecoverWithACopyThatAwaitsALostVoter(t *testing.T) {
 			c.Kill()
 			for _, i := range test.copiedIndexes {
 				replaceDirectory(t, c.nodes[i].DataDirectory, copyDataDirectory(t, c.nodes[i]))
+				require.NoError(t, c.nodes[i].SimulateReboot())
 			}
 			restartNodes(t, current, lagging)
 

@@ -2,7 +2,6 @@ package operations
 
 import (
 	"fmt"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -93,7 +92,7 @@ func TestQueryCursorOfUndoneChangesContinuesOnCopies(t *testing.T) {
 	}
 }
 
-func TestCopiesWithoutTheirUnconfirmedMarkersRepeatNoVersion(t *testing.T) {
+func TestTrustedCopiesRepeatNoVersion(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 3})
 	c.putRecords("a", 50)
@@ -110,10 +109,5 @@ func TestCopiesWithoutTheirUnconfirmedMarkersRepeatNoVersion(t *testing.T) {
 	}
 	for _, version := range versions[0] {
 		require.NotContains(t, versions[1], version)
-	}
-	for _, node := range copied.nodes {
-		waitUntil(t, func(t *assert.CollectT) {
-			require.NoFileExists(t, filepath.Join(node.DataDirectory, "current", "branch-pending"))
-		})
 	}
 }

@@ -4381,6 +4381,105 @@ func (x *InitResponse) GetCreated() bool {
 	return false
 }
 
+type ResumeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The absent nodes, as status lists them: by name, or by ID if they have left the cluster.
+	Without       []string `protobuf:"bytes,1,rep,name=without,proto3" json:"without,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeRequest) Reset() {
+	*x = ResumeRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeRequest) ProtoMessage() {}
+
+func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
+func (*ResumeRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *ResumeRequest) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+type ResumeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nodes that were waiting for one of the absent nodes.
+	ResumedNodes []string `protobuf:"bytes,1,rep,name=resumed_nodes,json=resumedNodes,proto3" json:"resumed_nodes,omitempty"`
+	// The other nodes that did not receive the request, and may still wait.
+	UnreachableNodes []string `protobuf:"bytes,2,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ResumeResponse) Reset() {
+	*x = ResumeResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeResponse) ProtoMessage() {}
+
+func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
+func (*ResumeResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *ResumeResponse) GetResumedNodes() []string {
+	if x != nil {
+		return x.ResumedNodes
+	}
+	return nil
+}
+
+func (x *ResumeResponse) GetUnreachableNodes() []string {
+	if x != nil {
+		return x.UnreachableNodes
+	}
+	return nil
+}
+
 type DecommissionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4390,7 +4489,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4402,7 +4501,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4415,7 +4514,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DecommissionRequest) GetName() string {
@@ -4433,7 +4532,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4445,7 +4544,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4458,7 +4557,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -4469,7 +4568,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4481,7 +4580,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4494,7 +4593,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -4507,7 +4606,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4519,7 +4618,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4532,7 +4631,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() string {
@@ -4558,7 +4657,7 @@ type PendingUpgrade struct {
 
 func (x *PendingUpgrade) Reset() {
 	*x = PendingUpgrade{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4570,7 +4669,7 @@ func (x *PendingUpgrade) String() string {
 func (*PendingUpgrade) ProtoMessage() {}
 
 func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4583,7 +4682,7 @@ func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingUpgrade.ProtoReflect.Descriptor instead.
 func (*PendingUpgrade) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *PendingUpgrade) GetRelease() string {
@@ -4626,7 +4725,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4638,7 +4737,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4651,7 +4750,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -4684,7 +4783,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4696,7 +4795,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4709,7 +4808,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RecoverResponse) GetRecovered() bool {
@@ -4754,7 +4853,7 @@ type RecoveredShard struct {
 
 func (x *RecoveredShard) Reset() {
 	*x = RecoveredShard{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4766,7 +4865,7 @@ func (x *RecoveredShard) String() string {
 func (*RecoveredShard) ProtoMessage() {}
 
 func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4779,7 +4878,7 @@ func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredShard.ProtoReflect.Descriptor instead.
 func (*RecoveredShard) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RecoveredShard) GetId() uint64 {
@@ -4826,7 +4925,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4838,7 +4937,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4851,7 +4950,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReadChangesRequest) GetCursor() string {
@@ -4906,7 +5005,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4918,7 +5017,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4931,7 +5030,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Change) GetRecord() *Record {
@@ -4980,7 +5079,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4992,7 +5091,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5005,7 +5104,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*Change {
@@ -5056,7 +5155,7 @@ type ReadBackupRequest struct {
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5068,7 +5167,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5081,7 +5180,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ReadBackupRequest) GetFirstHash() uint64 {
@@ -5114,7 +5213,7 @@ type ReadBackupResponse struct {
 
 func (x *ReadBackupResponse) Reset() {
 	*x = ReadBackupResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5126,7 +5225,7 @@ func (x *ReadBackupResponse) String() string {
 func (*ReadBackupResponse) ProtoMessage() {}
 
 func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5139,7 +5238,7 @@ func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReadBackupResponse) GetRecords() []*Record {
@@ -5183,7 +5282,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5195,7 +5294,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5208,7 +5307,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *BeginRestoreRequest) GetBackupId() string {
@@ -5244,7 +5343,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5256,7 +5355,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5269,7 +5368,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *BeginRestoreResponse) GetDone() bool {
@@ -5297,7 +5396,7 @@ type RestoreRecordsRequest struct {
 
 func (x *RestoreRecordsRequest) Reset() {
 	*x = RestoreRecordsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5309,7 +5408,7 @@ func (x *RestoreRecordsRequest) String() string {
 func (*RestoreRecordsRequest) ProtoMessage() {}
 
 func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5322,7 +5421,7 @@ func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RestoreRecordsRequest) GetBackupId() string {
@@ -5347,7 +5446,7 @@ type RestoreRecordsResponse struct {
 
 func (x *RestoreRecordsResponse) Reset() {
 	*x = RestoreRecordsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5359,7 +5458,7 @@ func (x *RestoreRecordsResponse) String() string {
 func (*RestoreRecordsResponse) ProtoMessage() {}
 
 func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5372,7 +5471,7 @@ func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
 }
 
 type FinishRestoreRequest struct {
@@ -5386,7 +5485,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5398,7 +5497,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5411,7 +5510,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *FinishRestoreRequest) GetBackupId() string {
@@ -5437,7 +5536,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5449,7 +5548,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5462,7 +5561,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *FinishRestoreResponse) GetRecordCount() uint64 {
@@ -5484,7 +5583,7 @@ type AbortRestoreRequest struct {
 
 func (x *AbortRestoreRequest) Reset() {
 	*x = AbortRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5496,7 +5595,7 @@ func (x *AbortRestoreRequest) String() string {
 func (*AbortRestoreRequest) ProtoMessage() {}
 
 func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5509,7 +5608,7 @@ func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AbortRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *AbortRestoreRequest) GetBackupId() string {
@@ -5536,7 +5635,7 @@ type AbortRestoreResponse struct {
 
 func (x *AbortRestoreResponse) Reset() {
 	*x = AbortRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5548,7 +5647,7 @@ func (x *AbortRestoreResponse) String() string {
 func (*AbortRestoreResponse) ProtoMessage() {}
 
 func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5561,7 +5660,7 @@ func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AbortRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *AbortRestoreResponse) GetAborted() bool {
@@ -5584,7 +5683,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5596,7 +5695,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5609,7 +5708,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *IndexStatus) GetField() string {
@@ -5644,7 +5743,7 @@ type AddIndexRequest struct {
 
 func (x *AddIndexRequest) Reset() {
 	*x = AddIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5656,7 +5755,7 @@ func (x *AddIndexRequest) String() string {
 func (*AddIndexRequest) ProtoMessage() {}
 
 func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5669,7 +5768,7 @@ func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
 func (*AddIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *AddIndexRequest) GetField() string {
@@ -5694,7 +5793,7 @@ type AddIndexResponse struct {
 
 func (x *AddIndexResponse) Reset() {
 	*x = AddIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5706,7 +5805,7 @@ func (x *AddIndexResponse) String() string {
 func (*AddIndexResponse) ProtoMessage() {}
 
 func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5719,7 +5818,7 @@ func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
 func (*AddIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
 }
 
 type DropIndexRequest struct {
@@ -5731,7 +5830,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5743,7 +5842,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5756,7 +5855,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *DropIndexRequest) GetField() string {
@@ -5774,7 +5873,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5786,7 +5885,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5799,7 +5898,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
 }
 
 // Each purge deletes the records whose field is from 1 to the current Unix time.
@@ -5822,7 +5921,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5834,7 +5933,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5847,7 +5946,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *SetExpiryRequest) GetField() string {
@@ -5902,7 +6001,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5914,7 +6013,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5927,7 +6026,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Expiry) GetField() string {
@@ -5981,7 +6080,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5993,7 +6092,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6006,7 +6105,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *SetExpiryResponse) GetExpiry() *Expiry {
@@ -6024,7 +6123,7 @@ type ClearExpiryRequest struct {
 
 func (x *ClearExpiryRequest) Reset() {
 	*x = ClearExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6036,7 +6135,7 @@ func (x *ClearExpiryRequest) String() string {
 func (*ClearExpiryRequest) ProtoMessage() {}
 
 func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6049,7 +6148,7 @@ func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
 }
 
 type ClearExpiryResponse struct {
@@ -6060,7 +6159,7 @@ type ClearExpiryResponse struct {
 
 func (x *ClearExpiryResponse) Reset() {
 	*x = ClearExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6072,7 +6171,7 @@ func (x *ClearExpiryResponse) String() string {
 func (*ClearExpiryResponse) ProtoMessage() {}
 
 func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6085,7 +6184,7 @@ func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -6468,6 +6567,11 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x16expected_record_counts\x18\a \x03(\x04R\x14expectedRecordCounts\"(\n" +
 	"\fInitResponse\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\bR\acreated\")\n" +
+	"\rResumeRequest\x12\x18\n" +
+	"\awithout\x18\x01 \x03(\tR\awithout\"b\n" +
+	"\x0eResumeResponse\x12#\n" +
+	"\rresumed_nodes\x18\x01 \x03(\tR\fresumedNodes\x12+\n" +
+	"\x11unreachable_nodes\x18\x02 \x03(\tR\x10unreachableNodes\")\n" +
 	"\x13DecommissionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x16\n" +
 	"\x14DecommissionResponse\"\x18\n" +
@@ -6628,7 +6732,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x17INDEX_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11INDEX_STATE_READY\x10\x01\x12\x18\n" +
 	"\x14INDEX_STATE_BUILDING\x10\x02\x12\x17\n" +
-	"\x13INDEX_STATE_DROPPED\x10\x032\xaa\x11\n" +
+	"\x13INDEX_STATE_DROPPED\x10\x032\xed\x11\n" +
 	"\bLagbound\x128\n" +
 	"\x03Put\x12\x17.lagbound.v1.PutRequest\x1a\x18.lagbound.v1.PutResponse\x12>\n" +
 	"\x05Patch\x12\x19.lagbound.v1.PatchRequest\x1a\x1a.lagbound.v1.PatchResponse\x12A\n" +
@@ -6646,7 +6750,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06Verify\x12\x1a.lagbound.v1.VerifyRequest\x1a\x1b.lagbound.v1.VerifyResponse\x12A\n" +
 	"\x06Status\x12\x1a.lagbound.v1.StatusRequest\x1a\x1b.lagbound.v1.StatusResponse\x12J\n" +
 	"\tGetRoutes\x12\x1d.lagbound.v1.GetRoutesRequest\x1a\x1e.lagbound.v1.GetRoutesResponse\x12;\n" +
-	"\x04Init\x12\x18.lagbound.v1.InitRequest\x1a\x19.lagbound.v1.InitResponse\x12S\n" +
+	"\x04Init\x12\x18.lagbound.v1.InitRequest\x1a\x19.lagbound.v1.InitResponse\x12A\n" +
+	"\x06Resume\x12\x1a.lagbound.v1.ResumeRequest\x1a\x1b.lagbound.v1.ResumeResponse\x12S\n" +
 	"\fDecommission\x12 .lagbound.v1.DecommissionRequest\x1a!.lagbound.v1.DecommissionResponse\x12\\\n" +
 	"\x0fFinalizeUpgrade\x12#.lagbound.v1.FinalizeUpgradeRequest\x1a$.lagbound.v1.FinalizeUpgradeResponse\x12D\n" +
 	"\aRecover\x12\x1b.lagbound.v1.RecoverRequest\x1a\x1c.lagbound.v1.RecoverResponse\x12P\n" +
@@ -6675,7 +6780,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 102)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                  // 0: lagbound.v1.ErrorCode
 	(ErrorReason)(0),                // 1: lagbound.v1.ErrorReason
@@ -6741,63 +6846,65 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(*GetRoutesResponse)(nil),       // 61: lagbound.v1.GetRoutesResponse
 	(*InitRequest)(nil),             // 62: lagbound.v1.InitRequest
 	(*InitResponse)(nil),            // 63: lagbound.v1.InitResponse
-	(*DecommissionRequest)(nil),     // 64: lagbound.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),    // 65: lagbound.v1.DecommissionResponse
-	(*FinalizeUpgradeRequest)(nil),  // 66: lagbound.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil), // 67: lagbound.v1.FinalizeUpgradeResponse
-	(*PendingUpgrade)(nil),          // 68: lagbound.v1.PendingUpgrade
-	(*RecoverRequest)(nil),          // 69: lagbound.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 70: lagbound.v1.RecoverResponse
-	(*RecoveredShard)(nil),          // 71: lagbound.v1.RecoveredShard
-	(*ReadChangesRequest)(nil),      // 72: lagbound.v1.ReadChangesRequest
-	(*Change)(nil),                  // 73: lagbound.v1.Change
-	(*ReadChangesResponse)(nil),     // 74: lagbound.v1.ReadChangesResponse
-	(*ReadBackupRequest)(nil),       // 75: lagbound.v1.ReadBackupRequest
-	(*ReadBackupResponse)(nil),      // 76: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),     // 77: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),    // 78: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),   // 79: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil),  // 80: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),    // 81: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),   // 82: lagbound.v1.FinishRestoreResponse
-	(*AbortRestoreRequest)(nil),     // 83: lagbound.v1.AbortRestoreRequest
-	(*AbortRestoreResponse)(nil),    // 84: lagbound.v1.AbortRestoreResponse
-	(*IndexStatus)(nil),             // 85: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),         // 86: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),        // 87: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),        // 88: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),       // 89: lagbound.v1.DropIndexResponse
-	(*SetExpiryRequest)(nil),        // 90: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                  // 91: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),       // 92: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),      // 93: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),     // 94: lagbound.v1.ClearExpiryResponse
-	nil,                             // 95: lagbound.v1.Record.FieldsEntry
-	nil,                             // 96: lagbound.v1.PutRequest.FieldsEntry
-	nil,                             // 97: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                             // 98: lagbound.v1.Operation.FieldsEntry
-	nil,                             // 99: lagbound.v1.Filter.ConditionsEntry
-	nil,                             // 100: lagbound.v1.QueryRequest.FilterEntry
-	nil,                             // 101: lagbound.v1.CountRequest.FilterEntry
-	nil,                             // 102: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                             // 103: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                             // 104: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                             // 105: lagbound.v1.SearchRequest.FilterEntry
-	nil,                             // 106: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                             // 107: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	nil,                             // 108: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                             // 109: lagbound.v1.Schema.FieldsEntry
+	(*ResumeRequest)(nil),           // 64: lagbound.v1.ResumeRequest
+	(*ResumeResponse)(nil),          // 65: lagbound.v1.ResumeResponse
+	(*DecommissionRequest)(nil),     // 66: lagbound.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),    // 67: lagbound.v1.DecommissionResponse
+	(*FinalizeUpgradeRequest)(nil),  // 68: lagbound.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 69: lagbound.v1.FinalizeUpgradeResponse
+	(*PendingUpgrade)(nil),          // 70: lagbound.v1.PendingUpgrade
+	(*RecoverRequest)(nil),          // 71: lagbound.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 72: lagbound.v1.RecoverResponse
+	(*RecoveredShard)(nil),          // 73: lagbound.v1.RecoveredShard
+	(*ReadChangesRequest)(nil),      // 74: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                  // 75: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),     // 76: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),       // 77: lagbound.v1.ReadBackupRequest
+	(*ReadBackupResponse)(nil),      // 78: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),     // 79: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),    // 80: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),   // 81: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil),  // 82: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),    // 83: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),   // 84: lagbound.v1.FinishRestoreResponse
+	(*AbortRestoreRequest)(nil),     // 85: lagbound.v1.AbortRestoreRequest
+	(*AbortRestoreResponse)(nil),    // 86: lagbound.v1.AbortRestoreResponse
+	(*IndexStatus)(nil),             // 87: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),         // 88: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),        // 89: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),        // 90: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),       // 91: lagbound.v1.DropIndexResponse
+	(*SetExpiryRequest)(nil),        // 92: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                  // 93: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),       // 94: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),      // 95: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),     // 96: lagbound.v1.ClearExpiryResponse
+	nil,                             // 97: lagbound.v1.Record.FieldsEntry
+	nil,                             // 98: lagbound.v1.PutRequest.FieldsEntry
+	nil,                             // 99: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                             // 100: lagbound.v1.Operation.FieldsEntry
+	nil,                             // 101: lagbound.v1.Filter.ConditionsEntry
+	nil,                             // 102: lagbound.v1.QueryRequest.FilterEntry
+	nil,                             // 103: lagbound.v1.CountRequest.FilterEntry
+	nil,                             // 104: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                             // 105: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                             // 106: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                             // 107: lagbound.v1.SearchRequest.FilterEntry
+	nil,                             // 108: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                             // 109: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	nil,                             // 110: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                             // 111: lagbound.v1.Schema.FieldsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
 	1,   // 1: lagbound.v1.Error.reason:type_name -> lagbound.v1.ErrorReason
 	10,  // 2: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
-	95,  // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	96,  // 4: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	97,  // 5: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	97,  // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	98,  // 4: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	99,  // 5: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
 	11,  // 6: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
 	2,   // 7: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	98,  // 8: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	100, // 8: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
 	20,  // 9: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
 	8,   // 10: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
 	22,  // 11: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
@@ -6813,54 +6920,54 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	9,   // 21: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
 	27,  // 22: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
 	29,  // 23: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
-	99,  // 24: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
-	100, // 25: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	101, // 24: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	102, // 25: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
 	30,  // 26: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
 	3,   // 27: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
 	11,  // 28: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
 	32,  // 29: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	101, // 30: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	103, // 30: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
 	3,   // 31: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
 	32,  // 32: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	102, // 33: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	103, // 34: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	104, // 33: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	105, // 34: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
 	3,   // 35: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
 	38,  // 36: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	104, // 37: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	106, // 37: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
 	32,  // 38: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	105, // 39: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	107, // 39: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
 	3,   // 40: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
 	41,  // 41: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
 	11,  // 42: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
 	32,  // 43: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	106, // 44: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	107, // 45: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	108, // 44: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	109, // 45: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
 	4,   // 46: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	4,   // 47: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	5,   // 48: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	108, // 49: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	110, // 49: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
 	6,   // 50: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
 	53,  // 51: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	109, // 52: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	111, // 52: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
 	4,   // 53: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
 	52,  // 54: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
 	54,  // 55: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
 	55,  // 56: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	85,  // 57: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	91,  // 58: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	87,  // 57: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	93,  // 58: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
 	56,  // 59: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	68,  // 60: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
+	70,  // 60: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
 	60,  // 61: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
 	55,  // 62: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	71,  // 63: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	73,  // 63: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
 	11,  // 64: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	73,  // 65: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	75,  // 65: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
 	32,  // 66: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
 	11,  // 67: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
 	55,  // 68: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
 	11,  // 69: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
 	7,   // 70: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	91,  // 71: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	93,  // 71: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
 	9,   // 72: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
 	9,   // 73: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
 	9,   // 74: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
@@ -6891,51 +6998,53 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	57,  // 99: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
 	59,  // 100: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
 	62,  // 101: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	64,  // 102: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	66,  // 103: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
-	69,  // 104: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	72,  // 105: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	75,  // 106: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	77,  // 107: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	79,  // 108: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	81,  // 109: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	83,  // 110: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	86,  // 111: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	88,  // 112: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	90,  // 113: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	93,  // 114: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	13,  // 115: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	15,  // 116: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	17,  // 117: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	19,  // 118: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	23,  // 119: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	26,  // 120: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	33,  // 121: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	35,  // 122: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	40,  // 123: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	43,  // 124: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	45,  // 125: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	47,  // 126: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	49,  // 127: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	51,  // 128: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	58,  // 129: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	61,  // 130: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	63,  // 131: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	65,  // 132: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	67,  // 133: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
-	70,  // 134: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	74,  // 135: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	76,  // 136: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	78,  // 137: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	80,  // 138: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	82,  // 139: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	84,  // 140: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	87,  // 141: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	89,  // 142: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	92,  // 143: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	94,  // 144: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	115, // [115:145] is the sub-list for method output_type
-	85,  // [85:115] is the sub-list for method input_type
+	64,  // 102: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
+	66,  // 103: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	68,  // 104: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
+	71,  // 105: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	74,  // 106: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	77,  // 107: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	79,  // 108: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	81,  // 109: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	83,  // 110: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	85,  // 111: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	88,  // 112: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	90,  // 113: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	92,  // 114: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	95,  // 115: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	13,  // 116: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	15,  // 117: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	17,  // 118: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	19,  // 119: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	23,  // 120: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	26,  // 121: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	33,  // 122: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	35,  // 123: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	40,  // 124: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	43,  // 125: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	45,  // 126: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	47,  // 127: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	49,  // 128: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	51,  // 129: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	58,  // 130: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	61,  // 131: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	63,  // 132: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	65,  // 133: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
+	67,  // 134: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	69,  // 135: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
+	72,  // 136: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	76,  // 137: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	78,  // 138: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	80,  // 139: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	82,  // 140: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	84,  // 141: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	86,  // 142: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	89,  // 143: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	91,  // 144: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	94,  // 145: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	96,  // 146: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	116, // [116:147] is the sub-list for method output_type
+	85,  // [85:116] is the sub-list for method input_type
 	85,  // [85:85] is the sub-list for extension type_name
 	85,  // [85:85] is the sub-list for extension extendee
 	0,   // [0:85] is the sub-list for field type_name
@@ -6963,15 +7072,15 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[33].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[34].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[36].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[63].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[64].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[65].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[66].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   102,
+			NumMessages:   104,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

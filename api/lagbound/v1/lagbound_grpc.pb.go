@@ -36,6 +36,7 @@ const (
 	Lagbound_Status_FullMethodName          = "/lagbound.v1.Lagbound/Status"
 	Lagbound_GetRoutes_FullMethodName       = "/lagbound.v1.Lagbound/GetRoutes"
 	Lagbound_Init_FullMethodName            = "/lagbound.v1.Lagbound/Init"
+	Lagbound_Resume_FullMethodName          = "/lagbound.v1.Lagbound/Resume"
 	Lagbound_Decommission_FullMethodName    = "/lagbound.v1.Lagbound/Decommission"
 	Lagbound_FinalizeUpgrade_FullMethodName = "/lagbound.v1.Lagbound/FinalizeUpgrade"
 	Lagbound_Recover_FullMethodName         = "/lagbound.v1.Lagbound/Recover"
@@ -92,6 +93,8 @@ type LagboundClient interface {
 	GetRoutes(ctx context.Context, in *GetRoutesRequest, opts ...grpc.CallOption) (*GetRoutesResponse, error)
 	// Init creates the cluster, and returns when it accepts writes.
 	Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*InitResponse, error)
+	// Resume lets the nodes that wait after a reboot continue without the confirmation of some absent nodes.
+	Resume(ctx context.Context, in *ResumeRequest, opts ...grpc.CallOption) (*ResumeResponse, error)
 	// Decommission moves every replica off a node, and returns when none is left.
 	Decommission(ctx context.Context, in *DecommissionRequest, opts ...grpc.CallOption) (*DecommissionResponse, error)
 	// FinalizeUpgrade activates the formats and features of the nodes' release, which ends the
@@ -300,6 +303,16 @@ func (c *lagboundClient) Init(ctx context.Context, in *InitRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *lagboundClient) Resume(ctx context.Context, in *ResumeRequest, opts ...grpc.CallOption) (*ResumeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ResumeResponse)
+	err := c.cc.Invoke(ctx, Lagbound_Resume_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *lagboundClient) Decommission(ctx context.Context, in *DecommissionRequest, opts ...grpc.CallOption) (*DecommissionResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DecommissionResponse)
@@ -471,6 +484,8 @@ type LagboundServer interface {
 	GetRoutes(context.Context, *GetRoutesRequest) (*GetRoutesResponse, error)
 	// Init creates the cluster, and returns when it accepts writes.
 	Init(context.Context, *InitRequest) (*InitResponse, error)
+	// Resume lets the nodes that wait after a reboot continue without the confirmation of some absent nodes.
+	Resume(context.Context, *ResumeRequest) (*ResumeResponse, error)
 	// Decommission moves every replica off a node, and returns when none is left.
 	Decommission(context.Context, *DecommissionRequest) (*DecommissionResponse, error)
 	// FinalizeUpgrade activates the formats and features of the nodes' release, which ends the
@@ -559,6 +574,9 @@ func (UnimplementedLagboundServer) GetRoutes(context.Context, *GetRoutesRequest)
 }
 func (UnimplementedLagboundServer) Init(context.Context, *InitRequest) (*InitResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Init not implemented")
+}
+func (UnimplementedLagboundServer) Resume(context.Context, *ResumeRequest) (*ResumeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Resume not implemented")
 }
 func (UnimplementedLagboundServer) Decommission(context.Context, *DecommissionRequest) (*DecommissionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Decommission not implemented")
@@ -926,6 +944,24 @@ func _Lagbound_Init_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Lagbound_Resume_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResumeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).Resume(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_Resume_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).Resume(ctx, req.(*ResumeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Lagbound_Decommission_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DecommissionRequest)
 	if err := dec(in); err != nil {
@@ -1234,6 +1270,10 @@ var Lagbound_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Init",
 			Handler:    _Lagbound_Init_Handler,
+		},
+		{
+			MethodName: "Resume",
+			Handler:    _Lagbound_Resume_Handler,
 		},
 		{
 			MethodName: "Decommission",

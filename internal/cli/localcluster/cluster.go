@@ -30,7 +30,7 @@ const (
 type Config struct {
 	// Binary is the path of the lagbound executable.
 	Binary string
-	// Directory holds each node's data directory NAME and log file NAME.log.
+	// Directory holds each node's data directory NAME, run directory NAME.run and log file NAME.log.
 	Directory string
 	NodeCount int
 	// BasePort gives node i the HTTP, gRPC and peer ports from BasePort + 10*i.
@@ -111,6 +111,7 @@ func (c *Cluster) AddNode() (*Node, error) {
 	node := &Node{
 		Name: name, HTTPAddress: addresses[0], GRPCAddress: addresses[1], PeerAddress: addresses[2],
 		DataDirectory:   filepath.Join(c.config.Directory, name),
+		RunDirectory:    filepath.Join(c.config.Directory, name+".run"),
 		LogPath:         filepath.Join(c.config.Directory, name+".log"),
 		Arguments:       slices.Clone(c.config.Arguments),
 		Binary:          c.config.Binary,

@@ -32,6 +32,8 @@ const (
 type Node struct {
 	Name, DataDirectory, LogPath          string
 	HTTPAddress, GRPCAddress, PeerAddress string
+	// RunDirectory is the --run-dir, which lasts until SimulateReboot.
+	RunDirectory string
 	// Arguments and Environment start as copies of those in Config.
 	Arguments, Environment []string
 	// Join, if not nil, replaces the default --join, which lists the first nodes.
@@ -88,7 +90,9 @@ func (n *Node) Start() error {
 	command.SysProcAttr = newProcessAttributes()
 	// The node stops when this pipe closes. Unlike a parent-death signal, that works
 	// on every platform, and after the node has executed itself again.
-	command.Env = slices.Concat(os.Environ(), []string{"LAGBOUND_EXIT_ON_STDIN_CLOSE=true"}, n.Environment)
+	// Earlier releases ignore LAGBOUND_RUN_DIR, and would refuse its flag.
+	command.Env = slices.Concat(os.Environ(),
+		[]string{"LAGBOUND_EXIT_ON_STDIN_CLOSE=true", "LAGBOUND_RUN_DIR=" + n.RunDirectory}, n.Environment)
 	if _, err := command.StdinPipe(); err != nil {
 		return err
 	}
@@ -158,6 +162,12 @@ func (n *Node) Kill() {
 		_ = child.command.Process.Kill() // Fails only if the process has ended.
 		<-child.exited
 	}
+}
+
+// SimulateReboot kills the node if it is running, and deletes RunDirectory. It does not start the node.
+func (n *Node) SimulateReboot() error {
+	n.Kill()
+	return os.RemoveAll(n.RunDirectory)
 }
 
 // Stop shuts the node down gracefully if it is running, paused or not, and kills

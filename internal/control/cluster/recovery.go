@@ -64,6 +64,7 @@ func (m *Manager) Recover(ctx context.Context, request *lagboundv1.RecoverReques
 	if err := r.recoverGroups(ctx, response); err != nil {
 		return nil, apierror.New(apierror.OutcomeUnknown, "the recovery was interrupted, so repeat the request: %v", err)
 	}
+	m.waitForConfirmations(ctx, r.survivors)
 	return response, nil
 }
 

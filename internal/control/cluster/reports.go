@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -78,13 +77,8 @@ func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) [
 			warnings = append(warnings, fmt.Sprintf(
 				"node %s has a much slower %s than its peers, which lead and read in its place", node.Name, cause))
 		}
-		if awaited := convertIDs[transport.NodeID](reports[node.ID].GetAwaitedVoters()); len(awaited) > 0 {
-			warnings = append(warnings, fmt.Sprintf(
-				"node %s runs on a copied data directory, and waits for %s to confirm it before it votes or answers",
-				node.Name, strings.Join(state.ListNamesOrIDs(awaited), ", ")))
-		}
 	}
-	return warnings
+	return append(warnings, state.listWaitWarnings(reports)...)
 }
 
 // getSlowCause returns the cause that node reports. A node cannot tell silent peers

@@ -131,6 +131,10 @@ func (sampleService) Init(context.Context, *lagboundv1.InitRequest) (*lagboundv1
 	return newSample[lagboundv1.InitResponse](), nil
 }
 
+func (sampleService) Resume(context.Context, *lagboundv1.ResumeRequest) (*lagboundv1.ResumeResponse, error) {
+	return newSample[lagboundv1.ResumeResponse](), nil
+}
+
 func (sampleService) Recover(context.Context, *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
 	return newSample[lagboundv1.RecoverResponse](), nil
 }

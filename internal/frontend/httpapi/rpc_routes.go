@@ -43,6 +43,7 @@ func listRPCRoutes(service lagboundv1.LagboundServer) []route {
 			parseEmpty[lagboundv1.FinalizeUpgradeRequest], service.FinalizeUpgrade),
 		newRPCRoute(http.MethodPost, "/v1/init", "Init", newBodyParser(jsonapi.DecodeInitRequest), service.Init),
 		newRPCRoute(http.MethodPost, "/v1/decommission", "Decommission", newBodyParser(jsonapi.DecodeDecommissionRequest), service.Decommission),
+		newRPCRoute(http.MethodPost, "/v1/resume", "Resume", newBodyParser(jsonapi.DecodeResumeRequest), service.Resume),
 		newRPCRoute(http.MethodPost, "/v1/recover", "Recover", newBodyParser(jsonapi.DecodeRecoverRequest), service.Recover),
 		newRPCRoute(http.MethodPut, indexPath, "AddIndex", parseAddIndex, service.AddIndex),
 		newRPCRoute(http.MethodDelete, indexPath, "DropIndex", parseDropIndex, service.DropIndex),

@@ -93,9 +93,21 @@ func DecodeDecommissionRequest(input Input) (*lagboundv1.DecommissionRequest, er
 	})
 }
 
+// maxNameCount limits the node names in one request.
+const maxNameCount = 1000
+
+// DecodeResumeRequest decodes the body that ends the wait for absent nodes.
+func DecodeResumeRequest(input Input) (*lagboundv1.ResumeRequest, error) {
+	return decode(input, func(d *decoder, request *lagboundv1.ResumeRequest) error {
+		return d.readOptions([]string{"without"}, func(string) (err error) {
+			request.Without, err = d.readNames(maxNameCount)
+			return err
+		})
+	})
+}
+
 // DecodeRecoverRequest decodes the body that recovers from a lost majority.
 func DecodeRecoverRequest(input Input) (*lagboundv1.RecoverRequest, error) {
-	const maxNameCount = 1000
 	return decode(input, func(d *decoder, request *lagboundv1.RecoverRequest) error {
 		return d.readOptions([]string{"lost_nodes", "accept_data_loss"}, func(key string) (err error) {
 			if key == "accept_data_loss" {

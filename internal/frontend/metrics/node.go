@@ -97,6 +97,8 @@ func (e emitter) emitNode(state NodeState) {
 	e.emitGauge("records", "Records in the node's replicas.", float64(recordCount))
 	e.emitGauge("record_capacity", "Records that the node's index has memory for.", float64(report.EstimateCapacity(report)))
 	e.emitGauge("tombstones", "Deleted graph slots that are not yet reclaimed.", float64(report.GetTombstoneCount()))
+	e.emitFlag("awaiting_confirmation", "1 while a replica waits for an absent node, or an operator, to confirm the data directory.",
+		len(report.GetAwaitedVoters()) > 0 || report.GetRequiresRecovery())
 	e.emitGauge("fenced_replicas", "Replicas that stopped because a leader contradicted their committed log.", float64(len(report.GetFencedGroups())))
 	e.emitGauge("last_divergence_timestamp_seconds",
 		"When a replica on this node last differed from its majority, or 0.", float64(state.LastDivergenceTime))

@@ -51,8 +51,6 @@ type process struct {
 	logBlocker   logBlocker
 	// isApplyDurable makes each Apply flush, as the metadata group's does.
 	isApplyDurable atomic.Bool
-	// isBranchMarkerRemoved is set by the argument of RequireBranch.
-	isBranchMarkerRemoved atomic.Bool
 	// isCrashed ends dials to the port, which a parallel test may reuse. cluster.mutex guards it.
 	isCrashed bool
 }
@@ -95,6 +93,7 @@ type cluster struct {
 	// copiedNodes start on logs that need confirmation.
 	copiedNodes  []nodeID
 	copyMetadata fixedMetadata
+	confirmation ConfirmationConfig
 
 	mutex       sync.Mutex
 	processes   map[nodeID]*process
@@ -247,8 +246,9 @@ func (c *cluster) openProcess(node nodeID) *process {
 	p.host, err = Open(config)
 	require.NoError(c.t, err)
 	if slices.Contains(c.copiedNodes, node) {
-		p.host.RequireConfirmation(&c.copyMetadata, CopyMarker{Remove: func() error { return nil }})
-		p.host.RequireBranch(func() error { p.isBranchMarkerRemoved.Store(true); return nil })
+		confirmation := c.confirmation
+		confirmation.Metadata, confirmation.OnConfirmed = &c.copyMetadata, func() error { return nil }
+		p.host.RequireConfirmation(confirmation)
 	}
 	c.startStoredGroup(p)
 	go p.transport.Serve() //nolint:errcheck // A failure makes the test time out.

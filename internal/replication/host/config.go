@@ -50,8 +50,10 @@ type Config struct {
 	RetainedLogBytes int64
 	// IsDiskLow is wal.Config.IsDiskLow.
 	IsDiskLow func() bool
-	// OnLogRotation is wal.Config.OnRotation.
-	OnLogRotation func() error
+	// LocalStamp is wal.Config.LocalStamp.
+	LocalStamp wal.LocalStamp
+	// RequiresBranch, which may be nil, supplies replica.Environment.RequiresBranch. It must not block.
+	RequiresBranch func() bool
 	// Older entries stay for a member until it has been silent for MaxAbsence, or until
 	// IsLogTooLarge, which may be nil, returns true for the size of the log.
 	MaxAbsence    time.Duration

@@ -128,10 +128,7 @@ func (g *Group) ForceMembership(last wal.EntryID, survivors []transport.NodeID, 
 	if index == 0 {
 		return 0, fmt.Errorf("the log of group %d no longer ends at index %d of term %d", g.id, last.Index, last.Term)
 	}
-	if err := g.host.log.Sync(); err != nil {
-		return 0, err
-	}
-	return index, g.host.startup.recordForcedGroup(g.id)
+	return index, g.host.log.Sync()
 }
 
 // BanNodes durably refuses all further messages and snapshots from nodes. Each of
@@ -142,8 +139,11 @@ func (h *Host) BanNodes(nodes []transport.NodeID) error {
 	}
 	for _, g := range h.listGroups() {
 		g.publishTarget()
+		for _, node := range nodes {
+			g.removeVoteFloor(node)
+		}
 	}
-	return h.log.Sync()
+	return h.AdvanceStamp()
 }
 
 // IsBanned reports whether BanNodes was ever called for node.

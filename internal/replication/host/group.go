@@ -32,15 +32,16 @@ type Group struct {
 	status replica.Status
 
 	// mutex is held from a Step until its effects are queued, which keeps them in order.
-	mutex     sync.Mutex
-	replica   *replica.Replica
-	stopErr   error
-	target    membership.Target
-	applier   applier
-	barriers  barrierState
-	transfers transferSet
-	removal   removalCheck
-	unapplied unappliedWrites
+	mutex      sync.Mutex
+	replica    *replica.Replica
+	stopErr    error
+	target     membership.Target
+	applier    applier
+	barriers   barrierState
+	transfers  transferSet
+	removal    removalCheck
+	unapplied  unappliedWrites
+	voteFloors voteFloors
 
 	syncMeter, applyMeter slowness.Meter
 }
@@ -122,22 +123,22 @@ func (g *Group) getEnvironment() replica.Environment {
 	isDiskCritical := lacksDiskSpace && h.config.IsDiskCritical != nil &&
 		h.config.IsDiskCritical(pendingBytes+2*h.unsyncedQuota.used.Load())
 	return replica.Environment{
-		Now:                h.readClock(),
-		Tick:               h.tick.Load(),
-		IsIdle:             h.isIdle.Load(),
-		IsDraining:         h.isDraining.Load(),
-		IsDiverged:         g.isDiverged.Load(),
-		IsIndexUnavailable: !g.isServing.Load(),
-		IsRecovering:       h.isRecovering.Load(),
-		IsUnreachable:      h.isUnreachable(),
-		IsSlow:             h.GetSlowCause() != slowness.NotSlow || lacksDiskSpace,
-		LacksDiskSpace:     lacksDiskSpace,
-		IsDiskCritical:     isDiskCritical,
-		LongestSyncTicks:   h.slowness.longestSyncTicks.Load(),
-		IsLogNew:           h.startup.isLogNew,
-		IsLogCopy:          h.startup.isUnconfirmedCopy.Load(),
-		RequiresBranch:     h.startup.requiresBranch.Load(),
-		ConfirmedBy:        h.startup.getConfirmations(),
+		Now:                  h.readClock(),
+		Tick:                 h.tick.Load(),
+		IsIdle:               h.isIdle.Load(),
+		IsDraining:           h.isDraining.Load(),
+		IsDiverged:           g.isDiverged.Load(),
+		IsIndexUnavailable:   !g.isServing.Load(),
+		IsRecovering:         h.isRecovering.Load(),
+		IsUnreachable:        h.isUnreachable(),
+		IsSlow:               h.GetSlowCause() != slowness.NotSlow || lacksDiskSpace,
+		LacksDiskSpace:       lacksDiskSpace,
+		IsDiskCritical:       isDiskCritical,
+		LongestSyncTicks:     h.slowness.longestSyncTicks.Load(),
+		IsLogNew:             h.startup.isLogNew,
+		RequiresConfirmation: h.confirmation.isPending.Load(),
+		RequiresBranch:       h.config.RequiresBranch != nil && h.config.RequiresBranch(),
+		ConfirmedBy:          *h.startup.confirmedBy.Load(),
 	}
 }
 

@@ -64,8 +64,6 @@ func (h *Host) fetchHistory(ctx context.Context, node transport.NodeID, id membe
 	for _, term := range slices.Sorted(maps.Keys(response.GetLastIndexByTerm())) {
 		fetched.History = append(fetched.History, wal.EntryID{Index: response.GetLastIndexByTerm()[term], Term: term})
 	}
-	for _, voter := range response.GetVoters() {
-		fetched.voters = append(fetched.voters, transport.NodeID(voter))
-	}
+	fetched.voters = decodeNodes(response.GetVoters())
 	return fetched, nil
 }

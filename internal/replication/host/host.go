@@ -63,11 +63,12 @@ type Host struct {
 	// loadSlots has an element for each group that holds entries which it read from disk to apply them.
 	loadSlots chan struct{}
 
-	startup   startupCheck
-	slowness  slownessMonitor
-	peers     peerTable
-	rounds    barrierRounds
-	snapshots *snapshot.Service
+	startup      startupCheck
+	confirmation confirmation
+	slowness     slownessMonitor
+	peers        peerTable
+	rounds       barrierRounds
+	snapshots    *snapshot.Service
 
 	// creationMutex serializes the log records that create replicas.
 	creationMutex sync.Mutex
@@ -103,7 +104,7 @@ func Open(config Config) (*Host, error) {
 	h.log, err = wal.Open(wal.Config{
 		FS: config.FS, Directory: config.Directory, OnFailure: h.fail, OnCommit: h.flushPeers,
 		RetainedBytes: config.RetainedLogBytes, CacheBytes: h.cacheQuota.limit, IsTooLarge: config.isLogTooLarge,
-		OnRotation: config.OnLogRotation, IsDiskLow: config.IsDiskLow,
+		LocalStamp: config.LocalStamp, IsDiskLow: config.IsDiskLow,
 	})
 	if err != nil {
 		h.releaseQuotas()
@@ -120,6 +121,7 @@ func Open(config Config) (*Host, error) {
 	h.closeOnce = sync.OnceValue(h.close)
 	h.snapshots = snapshot.NewService(config.Transport, h.tasks, snapshotRecipient{h}, config.SnapshotBytesPerSecond)
 	peerpb.RegisterHistoryServer(config.Transport, historyService{host: h})
+	peerpb.RegisterConfirmationServer(config.Transport, confirmationService{host: h})
 	config.Transport.RegisterStream(messageStreamName, h.serveMessageStream)
 	return h, nil
 }

@@ -14,7 +14,10 @@ import (
 // messageStreamName carries the version of the stream's format.
 const messageStreamName = "raft.v1"
 
-var errHostStopped = errors.New("the Raft host has stopped on this node")
+var (
+	errHostStopped   = errors.New("the Raft host has stopped on this node")
+	errOutdatedEpoch = errors.New("another epoch of the sender's log was witnessed after the handshake")
+)
 
 func discardData([]byte) error { return nil }
 
@@ -24,6 +27,8 @@ type inboundStream struct {
 	mutex      sync.Mutex
 	generation uint64
 	abort      func()
+	// storedEpoch is the peer's last epoch that StoreEpoch has made durable.
+	storedEpoch atomic.Uint64
 	// hasNewFrame is cleared by peer.checkCalls.
 	hasNewFrame atomic.Bool
 	// wasIdentified is set by the first stream that is not anonymous.
@@ -79,6 +84,10 @@ func (h *Host) receiveMessages(sender transport.NodeID, stream *transport.Stream
 		}
 		if err := h.checkNotBanned(sender); err != nil {
 			return err
+		}
+		// Another process with the sender's node ID may have stored its epoch since the handshake.
+		if witnessed := h.log.GetWitnessedStamp(uint64(sender)); witnessed != reply.witnessed && !hasEpoch(frame, witnessed.Epoch) {
+			return errOutdatedEpoch
 		}
 		inbound.hasNewFrame.Store(true)
 		err := decodeFrame(frame, visitStamp, visit)

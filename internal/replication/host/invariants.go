@@ -14,7 +14,7 @@ func (g *Group) checkAgainstPeers() {
 		return
 	}
 	// A copy may lead one group while it awaits the voters of another.
-	if g.host.startup.isUnconfirmedCopy.Load() && !g.status.IsLeader {
+	if g.host.confirmation.isPending.Load() && !g.status.IsLeader {
 		return
 	}
 	cluster, status := invariant.Cluster, &g.status

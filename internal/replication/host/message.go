@@ -33,6 +33,10 @@ func putStamp(frame []byte, stamp wal.Stamp) {
 	binary.LittleEndian.PutUint64(frame[8:], stamp.Counter)
 }
 
+func hasEpoch(frame []byte, epoch uint64) bool {
+	return len(frame) >= frameHeaderBytes && binary.LittleEndian.Uint64(frame) == epoch
+}
+
 func (e message) appendTo(frame []byte) []byte {
 	m := e.Raft
 	flags := uint64(e.Flags)

@@ -129,6 +129,7 @@ func TestStartingNodeElectsLongestLogWithoutWitness(t *testing.T) {
 
 	// Node 1 alone has the next entry, and no stamp shows that node 3 had it.
 	c.appendToStoppedNode(1, "majority")
+	c.copiedNodes = []nodeID{3}
 
 	c.configure = func(_ nodeID, config *Config) { config.TickInterval = 100 * time.Millisecond }
 	c.start(1, 2, 3)
@@ -190,31 +191,4 @@ func TestReturningWitnessOfAForgottenVoteIsFenced(t *testing.T) {
 	c.write("majority")
 	c.write("stores the commit index")
 	c.requireWitnessIsFenced(backup)
-}
-
-func TestVoteFloorStartsAtTheFirstHandshake(t *testing.T) {
-	c := startCluster(t, threeNodes...)
-	c.moveLeader(1)
-	c.requireAgreement(threeNodes)
-	c.crash(1, 2, 3)
-	common := c.appendToStoppedNode(1, "majority")
-
-	c.start(3)
-	g := c.getGroup(3)
-	c.waitUntil("node 3 has run alone for long", func() bool {
-		return g.host.tick.Load() > replica.FirstTick+replica.VoteFloorTicks
-	})
-	// Node 1 answers the handshake, and does not campaign yet.
-	c.block(1, 3)
-	c.start(1)
-	c.waitUntil("node 1 confirms the log", func() bool { return g.getEnvironment().ConfirmedBy[1] })
-	term := g.GetStatus().Term + 1<<30
-	for range 2 { // The first request makes node 3 skip terms.
-		c.injectMessageTo(3, 2, term, raftpb.MsgVote, &raftpb.Message{Index: &common.Index, LogTerm: &common.Term})
-		term *= 2
-	}
-	require.NoError(t, g.host.log.Sync())
-	require.NotEqualValues(t, 2, g.log.GetState().Vote)
-	c.heal()
-	c.requireAgreement([]nodeID{1, 3}, "majority")
 }

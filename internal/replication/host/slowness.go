@@ -78,7 +78,7 @@ func (h *Host) WatchContention(getSchedulingTimes func() (running, waiting time.
 
 // exchangeProbes runs on the ticker's goroutine. An unconfirmed copy must send no frame, because of its stamp.
 func (h *Host) exchangeProbes() {
-	if !h.startup.isComplete() || h.startup.isUnconfirmedCopy.Load() {
+	if !h.startup.isComplete() || h.confirmation.refusesNewReplicas.Load() {
 		return
 	}
 	delays, members, monitor := h.measureDelays(), h.collectMemberNodes(), &h.slowness

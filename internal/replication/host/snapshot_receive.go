@@ -56,8 +56,8 @@ func (h *Host) checkSnapshot(header snapshot.Header) error {
 	switch {
 	case h.ctx.Err() != nil || !h.startup.isComplete():
 		return errors.New("the node is starting or has stopped")
-	case g == nil && h.startup.isUnconfirmedCopy.Load():
-		return errors.New("the node's log is an unconfirmed copy, which may lack the votes of the replica")
+	case g == nil && h.confirmation.refusesNewReplicas.Load():
+		return errors.New("the node's log is unconfirmed, and may lack the votes of the replica")
 	case header.ReplicaID == 0 || header.State.FindNode(h.config.Transport.NodeID()).ReplicaID != header.ReplicaID:
 		return fmt.Errorf("the snapshot does not list this node as replica %d", header.ReplicaID)
 	case replica.IsTombstoned(stored, header.ReplicaID):

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
@@ -26,17 +25,6 @@ type startupCheck struct {
 	hasCompleted atomic.Bool
 	// isLogNew means that this process created the log, so it cannot be a copy.
 	isLogNew bool
-	// isUnconfirmedCopy is set from RequireConfirmation until marker.Remove has returned.
-	isUnconfirmedCopy atomic.Bool
-	metadata          CopyMetadata
-	// markerMutex guards marker, and is held during its calls.
-	markerMutex sync.Mutex
-	marker      CopyMarker
-	// requiresBranch is set from RequireBranch until removeBranchMarker has returned.
-	requiresBranch     atomic.Bool
-	removeBranchMarker func() error
-	// copyConfirmedBy are those of confirmedBy that have had no newer metadata than this node.
-	copyConfirmedBy atomic.Pointer[map[transport.NodeID]bool]
 
 	mutex sync.Mutex
 	// pending are the awaited nodes.
@@ -56,24 +44,17 @@ func (c *startupCheck) addConfirmation(node transport.NodeID) (isLast bool) {
 	return len(c.pending) == 0
 }
 
-func (c *startupCheck) getConfirmations() map[transport.NodeID]bool {
-	if c.isUnconfirmedCopy.Load() {
-		return *c.copyConfirmedBy.Load()
-	}
-	return *c.confirmedBy.Load()
-}
-
 func (c *startupCheck) isComplete() bool { return c.hasCompleted.Load() }
 
 // HasPassedStartupCheck reports whether the peers that answered in time found the log current.
 func (h *Host) HasPassedStartupCheck() bool { return h.startup.isComplete() && h.ctx.Err() == nil }
 
 func (h *Host) beginStartupCheck() {
-	if h.startup.isUnconfirmedCopy.Load() {
-		h.tasks.Start(h.runCopyCheck)
+	if h.confirmation.isPending.Load() {
+		h.tasks.Start(h.runConfirmation)
 	}
-	if h.startup.requiresBranch.Load() {
-		h.tasks.Start(h.runBranchCheck)
+	if h.confirmation.config.TrustsDisk {
+		h.tasks.Start(h.runWaiverTimeout)
 	}
 	nodes := h.collectMemberNodes()
 	h.startup.mutex.Lock()
@@ -121,15 +102,8 @@ func (h *Host) checkHandshake(node transport.NodeID, reply handshake) error {
 		h.fail(err)
 		return err
 	}
-	if (*h.startup.confirmedBy.Load())[node] {
-		return nil
-	}
-	for id, last := range reply.lastEntries {
-		if g := h.findGroup(membership.GroupID(id)); g != nil {
-			g.step(replica.Handshake{Node: node, LastEntry: last})
-		}
-	}
-	if h.startup.addConfirmation(node) {
+	h.confirmation.updateWitness(node, func(w *witnessState) { w.handshake = reply })
+	if !(*h.startup.confirmedBy.Load())[node] && h.startup.addConfirmation(node) {
 		h.completeStartupCheck()
 	}
 	return nil

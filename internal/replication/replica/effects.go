@@ -42,8 +42,6 @@ type Effects struct {
 	IsHandingOver bool
 	// ForcedIndex answers Force with the index of its command, or zero.
 	ForcedIndex uint64
-	// AwaitedVoters answers CheckCopy.
-	AwaitedVoters []transport.NodeID
 }
 
 // Write stores State and Entries atomically. Entries replace any at and after their first index.

@@ -87,7 +87,7 @@ func (r *Replica) suspectLeader() {
 }
 
 func (r *Replica) campaignEarly() {
-	if !r.applied.FindReplica(r.id).IsVoter() || r.isUnconfirmedCopy() {
+	if !r.applied.FindReplica(r.id).IsVoter() || r.isElectionSuspended() {
 		return
 	}
 	if len(r.listVoterNodes()) == 1 {
@@ -106,7 +106,7 @@ func (r *Replica) repeatCampaign() {
 	case r.softState.RaftState != raft.StateFollower:
 	case r.softState.Lead == raft.None:
 		r.campaignEarly()
-	case request.GetTerm() == r.hardState.Term && !r.avoidsLeadership():
+	case request.GetTerm() == r.hardState.Term && !r.avoidsLeadership() && r.mayVoteForSelf():
 		r.stepRaft(request)
 	}
 }
@@ -120,7 +120,7 @@ func (r *Replica) isAwaitingVoteSyncs() bool {
 func (r *Replica) tickFollower() {
 	hasLeader, elapsed := r.softState.Lead != raft.None, r.countTicksSince(r.election.startTick)
 	switch {
-	case r.isUnconfirmedCopy():
+	case r.isElectionSuspended():
 	case hasLeader && r.countTicksSince(r.election.leaderTick) >= ElectionTicks:
 		r.suspectLeader()
 	case !hasLeader && r.isAwaitingVoteSyncs():

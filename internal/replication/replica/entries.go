@@ -26,7 +26,7 @@ func getLogPosition(m *raftpb.Message) wal.EntryID {
 // getLastIndex requires m to have entries.
 func getLastIndex(m *raftpb.Message) uint64 { return m.GetEntries()[len(m.GetEntries())-1].GetIndex() }
 
-// isBehind compares the last entries of two logs, as a voter does.
-func isBehind(a, b wal.EntryID) bool {
+// IsBehind compares the last entries of two logs, as a voter does.
+func IsBehind(a, b wal.EntryID) bool {
 	return a.Term < b.Term || (a.Term == b.Term && a.Index < b.Index)
 }

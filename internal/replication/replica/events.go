@@ -34,10 +34,11 @@ type Environment struct {
 	IsIndexUnavailable bool
 	// LongestSyncTicks is how long a log write now takes on the slowest of the node and its peers.
 	LongestSyncTicks int64
-	// IsLogNew means that this process created the log. IsLogCopy means that the
-	// log is known to be a copy, which some replica's voters have yet to confirm.
-	IsLogNew, IsLogCopy bool
-	// RequiresBranch means that the log is a copy, confirmed or not, on which some replica has had no leader.
+	// IsLogNew means that this process created the log.
+	IsLogNew bool
+	// RequiresConfirmation means that the log may be out of date, so the replica is silent until Confirm.
+	RequiresConfirmation bool
+	// RequiresBranch means that another history may continue the log, so an election before any leader begins a branch.
 	RequiresBranch bool
 	// ConfirmedBy holds the peers that have found the log current.
 	ConfirmedBy map[transport.NodeID]bool
@@ -71,12 +72,6 @@ type (
 		event
 		Node transport.NodeID
 	}
-	// Handshake gives the last entry of Node's replica, before Node joins Environment.ConfirmedBy.
-	Handshake struct {
-		event
-		Node      transport.NodeID
-		LastEntry wal.EntryID
-	}
 )
 
 // Requests.
@@ -85,6 +80,8 @@ type (
 	Propose struct {
 		event
 		Data []byte
+		// AllowsEmpty admits an entry without Data, which no state machine applies.
+		AllowsEmpty bool
 		// Members, unless nil, must be the membership at the command's index.
 		Members []membership.Member
 		Done    func(result any, err error)
@@ -179,14 +176,11 @@ type (
 		Index  uint64
 		Voters []transport.NodeID
 	}
-	// CheckCopy lets a copied log take part, unless Effects.AwaitedVoters remain.
-	CheckCopy struct {
+	// Confirm lets the replica take part despite Environment.RequiresConfirmation. It may be repeated.
+	Confirm struct {
 		event
-		// ClusterNodes are all members of the cluster, whose shards should have ReplicaCount voters.
-		ClusterNodes []transport.NodeID
-		ReplicaCount int
-		// IsForced means that a Force on this copy has given up whatever only other nodes have.
-		IsForced bool
+		// VoteFloor is the last entry that the replica may have acknowledged. No candidate behind it gets a vote.
+		VoteFloor wal.EntryID
 	}
 	// Suspend discards Raft's volatile state and cancels Effects.Apply. Once the
 	// pending writes are durable, the caller may change the log and the state machine.

@@ -48,7 +48,7 @@ func (r *Replica) handleForce(e Force) {
 	entries = append(entries, wal.NewEntry(next, raftpb.EntryNormal, e.Command))
 	r.appendWithoutLeader(next.Term, wal.EntryID{Index: e.Tail.Index, Term: e.Tail.Term}, entries, next.Index)
 	if r.hardState.Commit == next.Index {
-		r.effects.ForcedIndex = next.Index
+		r.effects.ForcedIndex, r.restored.isForced = next.Index, true
 	}
 }
 

@@ -97,6 +97,10 @@ func (r *Replica) admitMessage(e Received) bool {
 			binary.LittleEndian.Uint64(m.GetContext()) <= r.leadership.lastReadSequence
 	case raftpb.MsgPreVoteResp:
 		if !m.GetReject() {
+			// The request is sent even below the floor, because it makes a diverged replica campaign.
+			if !r.mayVoteForSelf() {
+				return false
+			}
 			r.skipTerms(m)
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
@@ -107,7 +111,7 @@ func (r *Replica) admitMessage(e Received) bool {
 		return m.GetReject() || (m.GetTerm() == r.hardState.Term && r.hardState.Vote == r.id)
 	case raftpb.MsgTimeoutNow:
 		r.election.transferRequest = m
-		return !r.avoidsLeadership()
+		return !r.avoidsLeadership() && r.mayVoteForSelf()
 	case raftpb.MsgReadIndex:
 		return r.isLeader() && !r.answerReadIndex(m)
 	}

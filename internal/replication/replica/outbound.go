@@ -29,7 +29,7 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 		// An idle node answers a periodic heartbeat in the frame of its own.
 		outgoing.IsDeferrable = len(m.GetContext()) == 0 && r.environment.IsIdle
 	case raftpb.MsgPreVote:
-		if !r.mayCampaign() || r.isBelowVoteFloor(getLogPosition(m)) {
+		if !r.mayCampaign() {
 			return
 		}
 	case raftpb.MsgPreVoteResp:

@@ -27,7 +27,7 @@ func (r *Replica) handlePropose(e Propose) {
 
 func (r *Replica) appendProposal(e Propose) error {
 	switch {
-	case len(e.Data) == 0 || len(e.Data) > MaxCommandBytes:
+	case len(e.Data) == 0 && !e.AllowsEmpty || len(e.Data) > MaxCommandBytes:
 		return fmt.Errorf("%w: the command has %d bytes, expected 1 to %d", ErrDropped, len(e.Data), MaxCommandBytes)
 	case !r.isLeader():
 		return ErrNotLeader

@@ -243,15 +243,20 @@ func TestRestoredLogs(t *testing.T) {
 			require.Empty(d, effects.Messages)
 		},
 		"vote floor": func(d *driver) {
-			d.step(Handshake{Node: 3, LastEntry: firstEntry})
+			d.step(Confirm{VoteFloor: firstEntry})
 			d.receive(raftpb.MsgPreVote, 2, 3, initialEntry)
 			d.receive(raftpb.MsgPreVote, 3, 3, firstEntry)
 			d.requireSent(raftpb.MsgPreVoteResp, 3)
-			d.advanceTicks(VoteFloorTicks - 1)
-			d.requireSent(raftpb.MsgPreVote)
-			d.advanceTicks(1)
+			d.advanceTicks(100 * ElectionTicks)
 			d.receive(raftpb.MsgPreVote, 2, 3, initialEntry)
-			d.requireSent(raftpb.MsgPreVoteResp, 2)
+			d.requireSent(raftpb.MsgPreVoteResp)
+			d.receive(raftpb.MsgPreVoteResp, 2, 2, wal.EntryID{})
+			d.receive(raftpb.MsgHeartbeat, 2, 1, wal.EntryID{})
+			d.receive(raftpb.MsgTimeoutNow, 2, 1, wal.EntryID{})
+			require.EqualValues(d, 1, d.replica.GetStatus().Term)
+			d.step(Confirm{})
+			d.receive(raftpb.MsgTimeoutNow, 2, 1, wal.EntryID{})
+			require.EqualValues(d, 2, d.replica.GetStatus().Term)
 		},
 		"terms are skipped without a voter's confirmation": func(d *driver) {
 			d.environment.IsLogNew, d.environment.ConfirmedBy = false, map[transport.NodeID]bool{2: true, 3: true}
@@ -261,26 +266,34 @@ func TestRestoredLogs(t *testing.T) {
 			d.receive(raftpb.MsgPreVote, 2, 2, initialEntry)
 			require.Greater(d, d.replica.GetStatus().Term, uint64(skippedTermCount))
 		},
-		"copy is silent until all voters confirm it": func(d *driver) {
-			d.environment.IsLogCopy, d.environment.ConfirmedBy = true, map[transport.NodeID]bool{2: true}
+		"replica is silent until it is confirmed": func(d *driver) {
+			d.environment.RequiresConfirmation = true
 			d.step(Activate{})
 			d.receive(raftpb.MsgVote, 2, 2, initialEntry)
 			d.advanceTicks(3 * ElectionTicks)
-			require.Equal(d, []transport.NodeID{3}, d.step(CheckCopy{}).AwaitedVoters)
+			d.requireWitnesses(nil, false, 2, 3)
 			require.Empty(d, d.pending.Messages)
 			require.Empty(d, d.pending.Writes)
-			d.environment.ConfirmedBy[3] = true
-			d.step(CheckCopy{})
+			d.step(Confirm{})
 			d.requireSent(raftpb.MsgPreVote, 2, 3)
 		},
 		"forced copy awaits no voter of the entries that it has given up": func(d *driver) {
-			d.environment.IsLogCopy = true
+			d.environment.RequiresConfirmation = true
 			d.step(ObserveVoters{Index: 1000, Voters: []transport.NodeID{1, 2, 3}})
 			d.step(Force{Tail: d.state, Survivors: []transport.NodeID{1}, Command: []byte("a")})
 			d.syncOneWrite()
 			d.applyEntries()
-			require.Equal(d, []transport.NodeID{2, 3}, d.step(CheckCopy{}).AwaitedVoters)
-			require.Empty(d, d.step(CheckCopy{IsForced: true}).AwaitedVoters)
+			d.requireWitnesses(nil, false)
+			d.crash()
+			d.advanceTicks(1)
+			d.applyEntries()
+			d.requireWitnesses(nil, true, 2, 3, 4)
+			d.step(ObserveVoters{Index: 1000, Voters: []transport.NodeID{1, 2, 3}})
+			d.requireWitnesses(nil, false, 2, 3)
+		},
+		"banned voters are no witnesses": func(d *driver) {
+			d.requireWitnesses([]transport.NodeID{2}, false, 3)
+			d.requireWitnesses([]transport.NodeID{2, 3}, true, 4)
 		},
 		"forced membership is one write": func(d *driver) {
 			forcedIndex := d.step(Force{Tail: d.state, Survivors: []transport.NodeID{1}, Command: []byte("a")}).ForcedIndex
@@ -399,4 +412,12 @@ func TestLeaderActions(t *testing.T) {
 			require.Equal(d, KindResignation, d.pending.Messages[len(d.pending.Messages)-1].Kind)
 		},
 	})
+}
+
+// requireWitnesses checks ListWitnesses in a cluster of four nodes with three replicas.
+func (d *driver) requireWitnesses(banned []transport.NodeID, expectsSoleSurvivor bool, expected ...transport.NodeID) {
+	isBanned := func(node transport.NodeID) bool { return slices.Contains(banned, node) }
+	witnesses, isSoleSurvivor := d.replica.ListWitnesses([]transport.NodeID{1, 2, 3, 4}, 3, isBanned)
+	require.ElementsMatch(d, expected, witnesses)
+	require.Equal(d, expectsSoleSurvivor, isSoleSurvivor)
 }

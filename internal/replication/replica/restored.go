@@ -12,41 +12,37 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
 
-const (
-	// VoteFloorTicks is how long after the first Handshake with a voter a replica
-	// withholds its vote from candidates whose log is behind that voter's.
-	VoteFloorTicks = 60
-	// skipTerms raises the term by a random number from 1 to 2 times skippedTermCount.
-	skippedTermCount = 1 << 20
-)
+// skipTerms raises the term by a random number from 1 to 2 times skippedTermCount.
+const skippedTermCount = 1 << 20
 
 // restoredState protects a group from a log that was restored from a copy, and so
 // may have forgotten a vote or an append.
 type restoredState struct {
-	// voteFloor applies until voteFloorEndTick.
-	voteFloor        wal.EntryID
-	voteFloorEndTick int64
-	hasSkippedTerms  bool
-
-	hasPassedCopyCheck bool
-	lastCopyCheck      CheckCopy
+	// isConfirmed and voteFloor are set by Confirm.
+	isConfirmed     bool
+	voteFloor       wal.EntryID
+	hasSkippedTerms bool
+	// isForced means that a Force in this process has given up whatever only other nodes have.
+	isForced bool
 	// observedVoters are the group's voters at observedIndex.
 	observedVoters []transport.NodeID
 	observedIndex  uint64
 }
 
-func (r *Replica) raiseVoteFloor(node transport.NodeID, last wal.EntryID) {
-	if r.applied.FindNode(node).IsVoter() && !r.isBelowVoteFloor(last) {
-		r.restored.voteFloor, r.restored.voteFloorEndTick = last, r.environment.Tick+VoteFloorTicks
-	}
-}
-
 // isBelowVoteFloor reports whether a candidate with the given last entry gets no
-// vote yet. Peers store a stamp shortly after they count its append, so after a
+// vote. Peers store a stamp shortly after they count its append, so after a
 // crash of all nodes this node may lack an entry that no stamp proves it had.
 func (r *Replica) isBelowVoteFloor(last wal.EntryID) bool {
-	isActive := r.isUnconfirmedCopy() || r.environment.Tick < r.restored.voteFloorEndTick
-	return isActive && isBehind(last, r.restored.voteFloor)
+	return IsBehind(last, r.restored.voteFloor)
+}
+
+// mayVoteForSelf applies the vote floor to this replica's own log.
+func (r *Replica) mayVoteForSelf() bool { return !r.isBelowVoteFloor(r.outbox.latest.lastEntry) }
+
+// isElectionSuspended reports whether the replica must not even become a pre-candidate.
+// A sole voter needs no answer to become the leader.
+func (r *Replica) isElectionSuspended() bool {
+	return r.isUnconfirmedCopy() || !r.mayVoteForSelf() && r.applied.CountVoters() == 1
 }
 
 // skipTerms precedes a replica's first election while a voter has not confirmed its
@@ -59,9 +55,9 @@ func (r *Replica) skipTerms(m *raftpb.Message) {
 	switch {
 	case r.restored.hasSkippedTerms || r.softState.Lead != raft.None:
 		return
-	case r.IsBranchPending(r.environment):
+	case r.environment.RequiresBranch && r.getLastLeaderTick() == 0:
 		minStep = lineage.BranchTermGap
-	case r.environment.IsLogNew || len(r.excludeConfirmed(r.listVoterNodes(), r.environment)) == 0:
+	case r.environment.IsLogNew || !slices.ContainsFunc(r.listVoterNodes(), r.lacksHandshake):
 		return
 	}
 	r.restored.hasSkippedTerms = true
@@ -73,48 +69,51 @@ func (r *Replica) skipTerms(m *raftpb.Message) {
 // chooseTermStep returns a random number from 1 to 2 times minStep.
 func (r *Replica) chooseTermStep(minStep uint64) uint64 { return minStep + r.random.Uint64N(minStep) }
 
-// IsBranchPending reports whether the log is a copy that has had no leader yet.
-func (r *Replica) IsBranchPending(environment Environment) bool {
-	return environment.RequiresBranch && r.getLastLeaderTick() == 0
+// isUnconfirmedCopy means that the replica neither sends nor receives.
+func (r *Replica) isUnconfirmedCopy() bool {
+	return r.environment.RequiresConfirmation && !r.IsConfirmed()
 }
 
-// isUnconfirmedCopy means that the replica neither sends nor receives. Any voter that has not
-// confirmed the log may be the only witness of a vote or an append that the copy lacks.
-func (r *Replica) isUnconfirmedCopy() bool { return r.environment.IsLogCopy && !r.HasPassedCopyCheck() }
+// IsConfirmed reports whether the replica has had a Confirm.
+func (r *Replica) IsConfirmed() bool { return r.restored.isConfirmed }
 
-// HasPassedCopyCheck reports whether a CheckCopy has found no awaited voter.
-func (r *Replica) HasPassedCopyCheck() bool { return r.restored.hasPassedCopyCheck }
+// GetAppliedEntry returns the last entry that the state machine has applied.
+func (r *Replica) GetAppliedEntry() wal.EntryID {
+	return wal.EntryID{Index: r.applied.Index, Term: r.applied.Term}
+}
 
-// ListAwaitedVoters returns the voters that have yet to confirm a copied log. If the known ones are no
-// majority of the replica count, as after a recovery, a repair may have made any node a voter since.
+// ListWitnesses returns the other nodes that may have counted a vote or an append which an unconfirmed log lacks.
+// Those are the group's voters, except for the nodes that a recovery has banned.
+//
+// If the voters are no majority of replicaCount, as after a recovery, a repair may have made any of clusterNodes a voter
+// since. isSoleSurvivor means that this replica is the only one, so another copy may have committed without any witness.
 // A voter that has left its group awaits only the known ones, as a node without a replica does.
-func (r *Replica) ListAwaitedVoters(environment Environment) []transport.NodeID {
-	if !environment.IsLogCopy || r.HasPassedCopyCheck() || errors.Is(r.stopErr, errRemoved) {
-		return nil
+func (r *Replica) ListWitnesses(
+	clusterNodes []transport.NodeID, replicaCount int, isBanned func(transport.NodeID) bool,
+) (witnesses []transport.NodeID, isSoleSurvivor bool) {
+	if r.IsConfirmed() || errors.Is(r.stopErr, errRemoved) {
+		return nil, false
 	}
-	voters, hasLeft, check := r.listVoterNodes(), false, &r.restored.lastCopyCheck
+	self, state := r.config.Node, &r.restored
+	voters, hasLeft := r.listVoterNodes(), false
 	switch {
-	case r.restored.observedIndex <= r.applied.Index:
-	case check.IsForced:
+	case state.observedIndex <= r.applied.Index:
+	case state.isForced:
 		// The observation may be of entries that the Force has given up, so it adds no voter.
-		voters = slices.DeleteFunc(voters, func(node transport.NodeID) bool { return !slices.Contains(r.restored.observedVoters, node) })
+		voters = slices.DeleteFunc(voters, func(node transport.NodeID) bool { return !slices.Contains(state.observedVoters, node) })
 	default:
-		hasLeft = slices.Contains(voters, r.config.Node) && !slices.Contains(r.restored.observedVoters, r.config.Node)
-		voters = r.restored.observedVoters
+		hasLeft = slices.Contains(voters, self) && !slices.Contains(state.observedVoters, self)
+		voters = slices.Clone(state.observedVoters)
 	}
-	if 2*len(voters) <= check.ReplicaCount && !check.IsForced && !hasLeft {
-		voters = check.ClusterNodes
+	if voters = slices.DeleteFunc(voters, isBanned); 2*len(voters) <= replicaCount && !state.isForced && !hasLeft {
+		isSoleSurvivor = slices.Equal(voters, []transport.NodeID{self})
+		voters = slices.Clone(clusterNodes)
 	}
-	return r.excludeConfirmed(slices.Clone(voters), environment)
+	return slices.DeleteFunc(voters, func(node transport.NodeID) bool { return node == self || isBanned(node) }), isSoleSurvivor
 }
 
-func (r *Replica) checkCopy(e CheckCopy) {
-	r.restored.lastCopyCheck = e
-	r.effects.AwaitedVoters = r.ListAwaitedVoters(r.environment)
-	if !r.isUnconfirmedCopy() || len(r.effects.AwaitedVoters) > 0 {
-		return
-	}
-	r.restored.hasPassedCopyCheck, r.restored.voteFloorEndTick = true, r.environment.Tick+VoteFloorTicks
+func (r *Replica) handleConfirm(e Confirm) {
+	r.restored.isConfirmed, r.restored.voteFloor = true, e.VoteFloor
 	if r.node != nil {
 		r.scheduleFirstCampaign()
 	}
@@ -129,8 +128,6 @@ func (r *Replica) listVoterNodes() (nodes []transport.NodeID) {
 	return nodes
 }
 
-func (r *Replica) excludeConfirmed(nodes []transport.NodeID, environment Environment) []transport.NodeID {
-	return slices.DeleteFunc(nodes, func(node transport.NodeID) bool {
-		return node == r.config.Node || environment.ConfirmedBy[node]
-	})
+func (r *Replica) lacksHandshake(node transport.NodeID) bool {
+	return node != r.config.Node && !r.environment.ConfirmedBy[node]
 }

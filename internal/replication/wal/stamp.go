@@ -12,6 +12,14 @@ import (
 // recognized. Its counter rises with every sync of Raft state and with every Open.
 type Stamp = lineage.Stamp
 
+// LocalStamp keeps the log's latest stamp outside its disk. An error of either method fails the log.
+type LocalStamp interface {
+	// BeginEpoch is called by Open, before the log that ends with last stores next.
+	BeginEpoch(last, next Stamp) error
+	// RecordSync is called once stamp is durable, and before the Done of the writes that it covers.
+	RecordSync(stamp Stamp) error
+}
+
 // stampBook holds this log's history and the stamps witnessed of other logs.
 type stampBook struct {
 	mutex     sync.Mutex
@@ -19,6 +27,30 @@ type stampBook struct {
 	witnessed map[uint64]Stamp
 	unsaved   map[uint64]Stamp
 }
+
+func (l *Log) beginEpoch() error {
+	last := l.GetStamp()
+	l.stamps.epochs.BeginEpoch()
+	if local := l.config.LocalStamp; local != nil {
+		if err := local.BeginEpoch(last, l.GetStamp()); err != nil {
+			return err
+		}
+	}
+	if err := l.rotateSegment(); err != nil {
+		return err
+	}
+	return l.recordSync()
+}
+
+func (l *Log) recordSync() error {
+	if l.config.LocalStamp == nil {
+		return nil
+	}
+	return l.config.LocalStamp.RecordSync(l.GetStamp())
+}
+
+// AdvanceStamp is Sync, and also gives the log a stamp that no earlier copy of it contains.
+func (l *Log) AdvanceStamp() error { return l.appendAndWait(Write{advancesStamp: true}) }
 
 // GetStamp returns a stamp that covers every write whose Done was called.
 func (l *Log) GetStamp() Stamp {

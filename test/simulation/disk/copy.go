@@ -11,31 +11,24 @@ import (
 // each directory's entries in random order and calls pause before each, while d may change.
 func (d *Disk) CopyFiles(pause func()) *Disk {
 	copied := New()
-	copied.root = d.root.copyTree(pause, false)
+	copied.root = d.root.copyTree(pause)
 	return copied
 }
 
-// TakeSnapshot returns a new disk with the present files and their identities, as a snapshot of a frozen volume has them.
-func (d *Disk) TakeSnapshot() *Disk {
-	copied := New()
-	copied.root = d.root.copyTree(func() {}, true)
-	return copied
-}
+// TakeSnapshot returns a new disk with the present files, as a snapshot of a frozen volume has them.
+func (d *Disk) TakeSnapshot() *Disk { return d.CopyFiles(func() {}) }
 
-func (n *inode) copyTree(pause func(), keepsIdentity bool) *inode {
+func (n *inode) copyTree(pause func()) *inode {
 	copied := newFile()
 	if n.isDirectory() {
 		copied = newDirectory()
-	}
-	if keepsIdentity {
-		copied.identity = n.identity
 	}
 	copied.data, copied.durableData = slices.Clone(n.data), slices.Clone(n.data)
 	names := slices.Collect(maps.Keys(n.entries))
 	for _, index := range rand.Perm(len(names)) {
 		pause()
 		if child := n.entries[names[index]]; child != nil {
-			copied.entries[names[index]] = child.copyTree(pause, keepsIdentity)
+			copied.entries[names[index]] = child.copyTree(pause)
 		}
 	}
 	copied.durableEntries = maps.Clone(copied.entries)

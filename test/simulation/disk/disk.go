@@ -8,8 +8,6 @@ import (
 	"path"
 	"slices"
 	"time"
-
-	"github.com/lagbound/lagbound/internal/base/copycheck"
 )
 
 const (
@@ -32,7 +30,7 @@ const (
 	Remove Operation = "remove"
 )
 
-// Disk implements vfs.FS and copycheck.IdentityFS.
+// Disk implements vfs.FS.
 type Disk struct {
 	// Intercept is called before an operation takes effect. It may sleep, and its error fails the operation.
 	Intercept func(operation Operation, path string) error
@@ -48,7 +46,7 @@ type Disk struct {
 
 // inode is a file, or a directory if entries is not nil.
 type inode struct {
-	identity copycheck.FileIdentity
+	modificationTime time.Time
 
 	entries, durableEntries map[string]*inode
 
@@ -78,10 +76,7 @@ func New() *Disk {
 	return &Disk{Intercept: func(Operation, string) error { return nil }, FreeBytes: CapacityBytes, root: newDirectory()}
 }
 
-func newFile() *inode {
-	now := time.Now().UnixNano()
-	return &inode{identity: copycheck.FileIdentity{Inode: rand.Uint64(), BirthTime: now, ChangeTime: now, ModificationTime: now}}
-}
+func newFile() *inode { return &inode{modificationTime: time.Now()} }
 
 func newDirectory() *inode {
 	directory := newFile()
@@ -91,10 +86,7 @@ func newDirectory() *inode {
 
 func (n *inode) isDirectory() bool { return n.entries != nil }
 
-func (n *inode) markModified() {
-	now := time.Now().UnixNano()
-	n.identity.ChangeTime, n.identity.ModificationTime = now, now
-}
+func (n *inode) markModified() { n.modificationTime = time.Now() }
 
 // walk visits n and its descendants, parents first.
 func (n *inode) walk(name string, visit func(name string, node *inode)) {

@@ -96,16 +96,10 @@ func TestFullDiskWritesAPrefixUntilAFileIsRemoved(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestOnlyASnapshotKeepsFileIdentities(t *testing.T) {
+func TestSnapshotIsDurable(t *testing.T) {
 	d := New()
 	writeSectors(t, d, "/f", "a")
-	original, err := d.GetFileIdentity("/f")
-	require.NoError(t, err)
-	for copied, isSame := range map[*Disk]bool{d.CopyFiles(func() {}): false, d.TakeSnapshot(): true} {
-		copied.LosePower()
-		require.Equal(t, "/f=a", describeFiles(t, copied))
-		identity, err := copied.GetFileIdentity("/f")
-		require.NoError(t, err)
-		require.Equal(t, isSame, identity == original)
-	}
+	copied := d.TakeSnapshot()
+	copied.LosePower()
+	require.Equal(t, "/f=a", describeFiles(t, copied))
 }

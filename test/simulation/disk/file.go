@@ -107,7 +107,7 @@ func (*file) Prefetch(_, _ int64) error                { return nil }
 func (*file) Fd() uintptr                              { return vfs.InvalidFd }
 
 func (f *file) Stat() (vfs.FileInfo, error) {
-	info := fileInfo{path.Base(f.name), int64(len(f.node.data)), 0o700, time.Unix(0, f.node.identity.ModificationTime)}
+	info := fileInfo{path.Base(f.name), int64(len(f.node.data)), 0o700, f.node.modificationTime}
 	if f.node.isDirectory() {
 		info.mode |= fs.ModeDir
 	}

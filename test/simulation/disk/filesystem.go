@@ -9,11 +9,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/lagbound/lagbound/internal/base/copycheck"
 )
 
 func newError(operation Operation, name string, cause error) error {
@@ -147,7 +144,6 @@ func (d *Disk) Rename(oldName, newName string) error {
 	if replaced, err := d.findInode(newName); err == nil && replaced.isDirectory() {
 		return newError(Rename, newName, syscall.EEXIST)
 	}
-	source.target.identity.ChangeTime = time.Now().UnixNano()
 	return d.setLink(newName, source.target, link{directory: source.directory, name: source.name})
 }
 
@@ -194,15 +190,6 @@ func (d *Disk) Stat(name string) (vfs.FileInfo, error) {
 		return nil, err
 	}
 	return opened.Stat()
-}
-
-// GetFileIdentity implements copycheck.IdentityFS.
-func (d *Disk) GetFileIdentity(name string) (copycheck.FileIdentity, error) {
-	node, err := d.findInode(name)
-	if err != nil {
-		return copycheck.FileIdentity{}, err
-	}
-	return node.identity, nil
 }
 
 // GetDiskUsage implements vfs.FS.

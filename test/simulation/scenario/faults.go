@@ -137,7 +137,6 @@ func jumpClock(m *machine) (end func()) {
 	}
 	offset := drawLogUniform(time.Second, 400*24*time.Hour) * chooseOne[time.Duration](-1, 1)
 	m.cluster.logEvent("by %s", offset)
-	m.hasClockJumped = true
 	shiftClock(offset)
 	return func() { shiftClock(-offset) }
 }

@@ -39,6 +39,9 @@ func (l logChecker) Write(record []byte) (int, error) {
 	if _, attributes, isStart := strings.Cut(line, " node_id="); isStart {
 		l.nodeID, _, _ = strings.Cut(attributes, " ")
 	}
+	if strings.Contains(line, "msg=ready") {
+		l.stamped = l.getStampScope()
+	}
 	l.cluster.Recorder.RecordSplits(line)
 	if l.cluster.observeLogLine != nil {
 		l.cluster.observeLogLine(l.machine, line)
@@ -57,9 +60,8 @@ func (l logChecker) isExpected(line string) bool {
 		return false
 	case isInLine("damaged or out of date"):
 		return l.mayBeDamaged
-	case isInLine("is a copy, so"):
-		// A clock that steps back leaves the same file times as a restore.
-		return l.mayBeDamaged || l.hasClockJumped
+	case isInLine("each replica waits until"):
+		return l.stamped != l.getStampScope() || l.mayBeDamaged || l.isLeaving
 	default:
 		return !strings.HasPrefix(line, "ERROR") || l.mayBeDamaged || l.isLeaving || l.hasSeenDiskError()
 	}

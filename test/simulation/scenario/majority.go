@@ -59,7 +59,7 @@ func (c *cluster) stopMajorityInTwoSteps() (lost []*machine, restart func()) {
 	c.logEvent("OPERATION lose %s while %v lag", lost[0], lagging)
 	defer applyToEach(lagging, killNode)()
 	restartFirst := cutPower(lost[0])
-	c.RequireProgress(lost[1:])
+	c.requireProgressWithout(append([]*machine{lost[0]}, lagging...), lost[1:])
 	c.waitForTrigger(drawLogUniform(10*time.Millisecond, 4*time.Second))
 	c.logEvent("OPERATION lose %v too", lost[1:])
 	return lost, combineEnds([]func(){restartFirst, applyToEach(lost[1:], cutPower)})

@@ -27,7 +27,7 @@ func (c *cluster) failLeaderDuringMove() {
 				defer close(ended)
 				defer cutPower(leader)()
 				defer unblock()
-				c.RequireProgress(c.listMembers(leader, leaving))
+				c.requireProgressWithout([]*machine{leader}, c.listMembers(leader, leaving))
 			})
 		})
 	}

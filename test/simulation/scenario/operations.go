@@ -41,11 +41,11 @@ func (c *cluster) failNodesInTurn() {
 	second := c.chooseMachineToDamage()
 	first := chooseOne(c.listMembers(second)...)
 	c.logEvent("OPERATION stop %s, and later %s instead", first, second)
-	restartFirst := cutPower(first)
+	restartFirst := chooseOne(cutPower, killNode)(first)
 	time.Sleep(rand.N(10 * time.Second))
 	restartSecond := cutPower(second)
 	restartFirst()
-	c.RequireProgress(c.listMembers(second))
+	c.requireProgressWithout([]*machine{second}, c.listMembers(second))
 	restartSecond()
 }
 

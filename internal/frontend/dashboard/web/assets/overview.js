@@ -69,7 +69,7 @@ function listNodesByUrgency(status) {
   return status.nodes.toSorted((a, b) => hasProblem(b) - hasProblem(a) || compareNames(a.name, b.name));
 }
 
-// A node that is full, fenced or an unconfirmed copy may never finish its recovery, and has a warning.
+// A node that is full, fenced or unconfirmed may never finish its recovery, and has a warning.
 const hasNodeWarning = (warnings, name) => warnings.some((text) => text.startsWith(`node ${name} `) || text.includes(` on ${name} is fenced`));
 
 function getRepairState({ shards, warnings }) {

@@ -1,0 +1,121 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lagbound/lagbound/internal/base/rundir"
+	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/replication/host"
+)
+
+// systemFS is vfs.Default without the faults that a test injects into the data directory's disk.
+var systemFS = vfs.Default
+
+// resolveRunDirectory completes the settings of the run directory. The data directory must exist.
+func (c *Config) resolveRunDirectory(ownsProcess bool) (err error) {
+	if !ownsProcess {
+		if c.RunFS == nil {
+			c.RunFS = vfs.NewMem()
+		}
+		return nil
+	}
+	if c.RunFS = systemFS; c.RunDirectory == "" {
+		c.RunDirectory = rundir.GetDefaultRoot()
+	}
+	if c.BootID, err = rundir.ReadBootID(); err != nil {
+		return fmt.Errorf("read the machine's boot ID: %w", err)
+	}
+	relative, err := filepath.Rel(resolvePath(c.DataDirectory), resolvePath(c.RunDirectory))
+	if err == nil && filepath.IsLocal(relative) {
+		return fmt.Errorf("--run-dir %s is inside --data-dir %s, expected a directory that no copy of the data includes",
+			c.RunDirectory, c.DataDirectory)
+	}
+	return nil
+}
+
+// resolvePath returns the absolute form of path, without symbolic links in the part that exists.
+func resolvePath(path string) string {
+	path, _ = filepath.Abs(path) // The first use of path reports any error.
+	if resolved, err := filepath.EvalSymlinks(path); err == nil || filepath.Dir(path) == path {
+		return resolved
+	}
+	return filepath.Join(resolvePath(filepath.Dir(path)), filepath.Base(path))
+}
+
+// openRunDirectory precedes every write to the Raft log.
+func (n *node) openRunDirectory(peerAddress string) (err error) {
+	n.runDirectory, err = rundir.Open(rundir.Config{
+		FS: n.config.RunFS, Root: n.config.RunDirectory,
+		NodeID: uint64(n.transport.NodeID()), PeerAddress: peerAddress, BootID: n.config.BootID,
+	})
+	if err != nil {
+		return fmt.Errorf("--run-dir %s: %w", n.config.RunDirectory, err)
+	}
+	n.registerCloser("run directory", n.runDirectory.Close)
+	return n.directory.updateRollbackMarkers(n.versionGate.IsActive(version.ConfirmedStart))
+}
+
+// removeRunDirectory follows the last use of a node ID.
+func (n *node) removeRunDirectory() {
+	if n.runDirectory == nil {
+		return
+	}
+	if err := n.runDirectory.Remove(); err != nil {
+		n.config.Logger.Warn("could not remove the node's part of --run-dir", "error", err)
+	}
+}
+
+// beginConfirmation decides whether peers must confirm the Raft log. It precedes the start of any replica.
+// A mismatch never sets the data aside, because all nodes may have been restored deliberately.
+func (n *node) beginConfirmation() error {
+	verdict := n.runDirectory.GetVerdict()
+	if verdict == rundir.Matching || n.directory.isNew {
+		n.isLogConfirmed.Store(true)
+		return n.startLocalStamp()
+	}
+	n.config.Logger.Info("each replica waits until its peers confirm that the data directory is current", "local_stamp", verdict.String())
+	n.host.RequireConfirmation(host.ConfirmationConfig{
+		Metadata: n.cluster.GetCopyMetadata(),
+		// Nodes that a recovery has given up would otherwise confirm each other in turn.
+		RequiresAllVoters: verdict == rundir.Revoked,
+		TrustsDisk:        n.config.TrustsDisk && verdict == rundir.Absent,
+		OnConfirmed: func() error {
+			n.config.Logger.Info("the data directory is confirmed to be current")
+			n.isLogConfirmed.Store(true)
+			return n.startLocalStamp()
+		},
+	})
+	return nil
+}
+
+// startLocalStamp does nothing until the log is confirmed and the upgrade is finalized. Release 0.5.0
+// does not update the stamp, so a copy from before a rollback to it would match after the next upgrade.
+func (n *node) startLocalStamp() error {
+	if !n.isLogConfirmed.Load() || !n.versionGate.IsActive(version.ConfirmedStart) {
+		return nil
+	}
+	return n.runDirectory.StartTracking()
+}
+
+// requiresBranch reports whether the log may be a copy whose leaders have no epochs to tell its history from others.
+func (n *node) requiresBranch() bool {
+	return !n.directory.isNew && !n.versionGate.IsActive(version.Epochs)
+}
+
+// checkStartIsConfirmed returns an error that names what the node waits for, and the command that ends the wait.
+func (n *node) checkStartIsConfirmed(state *cluster.State) error {
+	switch status := n.host.GetConfirmationStatus(); {
+	case status.RequiresRecovery:
+		return errors.New("the node " + cluster.RecoveryAdvice)
+	case len(status.Awaited) > 0:
+		return errors.New("the node " + state.DescribeWait(status.Awaited, status.Awaited))
+	case status.IsPending:
+		return errors.New("the data directory is not confirmed yet, and the node waits for the current metadata and log entries")
+	}
+	return nil
+}

@@ -1,0 +1,234 @@
+package host
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// trustedDiskTicks is how long a node is awaited with ConfirmationConfig.TrustsDisk.
+const trustedDiskTicks = 60
+
+// CopyMetadata is the node's copy of the cluster's metadata. It names the witnesses
+// that an outdated log is too old to know.
+type CopyMetadata interface {
+	// ListMembers returns all nodes of the cluster, and the number of voters that a shard should have.
+	ListMembers() (nodes []transport.NodeID, replicaCount int)
+	// ListAssignedGroups returns the voters of each group in which this node has, or should have, a replica.
+	ListAssignedGroups() map[membership.GroupID][]transport.NodeID
+	// ExcludeNewerNodes returns those of nodes that answer, and whose metadata
+	// is no newer than what SetObservedVoters has delivered. It may modify nodes.
+	ExcludeNewerNodes(ctx context.Context, nodes []transport.NodeID) []transport.NodeID
+	// Refresh makes the copy as new as any update that was committed before the call.
+	Refresh(ctx context.Context) error
+}
+
+// ConfirmationConfig is the argument of RequireConfirmation.
+type ConfirmationConfig struct {
+	Metadata CopyMetadata
+	// RequiresAllVoters keeps a majority from confirming a replica without the remaining voters.
+	RequiresAllVoters bool
+	// TrustsDisk waives each node that has been awaited for trustedDiskTicks, and lets a sole voter confirm itself.
+	TrustsDisk bool
+	// OnConfirmed is called once every replica has durably reached its vote floor. Its error stops the host.
+	OnConfirmed func() error
+}
+
+// ConfirmationStatus describes the progress of RequireConfirmation.
+type ConfirmationStatus struct {
+	// IsPending holds until ConfirmationConfig.OnConfirmed has returned.
+	IsPending bool
+	// Awaited are the nodes whose answers or entries some replica needs, in order.
+	Awaited []transport.NodeID
+	// RequiresRecovery means that only ForceMembership can confirm some replica, because it has no witness.
+	RequiresRecovery bool
+}
+
+// confirmation is the state of a start on a log that may be out of date. It has three phases:
+//
+//  1. Each replica is silent until its witnesses have confirmed it, and no replica is created.
+//  2. Replicas are created too, and are confirmed likewise. All catch up with their vote floors.
+//  3. The log is known to be current.
+type confirmation struct {
+	config ConfirmationConfig
+	// refusesNewReplicas holds in phase 1, and isPending in phases 1 and 2.
+	refusesNewReplicas, isPending atomic.Bool
+
+	mutex sync.Mutex // Taken after Group.mutex.
+	// witnesses has the nodes that have passed a handshake, or are waived.
+	witnesses map[transport.NodeID]witnessState
+}
+
+type witnessState struct {
+	// handshake is the latest one.
+	handshake handshake
+	// isCounted means that the node has passed a handshake, and then had no newer metadata than this node.
+	isCounted bool
+	// hasFailedCall is the result of the latest StoreEpoch.
+	hasFailedCall bool
+	isWaived      bool
+}
+
+func (w witnessState) isAnswering() bool { return w.isCounted && !w.hasFailedCall }
+
+func (c *confirmation) getWitness(node transport.NodeID) witnessState {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.witnesses[node]
+}
+
+func (c *confirmation) updateWitness(node transport.NodeID, update func(*witnessState)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isPending.Load() {
+		state := c.witnesses[node]
+		update(&state)
+		c.witnesses[node] = state
+	}
+}
+
+// selectAwaited returns those of nodes that neither answer nor are waived.
+func (c *confirmation) selectAwaited(nodes []transport.NodeID) []transport.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node transport.NodeID) bool {
+		witness := c.getWitness(node)
+		return witness.isAnswering() || witness.isWaived
+	})
+}
+
+// RequireConfirmation declares that the log may be out of date. Call it before StartGroup.
+func (h *Host) RequireConfirmation(config ConfirmationConfig) {
+	c := &h.confirmation
+	c.config, c.witnesses = config, map[transport.NodeID]witnessState{}
+	c.refusesNewReplicas.Store(true)
+	c.isPending.Store(true)
+}
+
+// GetConfirmationStatus returns the zero value without RequireConfirmation.
+func (h *Host) GetConfirmationStatus() ConfirmationStatus {
+	if !h.confirmation.isPending.Load() {
+		return ConfirmationStatus{}
+	}
+	status := ConfirmationStatus{IsPending: true, Awaited: h.confirmation.selectAwaited(h.listVotersOfAbsentReplicas())}
+	for _, g := range h.listGroups() {
+		if witnesses, requiresRecovery := g.listWitnesses(); requiresRecovery {
+			status.RequiresRecovery = true
+		} else {
+			status.Awaited = slices.Concat(status.Awaited, h.confirmation.selectAwaited(witnesses), g.listFloorSources())
+		}
+	}
+	slices.Sort(status.Awaited)
+	status.Awaited = slices.Compact(status.Awaited)
+	return status
+}
+
+// WaiveWitnesses lets this process take part without the answers and the entries of nodes.
+// It reports whether one of them was awaited.
+func (h *Host) WaiveWitnesses(nodes []transport.NodeID) (wasWaiting bool) {
+	awaited := h.GetConfirmationStatus().Awaited
+	for _, node := range nodes {
+		h.confirmation.updateWitness(node, func(w *witnessState) { w.isWaived = true })
+		for _, g := range h.listGroups() {
+			g.removeVoteFloor(node)
+		}
+		if slices.Contains(awaited, node) {
+			wasWaiting = true
+			h.config.Logger.Warn("continuing without a peer's confirmation that the data directory is current", "peer", node)
+		}
+	}
+	return wasWaiting
+}
+
+// acceptsMessages reports whether the startup checks let a group receive messages.
+func (h *Host) acceptsMessages(id membership.GroupID) bool {
+	if h.confirmation.refusesNewReplicas.Load() {
+		// A reply for an absent replica would give its recipient a stamp that the original log lacks.
+		if g := h.findGroup(id); g == nil || g.IsUnconfirmedCopy() {
+			return false
+		}
+	}
+	return h.startup.isComplete()
+}
+
+// listAbsentReplicas returns the voters of the groups that the node may have joined after its log was copied.
+func (h *Host) listAbsentReplicas() (votersByGroup [][]transport.NodeID) {
+	for id, voters := range h.confirmation.config.Metadata.ListAssignedGroups() {
+		if h.GetGroup(id) == nil {
+			votersByGroup = append(votersByGroup, voters)
+		}
+	}
+	return votersByGroup
+}
+
+func (h *Host) listVotersOfAbsentReplicas() []transport.NodeID {
+	return slices.DeleteFunc(slices.Concat(h.listAbsentReplicas()...), h.isSelf)
+}
+
+func (h *Host) isSelf(node transport.NodeID) bool { return node == h.config.Transport.NodeID() }
+
+// countHandshakes counts a handshake only once this node knows of all the voters that its peer does.
+func (h *Host) countHandshakes(ctx context.Context) {
+	c := &h.confirmation
+	isCounted := func(node transport.NodeID) bool { return c.getWitness(node).isCounted }
+	if pending := slices.DeleteFunc(slices.Sorted(maps.Keys(*h.startup.confirmedBy.Load())), isCounted); len(pending) > 0 {
+		for _, node := range c.config.Metadata.ExcludeNewerNodes(ctx, pending) {
+			c.updateWitness(node, func(w *witnessState) { w.isCounted = true })
+		}
+	}
+}
+
+// advanceConfirmation reports whether the log has every entry that it may have acknowledged.
+// The node's replicas do not wait for a metadata leader, whose election may need them.
+func (h *Host) advanceConfirmation(ctx context.Context) bool {
+	c := &h.confirmation
+	h.countHandshakes(ctx)
+	if !h.confirmReplicas(ctx) {
+		return false
+	}
+	if c.refusesNewReplicas.Load() {
+		if !h.confirmAbsentReplicas(ctx) || c.config.Metadata.Refresh(ctx) != nil || !h.confirmAbsentReplicas(ctx) {
+			return false
+		}
+		c.refusesNewReplicas.Store(false)
+	}
+	// A split below its parent's floor adds a group.
+	groups := h.listGroups()
+	return !slices.ContainsFunc(groups, (*Group).isBelowVoteFloor) &&
+		!slices.ContainsFunc(slices.Concat(h.listAbsentReplicas()...), h.isSelf) &&
+		!slices.ContainsFunc(h.listGroups(), func(g *Group) bool { return !slices.Contains(groups, g) })
+}
+
+// runConfirmation returns once the log is known to be current.
+func (h *Host) runConfirmation(ctx context.Context) {
+	for !h.startup.isComplete() || !h.advanceConfirmation(ctx) {
+		if !concurrent.Sleep(ctx, h.config.TickInterval) {
+			return
+		}
+	}
+	// A replica can apply an entry before its own log has stored it.
+	if h.log.Sync() != nil || h.ctx.Err() != nil {
+		return // The log has failed, or a handshake has found it outdated.
+	}
+	if err := h.confirmation.config.OnConfirmed(); err != nil {
+		h.fail(err)
+		return
+	}
+	h.confirmation.isPending.Store(false)
+}
+
+// runWaiverTimeout implements ConfirmationConfig.TrustsDisk.
+func (h *Host) runWaiverTimeout(ctx context.Context) {
+	awaitedTicks := map[transport.NodeID]int{}
+	for h.confirmation.isPending.Load() && concurrent.Sleep(ctx, h.config.TickInterval) {
+		for _, node := range h.GetConfirmationStatus().Awaited {
+			if awaitedTicks[node]++; awaitedTicks[node] >= trustedDiskTicks {
+				h.WaiveWitnesses([]transport.NodeID{node})
+			}
+		}
+	}
+}

@@ -1,0 +1,153 @@
+package host
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/replication/replica"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/replication/wal"
+)
+
+// voteFloors holds, by the witness that has it, the last entry that a replica may have acknowledged.
+type voteFloors map[transport.NodeID]wal.EntryID
+
+func (f voteFloors) getHighest() (highest wal.EntryID) {
+	for _, floor := range f {
+		if replica.IsBehind(highest, floor) {
+			highest = floor
+		}
+	}
+	return highest
+}
+
+// SetObservedVoters gives the replica its group's committed voters at index, so
+// that it does not wait for a node that the group has removed since.
+// A pending removal also uses them if no peer reports any.
+func (g *Group) SetObservedVoters(index uint64, voters []transport.NodeID) {
+	g.mutex.Lock()
+	g.removal.observedVoters = voters
+	g.mutex.Unlock()
+	if g.host.confirmation.isPending.Load() {
+		g.step(replica.ObserveVoters{Index: index, Voters: voters})
+	}
+}
+
+// IsUnconfirmedCopy reports whether the replica is silent, because its log may be an outdated copy.
+func (g *Group) IsUnconfirmedCopy() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.host.confirmation.isPending.Load() && !g.replica.IsConfirmed()
+}
+
+// listWitnesses is replica.Replica.ListWitnesses.
+func (g *Group) listWitnesses() (witnesses []transport.NodeID, requiresRecovery bool) {
+	config := &g.host.confirmation.config
+	clusterNodes, replicaCount := config.Metadata.ListMembers()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	witnesses, isSoleSurvivor := g.replica.ListWitnesses(clusterNodes, replicaCount, g.host.IsBanned)
+	return witnesses, isSoleSurvivor && !config.TrustsDisk
+}
+
+func (g *Group) isBelowVoteFloor() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.stopErr == nil && (!g.replica.IsConfirmed() || replica.IsBehind(g.replica.GetAppliedEntry(), g.voteFloors.getHighest()))
+}
+
+// listFloorSources returns the witnesses whose entries the replica lacks, while no leader can deliver them.
+func (g *Group) listFloorSources() (nodes []transport.NodeID) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	highest := g.voteFloors.getHighest()
+	if _, last := g.log.GetBounds(); g.stopErr != nil || g.status.Leader != 0 || !replica.IsBehind(last, highest) {
+		return nil
+	}
+	for node, floor := range g.voteFloors {
+		if floor == highest {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func (g *Group) confirmReplica(floors voteFloors) {
+	defer g.host.flushPeers()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.voteFloors = floors
+	g.stepLocked(replica.Confirm{VoteFloor: floors.getHighest()})
+}
+
+func (g *Group) removeVoteFloor(node transport.NodeID) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if _, exists := g.voteFloors[node]; exists {
+		delete(g.voteFloors, node)
+		g.stepLocked(replica.Confirm{VoteFloor: g.voteFloors.getHighest()})
+	}
+}
+
+// confirmReplicas makes one attempt for each unconfirmed replica, and reports whether all have succeeded.
+func (h *Host) confirmReplicas(ctx context.Context) bool {
+	groups := slices.DeleteFunc(h.listGroups(), func(g *Group) bool { return !g.IsUnconfirmedCopy() })
+	round := h.newConfirmationRound(ctx)
+	concurrent.RunParallel(len(groups), func(i int) {
+		g := groups[i]
+		witnesses, requiresRecovery := g.listWitnesses()
+		for _, node := range witnesses {
+			h.getPeer(node)
+		}
+		if !requiresRecovery && !g.confirmWithAll(round, witnesses) && !h.confirmation.config.RequiresAllVoters {
+			g.confirmWithMajority(ctx, round, witnesses)
+		}
+	})
+	return !slices.ContainsFunc(groups, (*Group).IsUnconfirmedCopy)
+}
+
+// confirmAbsentReplicas reports whether the voters of all absent replicas have stored the log's epoch.
+func (h *Host) confirmAbsentReplicas(ctx context.Context) bool {
+	voters := h.listVotersOfAbsentReplicas()
+	for _, node := range voters {
+		h.getPeer(node)
+	}
+	_, isComplete := h.newConfirmationRound(ctx).storeEpochOnAll(voters)
+	return isComplete
+}
+
+// confirmWithAll needs every witness, because any of them may be the only one that has counted a forgotten vote or append.
+func (g *Group) confirmWithAll(round confirmationRound, witnesses []transport.NodeID) bool {
+	replies, isComplete := round.storeEpochOnAll(witnesses)
+	if isComplete {
+		floors := voteFloors{}
+		for node, reply := range replies {
+			floors[node] = reply.lastEntries[uint64(g.id)]
+		}
+		g.confirmReplica(floors)
+	}
+	return isComplete
+}
+
+// confirmWithMajority needs a majority of the group, without this replica, to commit a new entry. Its answers
+// alone would not suffice: a silent leader or candidate may still count a forgotten append or vote, and complete
+// its quorum later. The new entry follows that leader's entries, and outdates that candidate's log.
+func (g *Group) confirmWithMajority(ctx context.Context, round confirmationRound, witnesses []transport.NodeID) {
+	answering := slices.DeleteFunc(witnesses, func(node transport.NodeID) bool {
+		return !g.host.confirmation.getWitness(node).isAnswering()
+	})
+	if 2*len(answering) <= len(witnesses) {
+		return
+	}
+	for _, node := range answering {
+		if applied, voters, err := g.host.requestEmptyEntry(ctx, node, g.id); err == nil {
+			if replies := round.storeEpoch(slices.DeleteFunc(answering, func(node transport.NodeID) bool {
+				return !slices.Contains(voters, node)
+			})); 2*len(replies) > len(voters) {
+				g.confirmReplica(voteFloors{node: applied})
+			}
+			return
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package host
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/replica"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+	"github.com/lagbound/lagbound/internal/replication/wal"
+)
+
+type confirmationService struct {
+	peerpb.UnimplementedConfirmationServer
+	host *Host
+}
+
+func (s confirmationService) StoreEpoch(_ context.Context, request *peerpb.StoreEpochRequest) (*peerpb.StoreEpochResponse, error) {
+	h, node, stamp := s.host, request.GetNode(), decodeStamp(request.GetStamp())
+	// The mutex orders the stamp with the frames of another process that has the caller's node ID.
+	inbound := h.peers.getInbound(transport.NodeID(node))
+	inbound.mutex.Lock()
+	if h.log.GetWitnessedStamp(node) == decodeStamp(request.GetExpected()) {
+		h.log.WitnessStamp(node, stamp)
+	}
+	witnessed := h.log.GetWitnessedStamp(node)
+	inbound.mutex.Unlock()
+	if witnessed.Epoch == stamp.Epoch && inbound.storedEpoch.Load() != stamp.Epoch {
+		if err := h.AdvanceStamp(); err != nil {
+			return nil, err
+		}
+		inbound.storedEpoch.Store(stamp.Epoch)
+	}
+	response := &peerpb.StoreEpochResponse{Witnessed: encodeStamp(witnessed), LastEntryByGroup: map[uint64]*peerpb.LogPosition{}}
+	for id, last := range h.log.GetLastEntries() {
+		if h.isFloorSource(membership.GroupID(id)) {
+			response.LastEntryByGroup[id] = encodePosition(last)
+		}
+	}
+	return response, nil
+}
+
+// isFloorSource is false for the replicas that can never lead, and that are not the only holder of any committed entry.
+// A floor at the end of such a log could keep every voter from being elected.
+func (h *Host) isFloorSource(id membership.GroupID) bool {
+	if state := h.log.GetState(uint64(id)); state.IsRemoved || state.IsFenced {
+		return false
+	}
+	g := h.GetGroup(id)
+	isLearner := func(member membership.Member) bool { return h.isSelf(member.Node) && member.Learner }
+	if g == nil || !slices.ContainsFunc(g.GetStatus().Members, isLearner) {
+		return true
+	}
+	// While a demoted replica was one of four or more voters, each quorum had a third member besides it and the caller.
+	tail, err := g.ScanLogTail(func([]byte) error { return nil })
+	return err != nil || tail.State.FindReplica(g.replicaID).IsVoter() || tail.State.CountVoters() < 3
+}
+
+func (s confirmationService) CommitEmptyEntry(
+	ctx context.Context, request *peerpb.CommitEmptyEntryRequest,
+) (*peerpb.CommitEmptyEntryResponse, error) {
+	g := s.host.GetGroup(membership.GroupID(request.GetGroup()))
+	if g == nil {
+		return nil, replica.ErrNotLeader
+	}
+	outcome := make(chan error, 1)
+	g.stepAndFlush(replica.Propose{AllowsEmpty: true, Done: func(_ any, err error) { outcome <- err }})
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case err := <-outcome:
+		if err != nil {
+			return nil, err
+		}
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	response := &peerpb.CommitEmptyEntryResponse{Applied: encodePosition(g.replica.GetAppliedEntry())}
+	for _, member := range g.status.Members {
+		if member.IsVoter() {
+			response.Voters = append(response.Voters, uint64(member.Node))
+		}
+	}
+	return response, nil
+}
+
+func (s confirmationService) WaiveWitnesses(
+	_ context.Context, request *peerpb.WaiveWitnessesRequest,
+) (*peerpb.WaiveWitnessesResponse, error) {
+	return &peerpb.WaiveWitnessesResponse{WasWaiting: s.host.WaiveWitnesses(decodeNodes(request.GetNodes()))}, nil
+}
+
+func encodeStamp(stamp wal.Stamp) *peerpb.LogStamp {
+	return &peerpb.LogStamp{Epoch: stamp.Epoch, Counter: stamp.Counter}
+}
+
+func decodeStamp(stamp *peerpb.LogStamp) wal.Stamp {
+	return wal.Stamp{Epoch: stamp.GetEpoch(), Counter: stamp.GetCounter()}
+}
+
+func encodePosition(id wal.EntryID) *peerpb.LogPosition {
+	return &peerpb.LogPosition{Index: id.Index, Term: id.Term}
+}
+
+func decodePosition(position *peerpb.LogPosition) wal.EntryID {
+	return wal.EntryID{Index: position.GetIndex(), Term: position.GetTerm()}
+}
+
+func decodeNodes(ids []uint64) (nodes []transport.NodeID) {
+	for _, id := range ids {
+		nodes = append(nodes, transport.NodeID(id))
+	}
+	return nodes
+}

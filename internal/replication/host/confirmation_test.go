@@ -1,0 +1,308 @@
+package host
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/lineage"
+	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/replica"
+	"github.com/lagbound/lagbound/test/testtier"
+)
+
+// fixedMetadata implements CopyMetadata.
+type fixedMetadata struct {
+	voters     []nodeID
+	isOutdated atomic.Bool
+}
+
+func (m *fixedMetadata) ListMembers() ([]nodeID, int)  { return m.voters, len(m.voters) }
+func (m *fixedMetadata) Refresh(context.Context) error { return nil }
+
+func (m *fixedMetadata) ListAssignedGroups() map[membership.GroupID][]nodeID {
+	return map[membership.GroupID][]nodeID{testGroup: m.voters}
+}
+
+func (m *fixedMetadata) ExcludeNewerNodes(_ context.Context, nodes []nodeID) []nodeID {
+	return slices.DeleteFunc(nodes, func(nodeID) bool { return m.isOutdated.Load() })
+}
+
+// waitForElections waits longer than any timeout of node.
+func (c *cluster) waitForElections(node nodeID) {
+	h := c.getProcess(node).host
+	endTick := h.tick.Load() + trustedDiskTicks + 5*replica.ElectionTicks
+	c.waitUntil("several election timeouts have passed", func() bool { return h.tick.Load() > endTick })
+}
+
+func (c *cluster) waitUntilConfirmed(node nodeID) {
+	c.waitUntil("the start is confirmed", func() bool { return !c.getProcess(node).host.GetConfirmationStatus().IsPending })
+}
+
+// requireAwaitedVoters checks that node stays out of Raft for several elections, because of expected.
+func (c *cluster) requireAwaitedVoters(node nodeID, expected ...nodeID) {
+	g := c.getGroup(node)
+	term := g.log.GetState().Term
+	c.waitUntil("the running voters have answered", func() bool {
+		return slices.Equal(g.host.GetConfirmationStatus().Awaited, expected)
+	})
+	c.waitForElections(node)
+	require.Zero(c.t, g.GetStatus().Leader)
+	require.Equal(c.t, term, g.GetStatus().Term)
+}
+
+func TestOldCopyDoesNotVoteWithoutItsWitness(t *testing.T) {
+	testtier.RequireIntegration(t)
+	c := restoreAfterWrite(t)
+	c.copiedNodes = []nodeID{3}
+	c.start(2, 3)
+	c.requireAwaitedVoters(3, 1)
+	require.Zero(t, c.getGroup(2).GetStatus().Leader)
+	c.start(1)
+	c.requireFailure(3, replica.ErrStaleDisk)
+	c.requireAgreement([]nodeID{1, 2}, "majority")
+}
+
+func TestUnconfirmedCopyLeavesItsOriginalUsable(t *testing.T) {
+	testtier.RequireIntegration(t)
+	c := startCluster(t, threeNodes...)
+	c.write("value")
+	c.requireAgreement(threeNodes, "value")
+	copied := c.copyDisk(3)
+	c.crash(threeNodes...)
+	original := c.disks[3]
+	c.disks[3], c.copiedNodes = copied, []nodeID{3}
+	c.start(2, 3)
+	c.requireAwaitedVoters(3, 1)
+	c.crash(3)
+
+	c.disks[3], c.copiedNodes = original, nil
+	c.start(3)
+	c.write("later")
+	c.requireAgreement([]nodeID{2, 3}, "value", "later")
+}
+
+func TestCopiesOfAllVotersConfirmEachOther(t *testing.T) {
+	testtier.RequireIntegration(t)
+	c := startCluster(t, threeNodes...)
+	c.write("value")
+	c.crash(threeNodes...)
+	c.copiedNodes = threeNodes
+	c.start(1, 2)
+	c.requireAwaitedVoters(1, 3)
+	c.start(3)
+	c.requireAgreement(threeNodes, "value")
+}
+
+func TestFirstElectionBeginsABranchIfRequired(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.write("value")
+	c.crash(threeNodes...)
+	c.copiedNodes = threeNodes
+	c.configure = func(_ nodeID, config *Config) { config.RequiresBranch = func() bool { return true } }
+	c.start(threeNodes...)
+	c.write("later")
+	c.requireAgreement(threeNodes, "value", "later")
+	require.GreaterOrEqual(t, c.getGroup(1).GetStatus().Term, uint64(lineage.BranchTermGap))
+}
+
+func TestCopyStopsWaitingForARemovedVoter(t *testing.T) {
+	testtier.RequireIntegration(t)
+	c := startCluster(t, 1, 2, 3, 4, 5)
+	c.write("value")
+	c.crash(4, 5)
+	c.copiedNodes, c.confirmation.RequiresAllVoters = []nodeID{4}, true
+	c.start(4)
+	c.requireAwaitedVoters(4, 5)
+
+	remaining := []nodeID{1, 2, 3, 4}
+	c.getGroup(4).SetObservedVoters(c.getGroup(4).GetStatus().AppliedIndex, remaining)
+	c.requireAwaitedVoters(4, 5)
+	c.getGroup(4).SetObservedVoters(c.getGroup(4).GetStatus().AppliedIndex+1, remaining)
+	c.write("later")
+	c.requireAgreement(remaining, "value", "later")
+}
+
+func TestCopyFromBeforeItsReplicaGetsNoneWithoutItsWitness(t *testing.T) {
+	c := newCluster(t)
+	c.start(threeNodes...)
+	copied := c.copyDisk(3)
+	c.block(3, 2) // Node 2 never witnesses node 3.
+	c.createGroup(testGroup, threeNodes...)
+	c.crash(2)
+	c.write("majority")
+	c.waitForWitness(1, 3)
+	c.crash(1, 3)
+	c.heal()
+
+	c.disks[3], c.copiedNodes, c.copyMetadata.voters = copied, []nodeID{3}, threeNodes
+	c.start(2, 3)
+	lagging := c.getProcess(2).host
+	c.waitUntil("a missing voter would have been created", func() bool {
+		return lagging.tick.Load() > replica.FirstTick+5*replica.MissingVoterTicks
+	})
+	require.Nil(t, c.getGroup(3))
+	c.start(1)
+	c.requireFailure(3, replica.ErrStaleDisk)
+	c.requireAgreement([]nodeID{1, 2}, "majority")
+}
+
+func TestCopyCountsNoVoterThatHasNewerMetadata(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.write("value")
+	c.crash(3)
+	c.copiedNodes = []nodeID{3}
+	c.copyMetadata.isOutdated.Store(true)
+	c.start(3)
+	c.requireAwaitedVoters(3, 1, 2)
+	c.copyMetadata.isOutdated.Store(false)
+	c.requireAgreement(threeNodes, "value")
+}
+
+func TestCopyThatARecoveryRemovedAwaitsOnlyTheRemainingVoter(t *testing.T) {
+	testtier.RequireIntegration(t)
+	c := startCluster(t, threeNodes...)
+	c.write("value")
+	c.crash(2, 3)
+	c.copiedNodes, c.copyMetadata.voters = []nodeID{2}, threeNodes
+	c.start(2)
+	c.requireAwaitedVoters(2, 3)
+
+	g := c.getGroup(2)
+	g.SetObservedVoters(g.GetStatus().AppliedIndex+1, []nodeID{1})
+	require.Empty(t, g.host.GetConfirmationStatus().Awaited)
+}
+
+// startBelowVoteFloor leaves nodes 2 and 3 running. Only node 1, which has confirmed node 3 and stopped,
+// has the value "majority", and no stamp shows whether node 3 had it too.
+func startBelowVoteFloor(t *testing.T) *cluster {
+	c := startCluster(t, threeNodes...)
+	c.moveLeader(1)
+	c.requireAgreement(threeNodes)
+	c.crash(threeNodes...)
+	c.appendToStoppedNode(1, "majority")
+	c.block(1, 2)
+	c.block(1, 3)
+	c.copiedNodes = []nodeID{3}
+	c.start(threeNodes...)
+	c.waitUntil("both voters have confirmed the replica", func() bool { return !c.getGroup(3).IsUnconfirmedCopy() })
+	c.crash(1)
+	return c
+}
+
+func TestVoteFloorNeverExpires(t *testing.T) {
+	c := startBelowVoteFloor(t)
+	c.waitForElections(3)
+	require.Zero(t, c.findLeader())
+	require.Equal(t, ConfirmationStatus{IsPending: true, Awaited: []nodeID{1}}, c.getProcess(3).host.GetConfirmationStatus())
+	c.heal()
+	c.start(1)
+	c.requireAgreement(threeNodes, "majority")
+	c.waitUntilConfirmed(3)
+}
+
+func TestWaiverRemovesTheVoteFloor(t *testing.T) {
+	c := startBelowVoteFloor(t)
+	require.False(t, c.getProcess(3).host.WaiveWitnesses([]nodeID{2}))
+	require.True(t, c.getProcess(3).host.WaiveWitnesses([]nodeID{1}))
+	c.write("later")
+	c.waitUntilConfirmed(3)
+}
+
+func TestWaiverEndsWithItsProcess(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.write("value")
+	c.crash(1, 3)
+	c.copiedNodes = []nodeID{3}
+	for range 2 {
+		c.start(3)
+		c.requireAwaitedVoters(3, 1)
+		require.True(t, c.getProcess(3).host.WaiveWitnesses([]nodeID{1}))
+		c.write("later")
+		c.crash(3)
+	}
+}
+
+func TestTrustedDiskContinuesWithoutAnAbsentVoter(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.write("value")
+	c.crash(threeNodes...)
+	c.copiedNodes, c.confirmation.TrustsDisk = threeNodes, true
+	c.start(2, 3)
+	c.write("later")
+	c.requireAgreement([]nodeID{2, 3}, "value", "later")
+}
+
+// Without ticks, nothing but StoreEpoch makes a witness sync.
+func TestWitnessesStoreTheEpochBeforeTheyConfirm(t *testing.T) {
+	c := newCluster(t)
+	c.configure = func(node nodeID, config *Config) {
+		if node != 3 {
+			config.TickInterval = time.Hour
+		}
+	}
+	c.start(threeNodes...)
+	earlierStamp := c.getProcess(1).host.log.GetStamp()
+	c.crash(3)
+	c.copiedNodes, c.copyMetadata.voters = []nodeID{3}, []nodeID{1, 2}
+	c.start(3)
+	c.waitUntilConfirmed(3)
+	require.Greater(t, c.getProcess(1).host.log.GetStamp().Counter, earlierStamp.Counter)
+	epoch := c.getProcess(3).host.log.GetStamp().Epoch
+	c.crash(threeNodes...)
+	c.start(1, 2)
+	for _, witness := range []nodeID{1, 2} {
+		require.Equal(t, epoch, c.getProcess(witness).host.log.GetWitnessedStamp(3).Epoch)
+	}
+}
+
+func TestMajorityConfirmsOnlyByCommittingANewEntry(t *testing.T) {
+	c := startCluster(t, 1, 2, 3, 4, 5)
+	c.write("value")
+	c.requireAgreement([]nodeID{1, 2, 3, 4, 5}, "value")
+	c.crash(4, 5)
+	for _, node := range []nodeID{1, 2} {
+		c.block(node, 3)
+		c.block(3, node)
+	}
+	c.copiedNodes = []nodeID{4}
+	c.start(4)
+	c.requireAwaitedVoters(4, 5)
+	c.heal()
+	c.waitUntilConfirmed(4)
+	c.crash(1)
+	c.write("later")
+	c.requireAgreement([]nodeID{2, 3, 4}, "value", "later")
+}
+
+func TestUnconfirmedVotersAreNoMajority(t *testing.T) {
+	c := startCluster(t, 1, 2, 3, 4, 5)
+	c.write("value")
+	c.crash(3, 4, 5)
+	c.copiedNodes = []nodeID{3, 4}
+	c.start(3, 4)
+	c.requireAwaitedVoters(4, 5)
+}
+
+func TestSoleSurvivorNeedsAnotherRecovery(t *testing.T) {
+	c := startCluster(t, 1)
+	c.write("value")
+	c.crash(1)
+	c.start(2, 3)
+	c.copiedNodes, c.copyMetadata.voters = []nodeID{1}, threeNodes
+	c.start(1)
+	c.requireAwaitedVoters(1)
+	g := c.getGroup(1)
+	g.host.WaiveWitnesses([]nodeID{2, 3})
+	require.True(t, g.host.GetConfirmationStatus().RequiresRecovery)
+
+	_, last := g.log.GetBounds()
+	_, err := g.ForceMembership(last, []nodeID{1}, []byte("forced"))
+	require.NoError(t, err)
+	c.waitUntilConfirmed(1)
+	c.write("later")
+}
