@@ -14,6 +14,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Replicas that skip a split](skipped-splits.md)
 - [One `--join` name for several nodes](join-names.md)
 - [Changing the log's meaning during a rolling upgrade](rolling-upgrade.md)
+- [One cluster version, and only adjacent releases together](version-gate.md)
 - [Peers that are slow, cut off or half connected](peer-faults.md)
 - [Slow nodes](slow-nodes.md)
 

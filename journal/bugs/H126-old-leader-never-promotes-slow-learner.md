@@ -1,4 +1,4 @@
-# H126: a leader of an earlier release never promotes a slow learner under writes (open)
+# H126: a leader of an earlier release never promotes a slow learner under writes
 
 **Found by** a model reviewer of the fault tests, as the cause of the stopped workload in [T2](T2-weakened-tests.md).
 
@@ -16,3 +16,6 @@ Their admission ignores learners, so a learner cannot pause the writes. It could
 and would then lack acknowledged entries after a crash. That was not built.
 
 **Tests.** `TestUpgradedVoterLeadsWhileALearnerIsSlow` failed without the partial fix. `h126_old_leader_never_promotes_slow_learner.py` upgrades no voter, and is expected to fail.
+
+**Closed in 0.6.0.** Releases 0.3.0 and 0.4.0 [can no longer run beside the current one](../version-gate.md), so the case cannot arise, and its script is gone.
+`TestOldReleaseNeverRunsBesideTheCurrentOne` checks that with both binaries, and fails on 0.5.0.

@@ -1,4 +1,4 @@
-# K5: a split while a node runs 0.3.0 (narrowed, and open)
+# K5: a split while a node runs 0.3.0
 
 **Found by** a model tester, in [the entry on skipped splits](../skipped-splits.md).
 
@@ -20,3 +20,6 @@ With the leader upgraded, the child's records were unreadable on two of three no
 `test/knownbugs/scripts/k5_old_leader_splits_shard.py` shows the first row, as an expected failure.
 
 **Cost.** Until the last node of 0.3.0 is upgraded, added nodes get only whole shards, and a repair indexes on fewer nodes.
+
+**Closed in 0.6.0.** Releases 0.3.0 and 0.4.0 [can no longer run beside the current one](../version-gate.md), so the case cannot arise, and its script is gone.
+`TestOldReleaseNeverRunsBesideTheCurrentOne` checks that with both binaries, and fails on 0.5.0.

@@ -26,3 +26,6 @@ destructive, but not for the reads and writes that must continue during an upgra
 **Tests.** `TestPreviousReleaseRefusesWhatItWouldDrop`, on the 0.3.0 binary, and `TestInvalidEncodingsAreRefused`.
 
 **Cost.** Regenerated stubs can purge only at upgraded nodes. Each marked operation is 27 bytes longer.
+
+**Closed in 0.6.0.** Releases 0.3.0 and 0.4.0 [can no longer run beside the current one](../version-gate.md), so the case cannot arise, and its script is gone.
+`TestOldReleaseNeverRunsBesideTheCurrentOne` checks that with both binaries, and fails on 0.5.0.

@@ -28,3 +28,6 @@ and no writer waited over 0.3 s. Eight backups from those runs restored, and res
 **Open remainder.** Writes that were undone, and new ones, can share numbers if *both* precede their history's upgrade. `l71_mixed_releases_repeat_versions.py` shows it.
 An earlier release numbers changes from the log alone, and any of its replicas can lead, so this release cannot make it skip. Only refusing writes until
 every node is upgraded would avoid that, and a cluster of mixed releases must serve. The same holds if a node that has recorded no upgrade starts more than 10 s after a shard's election.
+
+**Closed in 0.6.0.** Releases 0.3.0 and 0.4.0 [can no longer run beside the current one](../version-gate.md), so the case cannot arise, and its script is gone.
+`TestOldReleaseNeverRunsBesideTheCurrentOne` checks that with both binaries, and fails on 0.5.0.

@@ -1,4 +1,4 @@
-# R107: `recover` refuses a survivor of 0.4.0 if the metadata has no majority (open)
+# R107: `recover` refuses a survivor of 0.4.0 if the metadata has no majority
 
 **Found by** a model reviewer of the documents.
 
@@ -9,3 +9,6 @@
 **Why both cannot hold.** The recovery needs the field IDs in each survivor's records and unapplied log, which 0.4.0 does not report.
 
 **Test.** `r107_recover_refuses_old_survivor.py`, which is expected to fail.
+
+**Closed in 0.6.0.** Releases 0.3.0 and 0.4.0 [can no longer run beside the current one](../version-gate.md), so the case cannot arise, and its script is gone.
+`TestOldReleaseNeverRunsBesideTheCurrentOne` checks that with both binaries, and fails on 0.5.0. Every survivor must run the release that recovers, so this is now a step of the procedure.

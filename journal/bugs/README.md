@@ -345,7 +345,7 @@
 - [H123: a node that sends slowly stops a shard when it regains the leadership](H123-slow-leader-keeps-leadership.md)
 - [H124: a leader that receives slowly keeps its leadership](H124-slowly-receiving-leader-stays.md)
 - [H125: a paused leader is not replaced while its socket buffers drain](H125-paused-leader-counts-as-running.md)
-- [H126: a leader of an earlier release never promotes a slow learner under writes (open)](H126-old-leader-never-promotes-slow-learner.md)
+- [H126: a leader of an earlier release never promotes a slow learner under writes](H126-old-leader-never-promotes-slow-learner.md)
 - [H127: a node without cells scanned every record for unfiltered searches, and refused them under load](H127-full-node-refuses-unfiltered-searches.md)
 - [H129: a new metadata leader moves replicas back to a hung disk](H129-new-leader-balances-onto-hung-disk.md)
 - [H130: the metadata group still shrinks to a hung disk if other disks are slow](H130-metadata-plan-uses-earlier-poll.md)
@@ -444,7 +444,7 @@
 - [R93: a Python client's first write fails after one slow attempt](R93-python-first-write-ends-at-connect-timeout.md)
 - [R105: a node with a full disk deletes `retired-*` before its replicas are replaced (open)](R105-retired-data-deleted-before-repair.md)
 - [R106: `restore` does not set a schedule that the metadata group did not confirm](R106-restore-refuses-unconfirmed-schedule.md)
-- [R107: `recover` refuses a survivor of 0.4.0 if the metadata has no majority (open)](R107-recover-refuses-old-survivor.md)
+- [R107: `recover` refuses a survivor of 0.4.0 if the metadata has no majority](R107-recover-refuses-old-survivor.md)
 - [R108: after clocks step back, an expiry schedule stays suspended](R108-corrected-clocks-suspend-expiry.md)
 - [R109: one fast clock and one stopped node suspend a new schedule](R109-one-fast-clock-postpones-expiry.md)
 - [R110: concurrent `status` requests get `OVERLOADED` while a node is paused (open)](R110-concurrent-status-is-refused.md)
@@ -455,7 +455,7 @@
 - [R126: setting a schedule again did not confirm its field](R126-repeated-set-confirms-no-field.md)
 - [R127: two nodes whose clocks differ by over 5 s confirm no expiry field](R127-two-nodes-with-skew-confirm-no-field.md)
 - [R129: saved results exhausted a low limit on open files](R129-saved-results-exhaust-descriptors.md)
-- [K5: a split while a node runs 0.3.0 (narrowed, and open)](K5-split-beside-an-old-node.md)
+- [K5: a split while a node runs 0.3.0](K5-split-beside-an-old-node.md)
 - [K7: expiry and wrong clocks](K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](K10-backups-without-conditional-writes.md)
 - [K12: mixed files of 0.3.0 opened, and a shard's only voter was set aside](K12-mixed-files-and-only-voters.md)

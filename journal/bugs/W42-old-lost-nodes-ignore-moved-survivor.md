@@ -33,3 +33,6 @@ The survivor cannot tell it from an original that ran through the recovery of a 
 
 **Attempt in commit fb080b87.** A later `--join` counted if the survivor's directory was not copied. That fixed the remainder, unless only 0.3.0 had used the directory,
 which cannot be told from a copy by `cp -r`. [That rule](../lost-nodes-and-copies.md) caused five new bugs, and was undone.
+
+**Closed in 0.6.0.** Releases 0.3.0 and 0.4.0 [can no longer run beside the current one](../version-gate.md), so the case cannot arise, and its script is gone.
+`TestOldReleaseNeverRunsBesideTheCurrentOne` checks that with both binaries, and fails on 0.5.0. A lost majority that keeps running hears of no recovery, on any release, so the procedure begins by powering it off.

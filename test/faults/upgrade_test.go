@@ -14,6 +14,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/node"
@@ -335,5 +336,27 @@ func TestUpgradedReplacementIsInvitedByOutdatedNodes(t *testing.T) {
 	node.Binary, node.Join = currentBinary, []string{node.HTTPAddress}
 	node.start()
 	c.WaitUntilRepaired()
+	c.Converge()
+}
+
+func TestUpgradeIsFinalizedAfterACrashBetweenItsSteps(t *testing.T) {
+	currentBinary := prepareUpgrade(t)
+	t.Parallel()
+	c := startCluster(t, clusterConfig{binary: *previousBinary})
+	c.StartWorkload()
+	// Only one node postpones, so that its restart without that setting lets the cluster finalize by itself.
+	postponing := c.nodes[0]
+	environment := postponing.Environment
+	postponing.Environment = append(slices.Clip(environment), postponeFinalization)
+	for _, node := range c.getNodes() {
+		node.restartKeepingData(currentBinary)
+	}
+	hasFired := postponing.arm(faultinject.Trigger{Failpoint: "cluster/finalization-prepared"})
+	output, err := exec.CommandContext(t.Context(), currentBinary,
+		"finalize-upgrade", "--timeout", "5s", "--endpoints", postponing.GRPCAddress).CombinedOutput()
+	require.True(t, hasFired(), "%v: %s", err, output)
+	postponing.Environment = environment
+	postponing.restartAfterCrash(hasFired)
+	c.waitUntilFinalized()
 	c.Converge()
 }

@@ -1,0 +1,47 @@
+package faults
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
+	"github.com/lagbound/lagbound/test/clustertest"
+)
+
+// The commands of the previous release use its Go client, which sends marker keys and legacy_filter with these requests.
+func TestClientOfThePreviousReleaseWorks(t *testing.T) {
+	currentBinary := prepareUpgrade(t)
+	t.Parallel()
+	startNode := func() (runCommand func(commandLine string) string) {
+		c := &testCluster{t: t, processes: clustertest.NewCluster(t, localcluster.Config{NodeCount: 1})}
+		node := c.processes.GetNodes()[0]
+		node.Binary = currentBinary
+		require.NoError(t, node.Start())
+		return func(commandLine string) string {
+			return c.requireCommand(*previousBinary, strings.Fields(commandLine)...)
+		}
+	}
+	runCommand, directory := startNode(), t.TempDir()
+	runCommand("init --replicas 1 --dimensions 2 --schema ../../examples/results-page/schema.json")
+	runCommand(`put a {"fields":{"seller":"s1","sizes":["m","l"],"price":1},"embedding":[1,0],"payload":{"title":"old"}}`)
+	runCommand(`patch b {"fields":{"seller":"s1"},"embedding":[0,1],"upsert":true}`)
+	require.Contains(t, runCommand(`query --json {"filter":{"sizes":{"all":["m","l"]}},"consistency":"strong"}`), `"id":"a"`)
+	require.NotContains(t, runCommand(`search --json {"embedding":[1,0],"group_by":{"field":"seller"}}`), `"id":"b"`)
+
+	inputPath, backupPath := filepath.Join(directory, "titles.csv"), filepath.Join(directory, "backup")
+	require.NoError(t, os.WriteFile(inputPath, []byte("id,title\na,new\n"), 0o600))
+	require.Contains(t, runCommand("import --payload-columns title "+inputPath), "Imported rows: 1. Rejected rows: 0.")
+	runCommand(`purge --filter {"price":{"exists":false}}`)
+	runCommand("index drop seller")
+	runCommand("backup " + backupPath)
+
+	runCommand = startNode()
+	runCommand("restore --replicas 1 " + backupPath)
+	require.Contains(t, runCommand("get a --json"), `"title":"new"`)
+	require.Contains(t, runCommand("verify --json"), `"record_count":1`)
+	require.Contains(t, runCommand("status"), "keyword_list")
+}
