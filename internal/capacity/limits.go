@@ -23,7 +23,7 @@ type Limits struct {
 // ComputeLimits returns limits that leave withheldBytes of the budget unused.
 func (m *Model) ComputeLimits(withheldBytes int64) Limits {
 	_, freeBytes := m.sumValueBytes()
-	reserveBytes := m.GetValueReserveBytes()
+	reserveBytes := ComputeValueReserveBytes(m.BudgetBytes)
 	limits := Limits{
 		RecordCapacity:        max(1, m.ComputeRecordCapacity(RequiredCaches, reserveBytes+withheldBytes)),
 		KeywordBytesAvailable: freeBytes + max(0, m.ComputeUnassignedBytes(RequiredCaches)-withheldBytes),

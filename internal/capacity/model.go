@@ -5,8 +5,8 @@ package capacity
 import "sort"
 
 const (
-	// tombstonePercent is the share of entries, beyond one per record, that deleted ones may occupy until a sweep.
-	tombstonePercent = 7
+	// TombstonePercent is the share of entries, beyond one per record, that deleted ones may occupy until a sweep.
+	TombstonePercent = 7
 	// maxValueReserveBytes stays free for new values at full capacity.
 	maxValueReserveBytes = 4 << 20
 	// MinRowBytes is below the size of a row that has no field and no embedding.
@@ -66,11 +66,13 @@ type Model struct {
 
 // AddTombstoneSlack returns the number of entries that a structure may allocate for recordCount records.
 func AddTombstoneSlack(recordCount int) int {
-	return recordCount + (recordCount*tombstonePercent+99)/100
+	return recordCount + (recordCount*TombstonePercent+99)/100
 }
 
-// GetValueReserveBytes returns the memory that the record capacity leaves for new values.
-func (m *Model) GetValueReserveBytes() int64 { return min(maxValueReserveBytes, m.BudgetBytes/32) }
+// ComputeValueReserveBytes returns the part of a budget that the record capacity leaves for new values.
+func ComputeValueReserveBytes(budgetBytes int64) int64 {
+	return min(maxValueReserveBytes, budgetBytes/32)
+}
 
 func (m *Model) getMaxEntryCount() (count int) {
 	for i := range m.Footprints {
@@ -135,7 +137,7 @@ func (m *Model) ComputeUnassignedBytes(caches CacheSet) int64 {
 // present values and reserveBytes.
 func (m *Model) ComputeRecordCapacity(caches CacheSet, reserveBytes int64) int {
 	valueBytes, freeValueBytes := m.sumValueBytes()
-	return sort.Search(m.getMaxEntryCount()*100/(100+tombstonePercent), func(count int) bool {
+	return sort.Search(m.getMaxEntryCount()*100/(100+TombstonePercent), func(count int) bool {
 		available := m.BudgetBytes - valueBytes - reserveBytes - m.estimateCacheBytes(count+1, caches)
 		// A deleted row is reused at once, so for it the memory of deleted values need not be returned first.
 		if count < m.RowLimit {
@@ -153,14 +155,16 @@ func (m *Model) ComputeRecordCapacity(caches CacheSet, reserveBytes int64) int {
 // structure from growing into the memory of caches, and of rows that do not exist yet. Existing rows always get their
 // entries: a rebuild has more rows than the record capacity if values use the reserve.
 func (m *Model) CountSpareEntries(entryLimit, freeEntryCount int, caches CacheSet) int {
-	recordCount := max(m.ComputeRecordCapacity(caches, m.GetValueReserveBytes()), m.RowCount)
+	recordCount := max(m.ComputeRecordCapacity(caches, ComputeValueReserveBytes(m.BudgetBytes)), m.RowCount)
 	return freeEntryCount + max(0, AddTombstoneSlack(recordCount)-entryLimit)
 }
 
-// HasRoomForCaches reports whether rowCount records, the present values and caches leave reserveBytes of the budget.
-func (m *Model) HasRoomForCaches(rowCount int, caches CacheSet, reserveBytes int64) bool {
-	valueBytes, _ := m.sumValueBytes()
-	return m.estimateArrayBytes(rowCount)+m.estimateCacheBytes(rowCount, caches)+valueBytes+reserveBytes <= m.BudgetBytes
+// HasRoomForCaches reports whether rowCount records, the present values, and the caches that are present or required
+// leave reserveBytes of the budget.
+func (m *Model) HasRoomForCaches(rowCount int, reserveBytes int64) bool {
+	size, _ := m.sumValueBytes()
+	size += m.estimateArrayBytes(rowCount) + m.estimateCacheBytes(rowCount, RequiredOrPresentCaches)
+	return size+reserveBytes <= m.BudgetBytes
 }
 
 // EstimateCompactionGain returns the bytes that a compaction would return to the budget.

@@ -2,63 +2,38 @@ package index
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
-	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
 const (
-	// maxRetainedChanges bounds the scratch memory that outlives a call of Apply.
-	maxRetainedChanges = 16384
 	// minLookupsPerWorker makes a worker's share outweigh the cost of waking it.
 	minLookupsPerWorker = 768
 	lookupsPerItem      = 256
 )
 
 // Change is the new state of one record.
-type Change struct {
-	Key     record.Key
-	Version uint64
-	Deleted bool
-	// Fields holds all of the record's fields.
-	Fields record.Fields
-	// With EmbeddingChanged, Embedding is the new embedding, or empty for none.
-	// Otherwise the row keeps its own.
-	EmbeddingChanged bool
-	Embedding        record.Embedding
-	// Hint, if not empty, is from VisitHints of an index with the same key ranges.
-	Hint hnsw.Hint
-}
-
-// netChange is the combined effect of a batch on one key.
-type netChange struct {
-	// last and lastEmbedding index the batch. lastEmbedding is the last change
-	// that sets or clears the embedding, or -1.
-	last, lastEmbedding int32
-	row                 uint32
-	// slot is the row's slot after the change.
-	slot uint32
-}
+type Change = component.Change
 
 // batch is the scratch memory of Apply.
 type batch struct {
-	changes    []Change
-	netIndexes map[record.Key]int32
-	keys       []record.Key
-	rows       []uint32
-	// The net changes, by whether they delete, only write the row, or need the graph.
-	all, deletes, writes, inserts []netChange
+	changes []Change
+	// writeNumbers holds the number of each change's write.
+	writeNumbers []int32
+	numbersByKey map[record.Key]int32
+	// keys, rows and all have an element for each key.
+	keys []record.Key
+	rows []uint32
+	all  []component.Write
+	// These are copies of all, by whether they delete, only write the row, or need component.Update.Prepare.
+	deletes, direct, prepared []component.Write
+	updates                   []component.Update
 
 	plannedWrites []fieldindex.PlannedWrite
-	embeddings    [][]float32
-	hints         []hnsw.Hint
-	newSlots      []uint32
-	// vacatedSlots may have lost their last row, or never received one.
-	vacatedSlots []uint32
 	// changedFieldCount counts the fields of existing rows that the running writeRows has changed.
 	changedFieldCount int
 }
@@ -69,7 +44,7 @@ type batch struct {
 // old or its new state, and the same changes may be applied again.
 func (x *Index) Apply(changes []Change) error { return x.apply(changes, false) }
 
-// ApplyAndReclaim is like Apply. While the graph's workers would only wait for the
+// ApplyAndReclaim is like Apply. While the workers would only wait for the
 // rows of a large batch to be written, they run the sweep, as in Reclaim.
 func (x *Index) ApplyAndReclaim(changes []Change) error { return x.apply(changes, true) }
 
@@ -78,61 +53,58 @@ func (x *Index) apply(changes []Change, mayReclaim bool) error {
 		return ErrClosed
 	}
 	b := &x.batch
-	defer b.reset()
-	if err := b.coalesce(changes, x.config.Schema.Dimensions); err != nil {
-		return err
+	defer x.resetBatch()
+	b.coalesce(changes)
+	x.findRows()
+	err := x.beginUpdates()
+	if err == nil {
+		b.classifyWrites()
+		for rest := b.prepared; err == nil && len(rest) > 0; {
+			rest, err = x.prepareAndWrite(rest, mayReclaim)
+		}
+		err = errors.Join(err, x.writeDirectRows())
 	}
-	x.classifyChanges()
-	err := x.makeRoomForRows(x.table.GetRowCount() + b.countAddedRows())
-	for rest := b.inserts; err == nil && len(rest) > 0; {
-		rest, err = x.insertEmbeddings(rest, mayReclaim)
+	for _, update := range b.updates {
+		err = errors.Join(err, update.Finish())
 	}
-	err = errors.Join(err, x.writeOtherRows(), x.updateCells())
-	x.deleteVacatedSlots()
 	return err
 }
 
-func (b *batch) reset() {
-	if len(b.all) > maxRetainedChanges {
+func (x *Index) resetBatch() {
+	b := &x.batch
+	isRetained := len(b.all) <= component.MaxRetainedWrites
+	for _, m := range x.listMembers() {
+		if m.batch = (component.Batch{PartChanges: m.batch.PartChanges[:0]}); !isRetained {
+			m.batch.PartChanges = nil
+		}
+	}
+	if !isRetained {
 		*b = batch{}
 	}
-	clear(b.netIndexes)
+	clear(b.numbersByKey)
+	clear(b.updates)
 	clear(b.plannedWrites[:cap(b.plannedWrites)])
-	b.changes, b.keys, b.all = nil, b.keys[:0], b.all[:0]
-	b.deletes, b.writes, b.inserts = b.deletes[:0], b.writes[:0], b.inserts[:0]
+	b.changes, b.writeNumbers, b.keys, b.all = nil, b.writeNumbers[:0], b.keys[:0], b.all[:0]
+	b.deletes, b.direct, b.prepared, b.updates = b.deletes[:0], b.direct[:0], b.prepared[:0], b.updates[:0]
 }
 
-// coalesce validates changes and reduces them to one netChange per key.
-func (b *batch) coalesce(changes []Change, dimensions int) error {
-	if b.netIndexes == nil {
-		b.netIndexes = make(map[record.Key]int32)
+// coalesce reduces changes to one write per key.
+func (b *batch) coalesce(changes []Change) {
+	if b.numbersByKey == nil {
+		b.numbersByKey = make(map[record.Key]int32)
 	}
 	b.changes = changes
 	for i := range changes {
 		change := &changes[i]
-		if size := len(change.getEmbedding()); size != 0 && size != 4*dimensions {
-			return fmt.Errorf("embedding of change %d has %d bytes, expected %d", i, size, 4*dimensions)
-		}
-		netIndex, exists := b.netIndexes[change.Key]
+		number, exists := b.numbersByKey[change.Key]
 		if !exists {
-			netIndex = int32(len(b.all))
-			b.netIndexes[change.Key] = netIndex
-			b.keys, b.all = append(b.keys, change.Key), append(b.all, netChange{lastEmbedding: -1})
+			number = int32(len(b.all))
+			b.numbersByKey[change.Key] = number
+			b.keys, b.all = append(b.keys, change.Key), append(b.all, component.Write{Number: number})
 		}
-		b.all[netIndex].last = int32(i)
-		if change.Deleted || change.EmbeddingChanged {
-			b.all[netIndex].lastEmbedding = int32(i)
-		}
+		b.all[number].LastChange, b.all[number].IsDeleted = int32(i), change.Deleted
+		b.writeNumbers = append(b.writeNumbers, number)
 	}
-	return nil
-}
-
-// getEmbedding returns the embedding that the change sets, if any.
-func (c *Change) getEmbedding() record.Embedding {
-	if c.Deleted || !c.EmbeddingChanged {
-		return nil
-	}
-	return c.Embedding
 }
 
 // findRows sets the row of each of the batch's keys.
@@ -143,54 +115,55 @@ func (x *Index) findRows() {
 	x.GetWorkerPool().Run(loop, func(_, start, end int) { x.table.FindRows(b.keys[start:end], b.rows[start:end]) })
 }
 
-// classifyChanges finds each key's row and assigns its change to a list.
-func (x *Index) classifyChanges() {
-	b := &x.batch
-	x.findRows()
-	// The graph finds an unchanged embedding's slot too, but only if it has spare slots.
-	needsComparison := len(b.all) > x.getSpareSlotCount()
-	for i, net := range b.all {
-		net.row, net.slot = b.rows[i], noSlot
+// beginUpdates gives each write its row, and passes the batch to every component.
+func (x *Index) beginUpdates() error {
+	b, rowCount := &x.batch, x.table.GetRowCount()
+	for i, row := range b.rows {
+		write := &b.all[i]
+		write.Row, write.IsCreated = row, row == noRow && !write.IsDeleted
+		if write.IsCreated {
+			rowCount++
+		} else if write.IsDeleted && row != noRow {
+			rowCount--
+		}
+	}
+	for _, m := range x.listMembers() {
+		m.batch = component.Batch{
+			Changes: b.changes, Writes: b.all, RowCount: rowCount,
+			PartID: m.PartID, PartChanges: b.appendPartChanges(m.batch.PartChanges, m.PartID),
+		}
+		update, err := m.BeginUpdate(&m.batch)
+		if err != nil {
+			return err
+		}
+		b.updates = append(b.updates, update)
+	}
+	return nil
+}
+
+// appendPartChanges fills an empty buffer with component.Batch.PartChanges.
+func (b *batch) appendPartChanges(buffer []int32, id component.PartID) []int32 {
+	for range b.all {
+		buffer = append(buffer, -1)
+	}
+	for i, number := range b.writeNumbers {
+		if _, isChanged := b.changes[i].GetPart(id); isChanged {
+			buffer[number] = int32(i)
+		}
+	}
+	return buffer
+}
+
+// classifyWrites copies each write that has an effect to one of the lists.
+func (b *batch) classifyWrites() {
+	for _, write := range b.all {
 		switch {
-		case b.changes[net.last].Deleted:
-			if net.row != noRow {
-				b.deletes = append(b.deletes, net)
-			}
-		case net.lastEmbedding >= 0 && len(b.changes[net.lastEmbedding].getEmbedding()) > 0 && (!needsComparison || !x.keepsSlot(&net)):
-			b.inserts = append(b.inserts, net)
-		default:
-			b.writes = append(b.writes, net)
+		case write.NeedsPrepare:
+			b.prepared = append(b.prepared, write)
+		case !write.IsDeleted:
+			b.direct = append(b.direct, write)
+		case write.Row != noRow:
+			b.deletes = append(b.deletes, write)
 		}
 	}
-}
-
-// countAddedRows returns the creates minus the deletes of a classified batch.
-func (b *batch) countAddedRows() int {
-	count := -len(b.deletes)
-	for i, net := range b.all {
-		if b.rows[i] == noRow && !b.changes[net.last].Deleted {
-			count++
-		}
-	}
-	return count
-}
-
-// keepsSlot reports whether the row's slot has the code of its new embedding,
-// and if so removes the embedding from the change.
-func (x *Index) keepsSlot(net *netChange) bool {
-	if net.row == noRow || x.links.getSlot(net.row) == noSlot {
-		return false
-	}
-	if !x.graph.HasEmbedding(x.links.getSlot(net.row), x.batch.changes[net.lastEmbedding].Embedding.GetValues()) {
-		return false
-	}
-	net.lastEmbedding = -1
-	return true
-}
-
-// deleteVacatedSlots turns the slots without a row into tombstones.
-func (x *Index) deleteVacatedSlots() {
-	b := &x.batch
-	x.graph.Delete(slices.DeleteFunc(b.vacatedSlots, func(slot uint32) bool { return x.links.getFirstRow(slot) != noRow })...)
-	b.vacatedSlots = b.vacatedSlots[:0]
 }

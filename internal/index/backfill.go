@@ -2,11 +2,11 @@ package index
 
 import "slices"
 
-// FillFields applies those of changes whose row has the same version byte but
+// FillRows applies those of changes whose row has the same version byte but
 // other values, as it does for a field that SetFields has added. It never creates
 // or deletes a row, so it may run ahead of the change log: at worst, a row gets
 // the values of a pending change early. It is a writer method, and modifies changes.
-func (x *Index) FillFields(changes []Change) error {
+func (x *Index) FillRows(changes []Change) error {
 	if x.rows.IsClosed() {
 		return ErrClosed
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
 	"github.com/lagbound/lagbound/test/testtier"
 )
@@ -68,7 +69,7 @@ func TestIndexThatKeywordsFillOffersNoMissingMemoryAndHasACapacity(t *testing.T)
 		require.NoError(t, x.Apply([]Change{change}), "row %d", number)
 	}
 	_, freeBytes := x.table.GetKeywordBytes()
-	require.Positive(t, freeBytes+x.computeUnassignedBytes(x.graph.GetStats(), false), "the loan exceeds the tombstone slots of so few rows")
+	require.Positive(t, freeBytes+x.getMemoryModel().ComputeUnassignedBytes(capacity.NoCaches), "the loan exceeds the tombstone slots of so few rows")
 	require.Positive(t, x.GetStats().RecordCapacity)
 	require.Less(t, x.GetStats().RecordCapacity, x.GetStats().RowCount)
 }

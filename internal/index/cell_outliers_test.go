@@ -38,7 +38,7 @@ func TestHugeFirstEmbeddingDoesNotMoveTheOrigin(t *testing.T) {
 	c.fillIndex(t, x, true)
 	fillCells(t, x)
 	c.requireCellRecall(t, x)
-	require.False(t, x.cells.partition.IsOriginDistant(x.sampleRows()))
+	require.False(t, inspect(x).IsOriginDistant())
 }
 
 // Release 0.4.0 saved such cells.
@@ -49,19 +49,19 @@ func TestCellsWithDistantOriginAnswerAndAreReplaced(t *testing.T) {
 		x, c := newIndexWithMetric(t, metric), newCatalog(8000, 64)
 		putEmbedding(t, x, -1, slices.Repeat([]float32{3e38}, 64))
 		putEmbedding(t, x, -2, c.generateVector(0))
-		partition, err := cells.New(x.getCellConfig(), []uint32{0, 1})
+		partition, err := cells.New(inspect(x).CellConfig, []uint32{0, 1})
 		require.NoError(t, err)
-		require.NoError(t, x.installCells(partition))
+		require.NoError(t, inspect(x).InstallCells(partition))
 		c.fillIndex(t, x, true)
 		fillCells(t, x)
 		c.requireCellRecall(t, x)
-		require.True(t, x.cells.partition.IsOriginDistant(x.sampleRows()))
+		require.True(t, inspect(x).IsOriginDistant())
 
 		saved := writeCheckpoint(t, x, func() {})
 		loaded := loadCheckpoint(t, x.config, saved)
 		fillCells(t, loaded)
 		loaded = loadCheckpoint(t, x.config, saveCheckpoint(t, loaded, saved.directory, func() {}))
-		require.False(t, loaded.cells.partition.IsOriginDistant(loaded.sampleRows()))
+		require.False(t, inspect(loaded).IsOriginDistant())
 		requireValidStructure(t, loaded)
 		c.requireCellRecall(t, loaded)
 	}
@@ -78,14 +78,14 @@ func TestLargeEmbeddingsDoNotHideTheirCells(t *testing.T) {
 			large := c.generateVector(0)
 			scaleVector(large, factor)
 			putEmbedding(t, x, -1, large)
-			partition, largeRow, query := x.cells.partition, x.table.FindRow(getKey(-1)), make([]float32, 64)
+			partition, largeRow, query := inspect(x).Partition, x.table.FindRow(getKey(-1)), make([]float32, 64)
 			if metric == vector.Dot {
 				require.True(t, isProposedEarly(partition, c.generateVector(0), largeRow), "factor %v", factor)
 				continue
 			}
 			for row := range uint32(c.rowCount) {
 				if partition.GetCell(row) == partition.GetCell(largeRow) {
-					cellHost{x}.DecodeEmbedding(row, query)
+					inspect(x).CellConfig.Host.DecodeEmbedding(row, query)
 					require.True(t, isProposedEarly(partition, query, row), "factor %v, row %d", factor, row)
 				}
 			}

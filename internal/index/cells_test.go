@@ -9,9 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/capacity"
+	"github.com/lagbound/lagbound/internal/index/vectorindex"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/cells"
 	"github.com/lagbound/lagbound/test/testtier"
 )
@@ -20,24 +21,24 @@ import (
 func searchWithCells(ctx editingContext, t *testing.T, x *Index, request SearchRequest) []Candidate {
 	r, err := x.rows.OpenReader(ctx, &fullScope, 0)
 	require.NoError(t, err)
-	s := x.newSearch(r, &request)
-	defer s.Close()
-	require.NoError(t, s.makePlans())
-	searcher := x.graph.AcquireSearcher(request.Embedding)
+	s := inspect(x).NewSearch(r, &request)
+	defer r.Close()
+	require.NoError(t, s.MakePlans())
+	searcher := inspect(x).Graph.AcquireSearcher(request.Embedding)
 	defer searcher.Release()
 	neighbors, _ := searcher.Search(nil, 64, 0)
-	complete, err := s.searchCells(searcher, neighbors)
+	complete, err := s.SearchCells(searcher, neighbors)
 	require.NoError(t, err)
 	require.True(t, complete)
-	return s.results.Compact()
+	return s.GetResults()
 }
 
 // scanAllMatches returns the nearest codes.
 func scanAllMatches(t testing.TB, x *Index, request SearchRequest) []Candidate {
-	s := x.newSearch(openReader(t.Context(), t, x), &request)
-	require.NoError(t, s.makePlans())
-	require.NoError(t, s.ScanRows(s.offerRows))
-	return s.results.Compact()
+	s := inspect(x).NewSearch(openReader(t.Context(), t, x), &request)
+	require.NoError(t, s.MakePlans())
+	require.NoError(t, s.ScanRowRange(0, x.table.GetRowLimit()))
+	return s.GetResults()
 }
 
 func measureCellRecall(t *testing.T, x *Index, queryCount int, generate func() SearchRequest) float64 {
@@ -159,7 +160,7 @@ func TestRowsThatSplitsMoveDuringASearchAreReturned(t *testing.T) {
 	t.Parallel()
 	x, c := newIndex(t, newConfig(t, 8, 64<<20)), newCatalog(3000, 8)
 	c.fillIndex(t, x, true)
-	next, initialMoves := c.rowCount, x.cells.moves.GetPosition()
+	next, initialMoves := c.rowCount, inspect(x).CellMoveCount
 	ctx := editingContext{t.Context(), func() {
 		changes := make([]Change, 500)
 		for i := range changes {
@@ -170,7 +171,7 @@ func TestRowsThatSplitsMoveDuringASearchAreReturned(t *testing.T) {
 	}}
 	scope := newScope(newRangeCondition(expiresField, 0, int64(c.rowCount)))
 	found := searchWithCells(ctx, t, x, SearchRequest{Scope: scope, Embedding: c.generateVector(0), Limit: 2 * c.rowCount})
-	require.Greater(t, x.cells.moves.GetPosition(), initialMoves+uint64(c.rowCount))
+	require.Greater(t, inspect(x).CellMoveCount, initialMoves+uint64(c.rowCount))
 	require.Equal(t, c.rowCount, len(found))
 }
 
@@ -184,9 +185,9 @@ func TestEqualEmbeddingsFillSeveralCells(t *testing.T) {
 	}
 	require.NoError(t, x.Apply(copies))
 	requireValidStructure(t, x)
-	sizes := make([]int, x.cells.partition.GetCellLimit())
+	sizes := make([]int, inspect(x).Partition.GetCellLimit())
 	for row := range uint32(x.table.GetRowLimit()) {
-		sizes[x.cells.partition.GetCell(row)]++
+		sizes[inspect(x).Partition.GetCell(row)]++
 	}
 	require.Less(t, slices.Max(sizes), len(copies)/4)
 }
@@ -204,13 +205,13 @@ func TestCellsGiveWayToRecordsAndReturn(t *testing.T) {
 		require.NoError(t, x.Apply(changes))
 	}
 	rowCount := 0
-	for ; rowCount+100 <= x.computeRecordCapacity(x.graph.GetStats(), true, x.getKeywordReserveBytes()); rowCount += 50 {
+	for ; rowCount+100 <= x.getMemoryModel().ComputeRecordCapacity(capacity.AllCaches, x.GetStats().KeywordReserveBytes); rowCount += 50 {
 		createRows(rowCount, rowCount+50)
 	}
 	require.False(t, x.GetStats().LacksCells)
 	for ; rowCount+100 <= x.GetStats().RecordCapacity; rowCount += 50 {
 		createRows(rowCount, rowCount+50)
-		require.Greater(t, x.GetStats().KeywordBytesAvailable, x.getKeywordReserveBytes()/2)
+		require.Greater(t, x.GetStats().KeywordBytesAvailable, x.GetStats().KeywordReserveBytes/2)
 	}
 	require.True(t, x.GetStats().LacksCells)
 	require.GreaterOrEqual(t, c.measureRecall(t, x, c.getSearchCases()[3], 10), 0.97)
@@ -219,30 +220,30 @@ func TestCellsGiveWayToRecordsAndReturn(t *testing.T) {
 	loaded := loadCheckpoint(t, config, writeCheckpoint(t, x, func() {}))
 	fillCells(t, loaded)
 	require.False(t, loaded.GetStats().LacksCells)
-	require.Equal(t, rowCount, loaded.cells.partition.GetRowCount())
+	require.Equal(t, rowCount, inspect(loaded).Partition.GetRowCount())
 	requireValidStructure(t, loaded)
 }
 
 func TestCapacityOfALargeIndexIncludesItsCells(t *testing.T) {
 	x := newIndex(t, newConfig(t, 64, 2<<30))
-	capacity := x.GetStats().RecordCapacity
-	require.True(t, x.hasRoomForCells(capacity, x.getKeywordReserveBytes()))
-	require.False(t, x.hasRoomForCells(capacity+1, x.getKeywordReserveBytes()))
+	recordCapacity := x.GetStats().RecordCapacity
+	require.True(t, x.getMemoryModel().HasRoomForCaches(recordCapacity, x.GetStats().KeywordReserveBytes))
+	require.False(t, x.getMemoryModel().HasRoomForCaches(recordCapacity+1, x.GetStats().KeywordReserveBytes))
 }
 
 func TestCheckStructureFindsDamagedCells(t *testing.T) {
 	for i, damage := range []func(x *Index){
-		func(x *Index) { x.cells.partition.Remove(5) },
+		func(x *Index) { inspect(x).Partition.Remove(5) },
 		func(x *Index) { _, _ = x.table.Update(5, 1, nil) },
 		func(x *Index) {
-			slot := x.links.getSlot(5)
-			x.links.setSlot(5, x.links.getSlot(6))
-			x.links.setSlot(6, slot)
+			slot := inspect(x).GetSlot(5)
+			inspect(x).RelinkRow(5, inspect(x).GetSlot(6))
+			inspect(x).RelinkRow(6, slot)
 		},
 	} {
 		x := newIndex(t, newConfig(t, 8, 16<<20))
-		newCatalog(minCellEmbeddings+100, 8).fillIndex(t, x, true)
-		require.NotEqual(t, cells.NoCell, x.cells.partition.GetCell(5))
+		newCatalog(vectorindex.MinCellEmbeddings+100, 8).fillIndex(t, x, true)
+		require.NotEqual(t, cells.NoCell, inspect(x).Partition.GetCell(5))
 		damage(x)
 		_, _, corruptCount := x.CheckStructure(nil)
 		require.Positive(t, corruptCount, fmt.Sprint("damage ", i))
@@ -252,12 +253,12 @@ func TestCheckStructureFindsDamagedCells(t *testing.T) {
 func TestBatchThatDeletesEveryEmbeddingCreatesNoCells(t *testing.T) {
 	x, catalog := newIndex(t, newConfig(t, 16, 64<<20)), newCatalog(100, 16)
 	var listings, deletes []Change
-	for number := range minCellEmbeddings + 100 {
+	for number := range vectorindex.MinCellEmbeddings + 100 {
 		listings = append(listings, catalog.generateListing(number, true))
 		deletes = append(deletes, Change{Key: listings[number].Key, Deleted: true})
 	}
 	require.NoError(t, x.Apply(listings))
-	require.NoError(t, x.dropCellsIfExhausted(memory.ErrExhausted))
+	dropCells(t, x)
 	require.NoError(t, x.Apply(deletes))
-	require.Nil(t, x.cells.partition)
+	require.Nil(t, inspect(x).Partition)
 }

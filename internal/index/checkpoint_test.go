@@ -130,7 +130,7 @@ func TestCheckpointWritesFollowTheChanges(t *testing.T) {
 	requireValidStructure(t, loaded)
 	require.False(t, loaded.GetStats().LacksCells)
 	for row := range uint32(rowCount) {
-		require.Equal(t, x.cells.partition.GetCell(row), loaded.cells.partition.GetCell(row))
+		require.Equal(t, inspect(x).Partition.GetCell(row), inspect(loaded).Partition.GetCell(row))
 	}
 	x = loaded
 	require.Zero(t, measureCheckpoint())

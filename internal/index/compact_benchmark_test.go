@@ -16,11 +16,11 @@ func (c *catalog) measureGraphRecall(b *testing.B, x *Index) float64 {
 		query := c.generateVector(c.IntN(len(c.centers)))
 		expected, err := x.Search(b.Context(), SearchRequest{Scope: fullScope, Embedding: query, Limit: limit, Exact: true})
 		require.NoError(b, err)
-		searcher := x.graph.AcquireSearcher(query)
+		searcher := inspect(x).Graph.AcquireSearcher(query)
 		neighbors, _ := searcher.Search(nil, width, 0)
 		searcher.Release()
 		for _, neighbor := range neighbors {
-			key := x.table.GetKey(x.links.getFirstRow(neighbor.Slot))
+			key := x.table.GetKey(inspect(x).GetFirstRow(neighbor.Slot))
 			if slices.ContainsFunc(expected, func(candidate Candidate) bool { return candidate.Key == key }) {
 				foundCount++
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/index/itemlog/itemlogtest"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
@@ -54,7 +55,7 @@ func TestCompactionKeepsExactStateAcrossCheckpoints(t *testing.T) {
 			if m.IntN(2) == 0 {
 				compactAndReclaim(t, x)
 				require.Equal(t, len(m.rows), x.table.GetRowLimit())
-				require.LessOrEqual(t, x.graph.GetStats().SlotCount, max(1, addTombstoneSlack(len(m.rows))))
+				require.LessOrEqual(t, inspect(x).Graph.GetStats().SlotCount, max(1, capacity.AddTombstoneSlack(len(m.rows))))
 			}
 			m.requireSameRows(t, x)
 			m.requireSameAnswers(t, x, 3)
@@ -195,14 +196,14 @@ func TestCellSearchFindsRowsWhoseKeywordMoves(t *testing.T) {
 	t.Parallel()
 	f := newFragmentedFixture(t)
 	request := SearchRequest{Embedding: []float32{-editedOffset, 0, 0, 0}, Limit: editedCount}
-	s := f.index.newSearch(f.beginReadWithEdit(t, editedScope, func() { forceCompaction(t, f.index, 1) }), &request)
-	s.plan = planner.Search{Dimensions: 4, RowCount: stableCount, MatchCount: editedCount, Limit: editedCount}
-	searcher := f.index.graph.AcquireSearcher(request.Embedding)
+	s := inspect(f.index).NewSearch(f.beginReadWithEdit(t, editedScope, func() { forceCompaction(t, f.index, 1) }), &request)
+	*s.Plan = planner.Search{Dimensions: 4, RowCount: stableCount, MatchCount: editedCount, Limit: editedCount}
+	searcher := inspect(f.index).Graph.AcquireSearcher(request.Embedding)
 	defer searcher.Release()
-	complete, err := s.searchCells(searcher, nil)
+	complete, err := s.SearchCells(searcher, nil)
 	require.NoError(t, err)
 	require.True(t, complete)
-	require.Len(t, s.results.Compact(), editedCount)
+	require.Len(t, s.GetResults(), editedCount)
 }
 
 func TestScanFollowsRowsThatMoveBehindIt(t *testing.T) {

@@ -17,9 +17,11 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 	"github.com/lagbound/lagbound/internal/index/itemlog/itemlogtest"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
+	"github.com/lagbound/lagbound/internal/index/vectorindex"
 )
 
 // The IDs of the default fields, which are assigned in name order.
@@ -72,7 +74,7 @@ func reclaimAll(x *Index) {
 func fillCells(t testing.TB, x *Index) {
 	for hasWorked := true; hasWorked; {
 		var err error
-		hasWorked, err = x.FillCells()
+		hasWorked, err = x.RunTask(component.FillCache)
 		require.NoError(t, err)
 	}
 }
@@ -265,7 +267,7 @@ func (m *model) requireSameNeighbors(t *testing.T, x *Index, scope Scope, matche
 	}
 	approximate, err := x.Search(m.getReadContext(t), request)
 	require.NoError(t, err)
-	require.True(t, slices.IsSortedFunc(approximate, compareCandidates))
+	require.True(t, slices.IsSortedFunc(approximate, vectorindex.CompareCandidates))
 	require.Len(t, slices.Compact(approximate), min(request.Limit, len(distances)))
 	for _, candidate := range approximate {
 		distance, isMatch := distances[candidate.Key]
@@ -282,7 +284,7 @@ func (m *model) requireSameNeighbors(t *testing.T, x *Index, scope Scope, matche
 		}
 		request.After = &page[len(page)-1]
 	}
-	require.True(t, slices.IsSortedFunc(all, compareCandidates))
+	require.True(t, slices.IsSortedFunc(all, vectorindex.CompareCandidates))
 	for _, candidate := range all {
 		if distance, isMatch := distances[candidate.Key]; !isMatch || candidate.Distance > distance {
 			t.Fatalf("candidate %+v: isMatch is %v and the distance is %v", candidate, isMatch, distance)
@@ -297,4 +299,15 @@ func openReader(ctx context.Context, t testing.TB, x *Index) *rowtable.Reader {
 	r := x.rows.OpenUnchargedReader(ctx)
 	t.Cleanup(r.Close)
 	return r
+}
+
+// inspect returns the internals of the default embedding's component.
+func inspect(x *Index) vectorindex.Inspector {
+	return x.listMembers()[0].Component.(*vectorindex.Index).Inspect()
+}
+
+func dropCells(t testing.TB, x *Index) {
+	hasDropped, err := x.RunTask(component.DropCache)
+	require.NoError(t, err)
+	require.True(t, hasDropped)
 }

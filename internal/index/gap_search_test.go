@@ -28,7 +28,7 @@ func TestSearchKeepsRecallBetweenWideClusters(t *testing.T) {
 	x := newRecallFixture(t, vector.L2, c.generateAround(centers, 0.62, c.rowCount)).index
 	queries := c.generateAround(midpoints, 0.1, 150)
 	require.GreaterOrEqual(t, measureSearchRecall(t, x, queries), 0.98)
-	require.True(t, x.DropCells())
+	dropCells(t, x)
 	require.GreaterOrEqual(t, measureSearchRecall(t, x, queries), 0.98)
 }
 
@@ -42,7 +42,7 @@ func TestGraphAnswersQueriesAtClusterEdgeWithoutCells(t *testing.T) {
 	queries := slices.DeleteFunc(embeddings[:queryCount], func(query []float32) bool { return !f.isAtClusterEdge(query) })
 	for _, query := range queries {
 		if s, complete := f.searchGraph(query); complete {
-			require.Equal(t, scanAllMatches(t, f.index, *s.request), s.results.Compact())
+			require.Equal(t, scanAllMatches(t, f.index, *s.Request), s.GetResults())
 		} else {
 			scanCount++
 		}
@@ -78,7 +78,7 @@ func TestSearchWithoutCellsFindsEarlySmallClusters(t *testing.T) {
 	for _, query := range queries {
 		// A search that the graph does not answer measures every match.
 		s, complete := f.searchGraph(query)
-		if complete && s.results.Compact()[0] != scanAllMatches(t, f.index, *s.request)[0] {
+		if complete && s.GetResults()[0] != scanAllMatches(t, f.index, *s.Request)[0] {
 			missedCount++
 		}
 	}
@@ -93,7 +93,7 @@ func TestSearchWithCellsFindsEarlySmallClusters(t *testing.T) {
 	embeddings, queries := generateEarlySmallClusters(10_000)
 	f, missedCount := newRecallFixture(t, vector.L2, embeddings), 0
 	for _, query := range queries {
-		if f.findCandidates(query, ef)[0] != scanAllMatches(t, f.index, *f.planSearch(query).request)[0] {
+		if f.findCandidates(query, ef)[0] != scanAllMatches(t, f.index, *f.planSearch(query).Request)[0] {
 			missedCount++
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/index/vectorindex"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
@@ -18,13 +19,13 @@ func TestVisitHintsVisitsEachPresentEmbeddingInOrder(t *testing.T) {
 	}
 	var expected, actual []visit
 	for i, change := range changes {
-		if row := x.table.FindRow(change.Key); len(change.getEmbedding()) > 0 && row != noRow && x.links.getSlot(row) != noSlot {
-			expected = append(expected, visit{i, x.graph.AppendHint(nil, x.links.getSlot(row))})
+		if row := x.table.FindRow(change.Key); !change.Deleted && len(change.Embedding) > 0 && row != noRow && inspect(x).GetSlot(row) != hnsw.NoSlot {
+			expected = append(expected, visit{i, inspect(x).Graph.AppendHint(nil, inspect(x).GetSlot(row))})
 		}
 	}
 	x.VisitHints(changes, func(changeIndex int, hint hnsw.Hint) {
 		actual = append(actual, visit{changeIndex, append(hnsw.Hint(nil), hint...)})
 	})
-	require.Greater(t, len(expected), 2*hintsPerGroup)
+	require.Greater(t, len(expected), 2*vectorindex.HintsPerGroup)
 	require.Equal(t, expected, actual)
 }

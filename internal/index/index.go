@@ -1,8 +1,8 @@
-// Package index is a node's in-memory index: a row table with field indexes, a
-// vector graph and cells. It answers searches, queries and counts.
+// Package index is a node's in-memory index: a row table with field columns, and a component for each indexed part
+// of the records, such as an embedding. It answers queries and counts, and passes searches to the components.
 //
-// Apply, ApplyAndReclaim, FillFields, FillCells, Compact, ReleaseMemory, RefreshTags, VisitHints, Reclaim,
-// ReclaimUntil, SetFields, SetWorkerCount, CheckStructure and BeginCheckpoint are writer methods: one goroutine
+// Apply, ApplyAndReclaim, FillRows, RunTask, Compact, ReleaseMemory, VisitHints, Reclaim, ReclaimUntil, SetFields,
+// SetComponents, SetWorkerCount, CheckStructure and BeginCheckpoint are writer methods: one goroutine
 // calls them at a time. All other methods may run on any goroutine, concurrently with the writer.
 //
 // The writer and the readers share one lock, which each holds for a short slice
@@ -14,15 +14,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"time"
+	"sync/atomic"
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
-	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
 // The errors of reads that callers distinguish.
@@ -31,6 +31,8 @@ var (
 	ErrRepeatAsLong = rowtable.ErrRepeatAsLong
 )
 
+const noRow = rowtable.NoRow
+
 // Scope selects the rows of a read.
 type Scope = rowtable.Scope
 
@@ -38,11 +40,12 @@ type Scope = rowtable.Scope
 type Config struct {
 	// Schema gives the dimensions and the metric. New indexes all of its fields.
 	Schema *record.Schema
+	// ListComponents, if not nil, replaces the function of that name.
+	ListComponents func(*record.Schema) []component.Definition
 	// Budget is the memory of the whole index.
 	Budget *memory.Budget
 	// ScanBudget is charged for the scratch memory of Search, Query and Count, which
-	// return memory.ErrExhausted if it stays full for scratchTimeout. The default is
-	// a budget of defaultScanBudgetBytes.
+	// return memory.ErrExhausted if it stays full. See rowtable.Config.
 	ScanBudget *memory.Budget
 	// Workers is the maximum parallelism of Apply, Reclaim and Load.
 	Workers int
@@ -51,16 +54,25 @@ type Config struct {
 	ReservedBytesPerRecord int
 }
 
+// GetDefinitions returns the components of an index with schema.
+func (c *Config) GetDefinitions(schema *record.Schema) []component.Definition {
+	if c.ListComponents != nil {
+		return c.ListComponents(schema)
+	}
+	return ListComponents(schema)
+}
+
 // Index holds one row per record of a node.
 type Index struct {
-	config Config
-	graph  *hnsw.Graph
-
-	rows *rowtable.Table
-	// The lock of rows guards the next three fields. table is rows.Columns.
+	config  Config
+	maxRows int
+	rows    *rowtable.Table
+	// table is rows.Columns.
 	table *fieldindex.Table
-	links slotLinks
-	cells cellIndex
+	// members is replaced only under the lock.
+	members atomic.Pointer[[]*member]
+	// sweptCount is the number of members that the running sweep has finished.
+	sweptCount atomic.Int32
 
 	// fieldSequences holds, for each indexed field, the sequence of the first checkpoint that began after it was added.
 	fieldSequences     map[record.FieldID]uint32
@@ -70,82 +82,51 @@ type Index struct {
 	// isCompacting says that the last call of Compact had work to do.
 	isCompacting bool
 
-	batch   batch
-	yielder concurrent.Yielder
-	meters  admission.WorkMeters
-	// graphSampleCount is the number of inserts and searches that were metered as graph work.
-	graphSampleCount int
-	keywordSampler   keywordSampler
-	distanceSampler  distanceSampler
+	batch          batch
+	yielder        concurrent.Yielder
+	meters         admission.WorkMeters
+	keywordSampler keywordSampler
 }
 
 // New returns an empty index.
 func New(config Config) (*Index, error) {
-	x, err := newWithoutGraph(config)
+	x, err := newBareIndex(config)
 	if err != nil {
 		return nil, err
 	}
-	if x.graph, err = hnsw.New(x.getGraphConfig()); err == nil {
-		x.graph.SetWorkerPool(x.GetWorkerPool())
-		err = x.SetFields(config.Schema.Fields)
-	}
-	if err != nil {
+	if err := errors.Join(x.SetComponents(config.GetDefinitions(config.Schema)), x.SetFields(config.Schema.Fields)); err != nil {
 		x.Close()
 		return nil, err
 	}
 	return x, nil
 }
 
-func newWithoutGraph(config Config) (*Index, error) {
+// newBareIndex returns an index without fields and components.
+func newBareIndex(config Config) (*Index, error) {
 	if config.Schema == nil || config.Budget == nil {
 		return nil, errors.New("index config needs a Schema and a Budget")
 	}
-	x := &Index{config: config}
+	maxRows := computeMaxRows(config.Schema, config.Budget.Limit())
 	rows, err := rowtable.New(rowtable.Config{
-		Budget: config.Budget, ScanBudget: config.ScanBudget, MaxRows: x.getMaxRows(), Workers: config.Workers,
+		Budget: config.Budget, ScanBudget: config.ScanBudget, MaxRows: maxRows, Workers: config.Workers,
 	})
 	if err != nil {
 		return nil, err
 	}
-	x.rows, x.table = rows, rows.Columns
-	err = errors.Join(x.links.initialize(config.Budget, x.getMaxRows(), x.getMaxSlots()), x.cells.moves.Initialize(config.Budget))
-	if err != nil {
-		x.Close()
-		return nil, err
-	}
+	x := &Index{config: config, maxRows: maxRows, rows: rows, table: rows.Columns}
+	x.members.Store(new([]*member))
 	return x, nil
-}
-
-func (x *Index) getGraphConfig() hnsw.Config {
-	return hnsw.Config{
-		Dimensions: x.config.Schema.Dimensions, Metric: x.config.Schema.Metric,
-		MaxSlots: x.getMaxSlots(), Budget: x.config.Budget, Workers: x.config.Workers, Seed: 1,
-	}
 }
 
 // Close waits for the running reads, which it ends at their next slice, and
 // releases all memory. No writer method may be running. Close is idempotent.
 func (x *Index) Close() {
 	x.rows.Close(func() {
-		if x.graph != nil {
-			x.graph.Close()
+		x.saved.pending.Abort()
+		for _, m := range x.listMembers() {
+			m.Close()
 		}
-		x.links.close()
-		x.cells.partition.Close()
-		x.cells.moves.Close()
 	})
-}
-
-// Reclaim runs one slice of the graph's repair sweep, and starts a sweep if
-// there are tombstones. It reports whether the sweep is complete.
-func (x *Index) Reclaim(maxDuration time.Duration) (done bool) {
-	return x.rows.IsClosed() || x.graph.Reclaim(maxDuration)
-}
-
-// ReclaimUntil is like Reclaim, and also returns soon after shouldStop, which
-// several goroutines call, reports true.
-func (x *Index) ReclaimUntil(maxDuration time.Duration, shouldStop func() bool) (done bool) {
-	return x.rows.IsClosed() || x.graph.ReclaimUntil(maxDuration, shouldStop)
 }
 
 // SetWorkerCount replaces Config.Workers. It is a writer method.
@@ -153,9 +134,8 @@ func (x *Index) SetWorkerCount(count int) error {
 	return x.rows.RunExclusive(func() error {
 		x.config.Workers = count
 		x.rows.SetWorkerCount(count)
-		x.graph.SetWorkerPool(x.GetWorkerPool())
-		if x.cells.partition != nil {
-			x.cells.partition.SetWorkerPool(x.GetWorkerPool())
+		for _, m := range x.listMembers() {
+			m.SetWorkerPool(x.GetWorkerPool())
 		}
 		return nil
 	})
@@ -180,9 +160,8 @@ func (x *Index) SetFields(fields []record.Field) error {
 			sequences[field.ID] = cmp.Or(x.fieldSequences[field.ID], x.checkpointSequence+1)
 		}
 		x.fieldSequences = sequences
-		x.cells.columns = fieldindex.ListTagColumns(x.table.GetFields())
-		if x.cells.partition != nil && x.cells.partition.SetColumns(x.cells.columns) != nil {
-			x.closeCells()
+		for holder := range x.iterateTagHolders {
+			holder.SetTagColumns(fieldindex.ListTagColumns(x.table.GetFields()))
 		}
 		return nil
 	})

@@ -12,7 +12,10 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
+	"github.com/lagbound/lagbound/internal/index/vectorindex"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
@@ -29,7 +32,7 @@ func TestRecallBySelectivity(t *testing.T) {
 func TestRowsSharingOneSlot(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	const sharedCount = 2 * maxSharedRows
+	const sharedCount = 2 * vectorindex.MaxSharedRows
 	x, c := newIndex(t, newConfig(t, 4, 64<<20)), newCatalog(8000, 4)
 	c.fillIndex(t, x, true)
 	query := c.generateVector(0)
@@ -60,10 +63,10 @@ func TestUnchangedEmbeddingLeavesGraphAlone(t *testing.T) {
 	x, c := newIndex(t, newConfig(t, 4, 16<<20)), newCatalog(100, 4)
 	listing := c.generateListing(0, true)
 	require.NoError(t, x.Apply([]Change{listing}))
-	expected := x.graph.GetStats()
+	expected := inspect(x).Graph.GetStats()
 	require.NoError(t, x.Apply([]Change{listing}))
 	require.NoError(t, x.Apply([]Change{{Key: listing.Key, Deleted: true}, listing, c.generateListing(0, false)}))
-	require.Equal(t, expected, x.graph.GetStats())
+	require.Equal(t, expected, inspect(x).Graph.GetStats())
 }
 
 func TestCompareDetectsEachDifference(t *testing.T) {
@@ -135,7 +138,7 @@ func TestCapacityHoldsAndExhaustionIsRetryable(t *testing.T) {
 	}
 	stats := x.GetStats()
 	require.Greater(t, stats.RowCount, 5000)
-	require.GreaterOrEqual(t, stats.SpareSlotCount, stats.RowCount*(tombstonePercent-1)/100)
+	require.GreaterOrEqual(t, stats.SpareSlotCount, stats.RowCount*(capacity.TombstonePercent-1)/100)
 	require.Positive(t, stats.KeywordBytesAvailable)
 	for range 3 {
 		var changes []Change
@@ -211,11 +214,12 @@ func TestReclaimBesideRowWritesGivesExactState(t *testing.T) {
 	for range 3 {
 		require.NoError(t, x.Apply(m.generateChanges(2000, 10)))
 		changes, applied := m.generateChanges(4000, 10), make(chan error)
+		graph := inspect(x).Graph
 		// A reader holds up the row writer until the sweep has started.
 		require.NoError(t, x.rows.RunShortRead(func() error {
-			require.Positive(t, x.graph.GetStats().TombstoneCount)
+			require.Positive(t, graph.GetStats().TombstoneCount)
 			go func() { applied <- x.ApplyAndReclaim(changes) }()
-			assert.Eventually(t, func() bool { stats := x.graph.GetStats(); return stats.SweepInProgress || stats.TombstoneCount == 0 }, time.Minute, time.Millisecond)
+			assert.Eventually(t, func() bool { stats := graph.GetStats(); return stats.SweepInProgress || stats.TombstoneCount == 0 }, time.Minute, time.Millisecond)
 			return nil
 		}))
 		require.NoError(t, <-applied)
@@ -261,10 +265,10 @@ func TestInvalidInputIsRejected(t *testing.T) {
 
 func TestCheckStructureFindsPlantedDamage(t *testing.T) {
 	for name, damage := range map[string]func(x *Index){
-		"deleted slot":     func(x *Index) { x.graph.Delete(x.links.getSlot(5)) },
-		"slot without row": func(x *Index) { x.links.setSlot(5, noSlot) },
-		"wrong slot":       func(x *Index) { x.links.slots.setTarget(5, x.links.getSlot(6)) },
-		"wrong sibling":    func(x *Index) { x.links.nextRows.setTarget(5, 6) },
+		"deleted slot":     func(x *Index) { inspect(x).Graph.Delete(inspect(x).GetSlot(5)) },
+		"slot without row": func(x *Index) { inspect(x).RelinkRow(5, hnsw.NoSlot) },
+		"wrong slot":       func(x *Index) { inspect(x).OverwriteSlot(5, inspect(x).GetSlot(6)) },
+		"wrong sibling":    func(x *Index) { inspect(x).OverwriteNextRow(5, 6) },
 		"deleted row":      func(x *Index) { x.table.Delete(5) },
 	} {
 		x := newIndex(t, newConfig(t, 4, 16<<20))

@@ -34,7 +34,7 @@ func newDisjunction(alternatives ...record.Filter) record.Condition {
 func collectProposedKeys(t *testing.T, x *Index, filter record.Filter) map[record.Key]bool {
 	matcher, err := x.table.NewMatcher(fullScope.Ranges, filter)
 	require.NoError(t, err)
-	cursor := x.cells.partition.NewCursor(make([]float32, x.config.Schema.Dimensions), matcher.ListTagConditions())
+	cursor := inspect(x).Partition.NewCursor(make([]float32, x.config.Schema.Dimensions), matcher.ListTagConditions())
 	defer cursor.Release()
 	keys, rows := map[record.Key]bool{}, make([]uint32, 0, x.table.GetRowCount())
 	for _, row := range matcher.AppendNamedRows(nil) {

@@ -1,26 +1,23 @@
 package index
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
-	"math"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
-	"github.com/lagbound/lagbound/internal/index/vectorindex/cells"
-	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
 // Load reads the checkpoint with the given manifest. The index has the checkpoint's fields, not those of
-// config.Schema. A panic is returned as an error, with all memory released.
+// config.Schema, and those components of config that the checkpoint holds and that GetSectionError does not name.
+// A panic is returned as an error, with all memory released.
 func Load(config Config, directory itemlog.Directory, manifest []byte) (*Index, error) {
 	return newFilledIndex(config, func(x *Index) error { return x.readCheckpoint(directory, manifest) })
 }
 
 func newFilledIndex(config Config, fill func(*Index) error) (*Index, error) {
-	x, err := newWithoutGraph(config)
+	x, err := newBareIndex(config)
 	if err != nil {
 		return nil, err
 	}
@@ -31,89 +28,68 @@ func newFilledIndex(config Config, fill func(*Index) error) (*Index, error) {
 	return x, nil
 }
 
-func (x *Index) readCheckpoint(directory itemlog.Directory, manifest []byte) error {
-	decoder := wire.NewDecoder(manifest)
-	x.checkpointSequence = uint32(decoder.ReadUvarint())
-	fields := readFields(&decoder)
-	if err := x.SetFields(fields); err != nil {
-		return err
-	}
-	for _, field := range fields {
-		x.fieldSequences[field.ID] = uint32(decoder.ReadUvarint())
-	}
-	x.saved.rows = itemlog.ReadLog(&decoder)
-	cellManifest := decoder.ReadBytes()
-	if err := decoder.Err(); err != nil {
+// GetSectionError returns why Load omitted components that the checkpoint holds, or nil. Only those need a backfill.
+// An error in DefaultEmbeddingID fails Load instead, so that the replicas do not count as ready without it.
+func (x *Index) GetSectionError() error { return x.saved.sectionErr }
+
+func (x *Index) readCheckpoint(directory itemlog.Directory, encoded []byte) error {
+	saved, err := decodeManifest(encoded)
+	if err != nil {
 		return fmt.Errorf("manifest: %w", err)
 	}
-	err := x.loadTableAndGraph(
-		func(parser *rowParser) error { return x.readRows(parser, directory) },
-		func() (*hnsw.Graph, error) { return hnsw.Load(x.getGraphConfig(), directory, decoder.Remaining()) })
-	if err != nil {
-		return err
-	}
-	return x.dropCellsIfExhausted(x.restoreCells(directory, cellManifest))
-}
-
-// restoreCells leaves the rows that it cannot restore to FillCells.
-func (x *Index) restoreCells(directory itemlog.Directory, manifest []byte) error {
-	partition, err := cells.Open(x.getCellConfig(), manifest)
-	if partition == nil {
-		return err
-	}
-	x.saved.cells = partition.GetLogs()
-	sample := x.sampleRows()
-	if !x.hasRoomForCells(x.table.GetRowCount(), x.getCellMarginBytes()) || len(sample) > 0 && partition.IsOriginDistant(sample) {
-		partition.Close()
-		return nil
-	}
-	if err := x.installCells(partition); err != nil {
-		return err
-	}
-	if err := partition.Restore(directory, x.getEmbeddingID); err != nil {
-		return err
-	}
-	embeddingCount := 0
-	for row := range uint32(x.table.GetRowLimit()) {
-		if x.links.getSlot(row) != noSlot {
-			embeddingCount++
+	var definitions []component.Definition
+	for _, definition := range x.config.GetDefinitions(x.config.Schema) {
+		if _, isSaved := saved.sections[definition.ID]; isSaved {
+			definitions = append(definitions, definition)
 		}
 	}
-	x.cells.isComplete = partition.GetRowCount() == embeddingCount
-	return nil
+	if err := errors.Join(x.SetFields(saved.fields), x.SetComponents(definitions)); err != nil {
+		return err
+	}
+	x.checkpointSequence, x.fieldSequences, x.saved.rows = saved.sequence, saved.fieldSequences, saved.rows
+	for _, m := range x.listMembers() {
+		m.firstSequence = saved.sections[m.ID].firstSequence
+	}
+	return x.loadRowsAndMembers(directory,
+		func(parser *rowParser) error { return x.readRows(parser, directory) },
+		func(m *member) error { return m.ReadCheckpoint(directory, saved.sections[m.ID].content) })
 }
 
-// loadTableAndGraph runs its arguments concurrently, and connects their results.
-func (x *Index) loadTableAndGraph(readRows func(*rowParser) error, readGraph func() (*hnsw.Graph, error)) error {
-	var tableErr, graphErr error
+// loadRowsAndMembers calls readMember for one member after the other, beside readRows, and connects the results.
+func (x *Index) loadRowsAndMembers(
+	directory itemlog.Directory, readRows func(*rowParser) error, readMember func(*member) error,
+) error {
+	var rowsErr error
+	members := x.listMembers()
+	errs := make([]error, len(members))
 	concurrent.RunParallelForwardingPanic(2, func(task int) {
 		if task == 0 {
-			x.graph, graphErr = readGraph()
+			for i, m := range members {
+				errs[i] = readMember(m)
+			}
 			return
 		}
 		parser := x.newRowParser(x.config.Workers)
-		tableErr = readRows(parser)
-		if tableErr == nil {
+		if rowsErr = readRows(parser); rowsErr == nil {
 			// A key that was deleted and created again may occur twice. The replay corrects whichever row is kept.
-			tableErr = parser.loader.BuildIndexes(x.config.Workers, x.links.changedRows.Add)
+			rowsErr = parser.loader.BuildIndexes(x.config.Workers, x.rows.ChangedRows.Add)
 		}
 	})
-	if err := cmp.Or(tableErr, graphErr); err != nil {
-		return err
+	if rowsErr != nil {
+		return rowsErr
 	}
-	x.graph.SetWorkerPool(x.GetWorkerPool())
-	return x.linkLoadedRows()
-}
-
-func readFields(decoder *wire.Decoder) (fields []record.Field) {
-	for range decoder.ReadCount() {
-		id, fieldType := decoder.ReadUvarint(), decoder.ReadUvarint()
-		if id > math.MaxUint16 || fieldType > uint64(record.KeywordList) {
-			decoder.Fail()
+	for i, m := range members {
+		err := errs[i]
+		if err == nil {
+			err = m.FinishLoad(directory)
 		}
-		fields = append(fields, record.Field{
-			ID: record.FieldID(id), Type: record.FieldType(fieldType), Name: string(decoder.ReadBytes()),
-		})
+		if err != nil && m.ID == DefaultEmbeddingID {
+			return err
+		} else if err != nil {
+			x.saved.sectionErr = errors.Join(x.saved.sectionErr, fmt.Errorf("component %d: %w", m.ID, err))
+			m.isDropped.Store(true)
+		}
 	}
-	return fields
+	_, err := x.closeDroppedMembers()
+	return err
 }

@@ -4,15 +4,18 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
-	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
+	"github.com/lagbound/lagbound/internal/index/component"
+	"github.com/lagbound/lagbound/internal/index/itemlog"
+	"github.com/lagbound/lagbound/internal/index/vectorindex"
 )
 
 // Up to release 0.3.0, a checkpoint is a sequence of blocks and then the graph's checkpoint. A block
-// is a little-endian uint32 length and that many bytes. Field lists and rows are as in checkpoint.go.
+// is a little-endian uint32 length and that many bytes. Field lists and rows are as in manifest.go.
 //
 //	header block:  uvarint version, field list
 //	row blocks:    whole rows; an empty block ends them
@@ -28,14 +31,17 @@ const (
 func LoadLegacy(config Config, reader, rowReader io.Reader) (*Index, error) {
 	return newFilledIndex(config, func(x *Index) error {
 		var retained []record.Field
-		err := x.loadTableAndGraph(func(parser *rowParser) (err error) {
+		if err := x.SetComponents([]component.Definition{getDefaultDefinition(config.Schema)}); err != nil {
+			return err
+		}
+		err := x.loadRowsAndMembers(itemlog.Directory{}, func(parser *rowParser) (err error) {
 			retained, err = x.readLegacyTable(parser, newBlockReader(rowReader))
 			return err
-		}, func() (*hnsw.Graph, error) {
+		}, func(m *member) error {
 			if err := newBlockReader(reader).skipTable(); err != nil {
-				return nil, err
+				return err
 			}
-			return hnsw.LoadLegacy(x.getGraphConfig(), reader)
+			return m.Component.(*vectorindex.Index).ReadLegacyCheckpoint(reader)
 		})
 		if err != nil {
 			return err
@@ -105,13 +111,15 @@ func (p *rowParser) readLegacyRows(block *wire.Decoder) error {
 	firstRow := p.index.table.GetRowLimit()
 	rowLimit := firstRow
 	for ; block.HasMore(); rowLimit++ {
-		p.batches[0].parseRow(block, uint32(rowLimit))
+		loaded, state := readRow(block, uint32(rowLimit))
+		p.batches[0].rows = append(p.batches[0].rows, loaded)
+		p.batches[0].addState(DefaultEmbeddingID, loaded.Row, state, math.MaxUint32)
 	}
 	if err := cmp.Or(block.Err(), p.growRows(rowLimit)); err != nil {
 		return err
 	}
 	for row := firstRow; row < rowLimit; row++ {
-		p.index.links.changedRows.Add(uint32(row))
+		p.index.rows.ChangedRows.Add(uint32(row))
 	}
 	return p.storeBatch(0)
 }

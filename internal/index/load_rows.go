@@ -3,74 +3,90 @@ package index
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 )
 
-// rowParser fills the table's columns and the links from batches of rows.
+// rowParser fills the columns and the components' row states from batches of rows.
 type rowParser struct {
 	index   *Index
 	loader  *fieldindex.RowLoader
 	batches []rowBatch // by worker
-	// mutex guards the links.
+	// mutex serializes the calls of SetRowStates.
 	mutex sync.Mutex
 }
 
 type rowBatch struct {
-	rows  []fieldindex.LoadedRow
-	slots []savedSlot
+	rows   []fieldindex.LoadedRow
+	states []stateBatch
 }
 
-type savedSlot struct {
-	link       uint64
-	generation uint8
+// stateBatch holds the states of one member.
+type stateBatch struct {
+	member *member
+	holder component.RowStateHolder
+	rows   []uint32
+	states []uint64
 }
 
 func (x *Index) newRowParser(workerCount int) *rowParser {
-	return &rowParser{index: x, loader: x.table.NewRowLoader(workerCount), batches: make([]rowBatch, max(1, workerCount))}
+	p := &rowParser{index: x, loader: x.table.NewRowLoader(workerCount), batches: make([]rowBatch, max(1, workerCount))}
+	for _, m := range x.listMembers() {
+		if holder, ok := m.Component.(component.RowStateHolder); ok {
+			for i := range p.batches {
+				p.batches[i].states = append(p.batches[i].states, stateBatch{member: m, holder: holder})
+			}
+		}
+	}
+	return p
 }
 
 func (p *rowParser) growRows(rowLimit int) error {
-	return errors.Join(p.loader.Grow(rowLimit), p.index.links.growRows(rowLimit))
+	return errors.Join(p.loader.Grow(rowLimit), p.index.growRows(rowLimit))
 }
 
-// parseRow adds a row to the batch, and returns it.
-func (b *rowBatch) parseRow(decoder *wire.Decoder, row uint32) *fieldindex.LoadedRow {
-	loaded := fieldindex.LoadedRow{
-		Row: row, Key: record.ReadKey(decoder), VersionByte: decoder.ReadUint8(), Fields: decoder.ReadBytes(),
+// addState takes a state from the checkpoint with sequence. It ignores that of a component that was dropped since.
+func (b *rowBatch) addState(id component.ID, row uint32, state uint64, sequence uint32) {
+	for i := range b.states {
+		if s := &b.states[i]; s.member.ID == id && s.member.firstSequence <= sequence && state != 0 {
+			s.rows, s.states = append(s.rows, row), append(s.states, state)
+		}
 	}
-	slot := savedSlot{link: decoder.ReadUvarint()}
-	if slot.link != 0 {
-		slot.generation = decoder.ReadUint8()
-	}
-	b.rows, b.slots = append(b.rows, loaded), append(b.slots, slot)
-	return &b.rows[len(b.rows)-1]
 }
 
-// storeBatch empties a worker's batch. Until linkLoadedRows, a row's link to the previous
-// sibling holds the generation that its slot must have.
+// parseItem adds the row of item to the batch, and returns it.
+func (b *rowBatch) parseItem(item *itemlog.Item) (*fieldindex.LoadedRow, error) {
+	decoder := wire.NewDecoder(item.Content)
+	loaded, state := readRow(&decoder, item.Number)
+	b.rows = append(b.rows, loaded)
+	b.addState(DefaultEmbeddingID, item.Number, state, item.Sequence)
+	for decoder.HasMore() {
+		b.addState(component.ID(decoder.ReadUvarint()), item.Number, decoder.ReadUvarint(), item.Sequence)
+	}
+	return &b.rows[len(b.rows)-1], decoder.Finish()
+}
+
+// storeBatch empties a worker's batch.
 func (p *rowParser) storeBatch(workerIndex int) error {
-	batch, links := p.batches[workerIndex], &p.index.links
-	p.batches[workerIndex] = rowBatch{batch.rows[:0], batch.slots[:0]}
-	if err := p.loader.SetRows(workerIndex, batch.rows); err != nil {
-		return err
-	}
+	batch := &p.batches[workerIndex]
+	err := p.loader.SetRows(workerIndex, batch.rows)
+	batch.rows = batch.rows[:0]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for i, slot := range batch.slots {
-		if slot.link > uint64(links.maxSlotLink) {
-			return fmt.Errorf("row %d has slot %d, expected less than %d", batch.rows[i].Row, slot.link-1, links.maxSlotLink)
+	for i := range batch.states {
+		s := &batch.states[i]
+		if err == nil {
+			err = s.holder.SetRowStates(s.rows, s.states)
 		}
-		links.slots.Set(batch.rows[i].Row, uint32(slot.link))
-		links.previousRows.Set(batch.rows[i].Row, uint32(slot.generation))
+		s.rows, s.states = s.rows[:0], s.states[:0]
 	}
-	return nil
+	return err
 }
 
 // readRows reads the log twice, so that the keywords of older versions take no memory.
@@ -95,9 +111,8 @@ func (x *Index) readRows(parser *rowParser, directory itemlog.Directory) error {
 			if len(item.Content) == 0 {
 				continue
 			}
-			decoder := wire.NewDecoder(item.Content)
-			loaded := parser.batches[workerIndex].parseRow(&decoder, item.Number)
-			if err := decoder.Finish(); err != nil {
+			loaded, err := parser.batches[workerIndex].parseItem(&item)
+			if err != nil {
 				return fmt.Errorf("row %d: %w", item.Number, err)
 			}
 			if item.Sequence < newestFieldSequence {
@@ -116,37 +131,4 @@ func (x *Index) appendValidFields(valid, saved record.Fields, sequence uint32) r
 		}
 	}
 	return valid
-}
-
-// prefetchLoadedSlots overlaps the cache misses of linkLoadedRows for changesPerSlice rows.
-func (x *Index) prefetchLoadedSlots(firstRow uint32) {
-	var loaded uint32
-	for row := firstRow; row < min(firstRow+changesPerSlice, uint32(x.table.GetRowLimit())); row++ {
-		slot := x.links.getSlot(row)
-		loaded += x.links.getFirstRow(slot) + uint32(x.graph.GetGeneration(slot))
-	}
-	runtime.KeepAlive(loaded)
-}
-
-// linkLoadedRows attaches each row to its slot if the slot still holds the row's
-// embedding, and deletes the slots that get no row.
-func (x *Index) linkLoadedRows() error {
-	links := &x.links
-	if err := links.growSlots(x.graph.GetStats().SlotCount); err != nil {
-		return err
-	}
-	for row := range uint32(x.table.GetRowLimit()) {
-		if row%changesPerSlice == 0 {
-			x.prefetchLoadedSlots(row)
-		}
-		slot, generation := links.getSlot(row), uint8(links.previousRows.Get(row))
-		if slot != noSlot && (!x.table.IsLive(row) || !x.graph.IsLive(slot) || x.graph.GetGeneration(slot) != generation) {
-			slot = noSlot
-			links.changedRows.Add(row)
-		}
-		links.slots.setTarget(row, noSlot)
-		links.setSlot(row, slot)
-	}
-	x.graph.FinishLoad(func(slot uint32) bool { return links.getFirstRow(slot) != noRow })
-	return nil
 }

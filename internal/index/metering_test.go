@@ -59,7 +59,7 @@ func TestCheapEmbeddingsCannotRaiseTheGraphRateBeyondTheSampledLimit(t *testing.
 
 func TestMeasuredGraphRateIsReportedBelowTheSampledLimit(t *testing.T) {
 	x := newIndex(t, newConfig(t, 4, 16<<20))
-	x.distanceSampler.meter.Record(1<<60, time.Millisecond)
+	inspect(x).DistanceMeter.Record(1<<60, time.Millisecond)
 	require.NoError(t, x.Apply([]Change{newCatalog(100, 4).generateListing(0, true)}))
 	require.Equal(t, x.meters.GetRates(), x.GetWorkRates())
 }

@@ -134,7 +134,7 @@ func TestNearlySparseQueryMeasuresEveryMatchAmongPlainCodes(t *testing.T) {
 		for _, embedding := range embeddings {
 			embedding[0] += year
 		}
-		require.Equal(t, expected, newRecallFixture(t, vector.L2, embeddings).planSearch(query).plan.PlanFirstStep().Method)
+		require.Equal(t, expected, newRecallFixture(t, vector.L2, embeddings).planSearch(query).Plan.PlanFirstStep().Method)
 	}
 }
 

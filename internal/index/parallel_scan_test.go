@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/index/vectorindex"
 )
 
 func TestParallelScanEqualsSequentialScan(t *testing.T) {
 	x, embedding := newScanIndex(t, nil)
-	for _, limit := range []int{10, maxParallelLimit, scanRowCount} {
+	for _, limit := range []int{10, vectorindex.MaxParallelLimit, scanRowCount} {
 		request := SearchRequest{Scope: newScope(), Embedding: embedding, Limit: limit, Exact: true}
 		parallel, err := x.Search(t.Context(), request)
 		require.NoError(t, err)

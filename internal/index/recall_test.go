@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/cli/workload"
+	"github.com/lagbound/lagbound/internal/index/vectorindex"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
 	"github.com/lagbound/lagbound/test/testtier"
 )
@@ -31,24 +32,24 @@ func newRecallFixture(t *testing.T, metric vector.Metric, embeddings [][]float32
 	}
 	require.NoError(t, f.index.Apply(changes))
 	fillCells(t, f.index)
-	require.Equal(t, planner.Traverse, f.planSearch(embeddings[0]).plan.PlanFirstStep().Method)
+	require.Equal(t, planner.Traverse, f.planSearch(embeddings[0]).Plan.PlanFirstStep().Method)
 	return f
 }
 
-func (f *recallFixture) planSearch(query []float32) *search {
-	s := f.index.newSearch(openReader(f.t.Context(), f.t, f.index), &SearchRequest{
+func (f *recallFixture) planSearch(query []float32) vectorindex.SteppedSearch {
+	s := inspect(f.index).NewSearch(openReader(f.t.Context(), f.t, f.index), &SearchRequest{
 		Scope: fullScope, Embedding: query, Limit: rerankCount,
 	})
-	require.NoError(f.t, s.makePlans())
+	require.NoError(f.t, s.MakePlans())
 	return s
 }
 
 // searchGraph plans as if the index had no cells, and were so large that measuring every match costs more than any
 // traversal. It reports whether the graph answered.
-func (f *recallFixture) searchGraph(query []float32) (s *search, complete bool) {
+func (f *recallFixture) searchGraph(query []float32) (s vectorindex.SteppedSearch, complete bool) {
 	s = f.planSearch(query)
-	s.plan.HasCells, s.plan.ListingNanoseconds = false, 10_000_000
-	complete, err := s.searchApproximately(s.plan.PlanFirstStep())
+	s.Plan.HasCells, s.Plan.ListingNanoseconds = false, 10_000_000
+	complete, err := s.SearchApproximately()
 	require.NoError(f.t, err)
 	return s, complete
 }
@@ -126,9 +127,9 @@ func TestNearAndDistantQueriesKeepRecall(t *testing.T) {
 // isAtClusterEdge reports whether the first beam of query has so few edges that the planner must check it.
 func (f *recallFixture) isAtClusterEdge(query []float32) bool {
 	const maxSingleLinkCount = 6
-	searcher := f.index.graph.AcquireSearcher(query)
+	searcher := inspect(f.index).Graph.AcquireSearcher(query)
 	defer searcher.Release()
-	beam, _ := searcher.Search(nil, f.planSearch(query).plan.PlanFirstStep().BeamWidth, 0)
+	beam, _ := searcher.Search(nil, f.planSearch(query).Plan.PlanFirstStep().BeamWidth, 0)
 	core := beam[:min(len(beam), planner.CoreLength)]
 	return searcher.CountSingleLinks(core, len(core)) > maxSingleLinkCount
 }
@@ -138,8 +139,8 @@ func (f *recallFixture) requireFewScans(queries [][]float32) {
 	scanCount, interiorScanCount, largeIndexScanCount := 0, 0, 0
 	for _, query := range queries {
 		s := f.planSearch(query)
-		s.plan.HasCells = false
-		complete, err := s.searchApproximately(s.plan.PlanFirstStep())
+		s.Plan.HasCells = false
+		complete, err := s.SearchApproximately()
 		require.NoError(f.t, err)
 		if !complete {
 			scanCount++

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
 )
 
@@ -19,23 +20,23 @@ const (
 	changesPerParallelSlice = 384
 )
 
-// ErrRowWrite accompanies an error of Apply that is not from the graph, so that
+// ErrRowWrite accompanies an error of Apply that is not from a component's Prepare, so that
 // reclaiming tombstones does not help.
 var ErrRowWrite = errors.New("could not write a row")
 
-// writeOtherRows applies the changes that need no new slot, unless they are applied already.
-func (x *Index) writeOtherRows() error {
+// writeDirectRows applies the writes that need no Prepare, unless they are applied already.
+func (x *Index) writeDirectRows() error {
 	b := &x.batch
-	deletes, writes := b.deletes, b.writes
-	b.deletes, b.writes = deletes[:0], writes[:0]
+	deletes, writes := b.deletes, b.direct
+	b.deletes, b.direct = deletes[:0], writes[:0]
 	if err := x.writeRows(deletes); err != nil {
 		return err
 	}
 	return x.writeRows(writes)
 }
 
-// writeSlices applies changes to the table and the links, a slice at a time.
-func (x *Index) writeSlices(changes []netChange) error {
+// writeSlices applies changes to the columns and the components, a slice at a time.
+func (x *Index) writeSlices(changes []component.Write) error {
 	for len(changes) > 0 {
 		var err error
 		length := min(len(changes), changesPerParallelSlice)
@@ -57,138 +58,133 @@ func (x *Index) canWriteInParallel(count int) bool {
 	return x.config.Workers >= minParallelWorkers && count >= 2*changesPerSlice && x.table.ReserveParallelWrites(count) == nil
 }
 
-func (x *Index) writeParallelSlice(slice []netChange) error {
+func (x *Index) writeParallelSlice(slice []component.Write) error {
 	writes := x.table.PlanParallelWrites(x.planWrites(slice))
 	for group := range slices.Chunk(slice, changesPerSlice) {
-		x.prefetchLinks(group)
+		x.prefetchComponents(group)
 	}
 	return x.rows.RunExclusive(func() (err error) {
-		writes.Perform(x.GetWorkerPool(), func() { x.unlinkDeletedRows(slice) }, func() { err = x.writeEachRow(slice) })
+		writes.Perform(x.GetWorkerPool(), func() { x.removeDeletedRows(slice) }, func() { err = x.writeEachRow(slice) })
 		return err
 	})
 }
 
 // writeSlice takes its cache misses before the lock.
-func (x *Index) writeSlice(slice []netChange) error {
+func (x *Index) writeSlice(slice []component.Write) error {
 	// With several workers, this goroutine limits the batch, and they yield instead.
 	if x.config.Workers <= 1 {
 		x.yielder.YieldIfDue()
 	}
-	x.prefetchLinks(slice)
+	x.prefetchComponents(slice)
 	x.table.PrefetchWrites(x.planWrites(slice))
 	return x.rows.RunExclusive(func() error {
-		x.unlinkDeletedRows(slice)
+		x.removeDeletedRows(slice)
 		return x.writeEachRow(slice)
 	})
 }
 
-func (x *Index) planWrites(slice []netChange) []fieldindex.PlannedWrite {
+func (x *Index) planWrites(slice []component.Write) []fieldindex.PlannedWrite {
 	b := &x.batch
 	b.plannedWrites = b.plannedWrites[:0]
-	for _, net := range slice {
-		change := &b.changes[net.last]
-		write := fieldindex.PlannedWrite{Key: change.Key, Row: net.row, Deleted: change.Deleted, Fields: change.Fields}
+	for i := range slice {
+		change := &b.changes[slice[i].LastChange]
+		write := fieldindex.PlannedWrite{Key: change.Key, Row: slice[i].Row, Deleted: change.Deleted, Fields: change.Fields}
 		b.plannedWrites = append(b.plannedWrites, write)
 	}
 	return b.plannedWrites
 }
 
-// prefetchLinks loads the links and cells of up to changesPerSlice rows.
-func (x *Index) prefetchLinks(slice []netChange) {
-	var rowBuffer [changesPerSlice]uint32
-	movedRows := rowBuffer[:0]
-	for _, net := range slice {
-		if net.row != noRow && net.lastEmbedding >= 0 {
-			movedRows = append(movedRows, net.row)
-		}
-	}
-	x.links.prefetchRows(movedRows)
-	if x.cells.partition == nil {
-		return
-	}
-	rows := rowBuffer[:len(slice)]
-	for i, net := range slice {
-		rows[i] = net.row
-	}
-	// A slice has either only deletes or none.
-	if x.batch.changes[slice[0].last].Deleted {
-		x.cells.partition.PrefetchRemovals(rows)
-	} else {
-		x.cells.partition.PrefetchRows(rows)
+func (x *Index) prefetchComponents(slice []component.Write) {
+	for _, update := range x.batch.updates {
+		update.Prefetch(slice)
 	}
 }
 
-// unlinkDeletedRows removes the rows that slice deletes from their slots and cells. It precedes writeEachRow.
-func (x *Index) unlinkDeletedRows(slice []netChange) {
-	for _, net := range slice {
-		if x.batch.changes[net.last].Deleted {
-			x.moveRow(net.row, noSlot)
-			x.updateRowInCells(net.row, 0, false)
+// removeDeletedRows precedes writeEachRow. A slice has either only deletes or none.
+func (x *Index) removeDeletedRows(slice []component.Write) {
+	if slice[0].IsDeleted {
+		for _, update := range x.batch.updates {
+			update.Remove(slice)
 		}
 	}
 }
 
-func (x *Index) writeEachRow(slice []netChange) error {
-	for _, net := range slice {
-		if err := x.writeRow(net); err != nil {
-			return err
+// writeEachRow applies each write entirely or not at all. Only the columns can fail after the reservations, so it
+// writes those first, and publishes the writes that succeeded.
+func (x *Index) writeEachRow(slice []component.Write) error {
+	if slice[0].IsDeleted {
+		for i := range slice {
+			x.rows.ChangedRows.Add(slice[i].Row)
+			x.table.Delete(slice[i].Row)
 		}
-	}
-	return nil
-}
-
-// writeRow applies one change entirely or not at all.
-func (x *Index) writeRow(net netChange) error {
-	change := &x.batch.changes[net.last]
-	if net.row != noRow {
-		x.links.changedRows.Add(net.row)
-	}
-	if change.Deleted {
-		x.table.Delete(net.row)
 		return nil
 	}
-	if net.slot != noSlot {
-		if err := x.links.growSlots(int(net.slot) + 1); err != nil {
-			return err
-		}
-	}
-	if net.row == noRow {
-		return x.createRow(change, net.slot)
-	}
-	changedFields, err := x.table.Update(net.row, change.Version, change.Fields)
+	err := x.reserveWrites(slice)
 	if err != nil {
 		return err
 	}
-	x.batch.changedFieldCount += bits.OnesCount64(uint64(changedFields))
-	if hasNewSlot := net.lastEmbedding >= 0 && x.moveRow(net.row, net.slot); hasNewSlot || changedFields != 0 {
-		x.rows.Edits.Add(net.row)
-		x.updateRowInCells(net.row, changedFields, hasNewSlot)
+	for i := range slice {
+		if err = x.writeRow(&slice[i]); err != nil {
+			slice = slice[:i]
+			break
+		}
 	}
-	return nil
-}
-
-func (x *Index) createRow(change *Change, slot uint32) error {
-	if err := x.links.growRows(max(x.table.GetRowLimit(), x.table.GetRowCount()+1)); err != nil {
-		return err
+	for _, update := range x.batch.updates {
+		update.Publish(slice)
 	}
-	row, err := x.table.Insert(change.Key, change.Version, change.Fields)
-	if err == nil {
-		x.links.changedRows.Add(row)
-		x.rows.RecordCreatedRow(row)
-		x.updateRowInCells(row, 0, x.moveRow(row, slot))
+	for i := range slice {
+		if write := &slice[i]; write.IsEdited && !write.IsCreated {
+			x.rows.Edits.Add(write.Row)
+		}
 	}
 	return err
 }
 
-// moveRow sets the slot of row and reports whether it differs from the old one.
-func (x *Index) moveRow(row, slot uint32) bool {
-	oldSlot := x.links.getSlot(row)
-	if oldSlot == slot {
-		return false
+func (x *Index) reserveWrites(slice []component.Write) error {
+	rowCount := x.table.GetRowCount()
+	for i := range slice {
+		if slice[i].IsCreated {
+			rowCount++
+		}
 	}
-	if oldSlot != noSlot {
-		x.batch.vacatedSlots = append(x.batch.vacatedSlots, oldSlot)
+	if rowCount > x.table.GetRowLimit() {
+		if err := x.growRows(min(rowCount, x.maxRows)); err != nil {
+			return err
+		}
 	}
-	x.links.setSlot(row, slot)
-	return true
+	for _, update := range x.batch.updates {
+		if err := update.Reserve(slice); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// growRows makes the rows below rowLimit accessible everywhere but in the columns.
+func (x *Index) growRows(rowLimit int) error {
+	for _, m := range x.listMembers() {
+		if err := m.GrowRows(rowLimit); err != nil {
+			return err
+		}
+	}
+	return x.rows.ChangedRows.Grow(rowLimit)
+}
+
+// writeRow creates or updates the columns of a row.
+func (x *Index) writeRow(write *component.Write) (err error) {
+	change := &x.batch.changes[write.LastChange]
+	if write.IsCreated {
+		if write.Row, err = x.table.Insert(change.Key, change.Version, change.Fields); err != nil {
+			return err
+		}
+		x.rows.RecordCreatedRow(write.Row)
+	} else {
+		if write.ChangedFields, err = x.table.Update(write.Row, change.Version, change.Fields); err != nil {
+			return err
+		}
+		write.IsEdited = write.ChangedFields != 0
+		x.batch.changedFieldCount += bits.OnesCount64(uint64(write.ChangedFields))
+	}
+	x.rows.ChangedRows.Add(write.Row)
+	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
+	"github.com/lagbound/lagbound/internal/index/vectorindex"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
@@ -25,7 +26,7 @@ func newScanIndex(t *testing.T, scanBudget *memory.Budget) (*Index, []float32) {
 	const dimensions = 64
 	config := newConfig(t, dimensions, 64<<20)
 	config.ScanBudget = scanBudget
-	require.GreaterOrEqual(t, scanRowCount*dimensions/scanBytesPerGoroutine, 1+config.Workers)
+	require.GreaterOrEqual(t, scanRowCount*dimensions/vectorindex.ScanBytesPerGoroutine, 1+config.Workers)
 	x := newIndex(t, config)
 	// Rows share few embeddings, which keeps the graph small.
 	random, embeddings := rand.New(rand.NewPCG(1, 2)), make([][]float32, 500)
@@ -82,7 +83,7 @@ func listLargeReads(x *Index, embedding []float32) map[string]readFunc {
 		return err
 	}}
 	for name, request := range map[string]SearchRequest{
-		"parallel scan":            {Scope: fullScope, Limit: maxParallelLimit, Exact: true},
+		"parallel scan":            {Scope: fullScope, Limit: vectorindex.MaxParallelLimit, Exact: true},
 		"scan with a value list":   {Scope: notIn, Limit: 10, Exact: true},
 		"scan for many candidates": {Scope: fullScope, Limit: scanRowCount / 3, Exact: true},
 		"traversal":                {Scope: fullScope, Limit: 100, Ef: 400},

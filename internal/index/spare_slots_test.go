@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/capacity"
+	"github.com/lagbound/lagbound/internal/index/vectorindex"
 )
 
 // createListings applies the listings from number start up to end, in batches.
@@ -57,10 +60,10 @@ func TestDeletesFromAFullIndexKeepItsSpareSlots(t *testing.T) {
 	require.Equal(t, full.SpareSlotCount, x.GetStats().SpareSlotCount)
 
 	// The cells return before the sweep ends.
-	deleteFirstListings(t, x, full.RowCount-minCellEmbeddings-100)
+	deleteFirstListings(t, x, full.RowCount-vectorindex.MinCellEmbeddings-100)
 	runUntilIdle(t, x.Compact)
-	runUntilIdle(t, x.FillCells)
-	require.NotNil(t, x.cells.partition)
+	fillCells(t, x)
+	require.NotNil(t, inspect(x).Partition)
 	createListings(t, x, c, full.RowCount, full.RowCount+full.SpareSlotCount)
 	require.GreaterOrEqual(t, x.GetStats().RecordCapacity, full.RecordCapacity)
 	requireValidStructure(t, x)
@@ -83,5 +86,5 @@ func TestCompactionLeavesSpareSlotsUntilTheSweepEnds(t *testing.T) {
 		reclaimAll(x)
 		runUntilIdle(t, x.Compact)
 	}
-	require.Equal(t, addTombstoneSlack(x.GetStats().RowCount), x.graph.GetStats().SlotCount)
+	require.Equal(t, capacity.AddTombstoneSlack(x.GetStats().RowCount), inspect(x).Graph.GetStats().SlotCount)
 }

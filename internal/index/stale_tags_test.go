@@ -37,14 +37,14 @@ func TestCompactionOfFrequentKeywordsHasBoundedSlices(t *testing.T) {
 	scope := newScope(newInCondition(tagsField, keywords[keywordCount-1]))
 	searchCells := func(edit func()) (isComplete bool) {
 		request := SearchRequest{Scope: scope, Embedding: make([]float32, 4), Limit: rowCount}
-		s := x.newSearch(editFixture{index: x}.beginReadWithEdit(t, scope, edit), &request)
-		s.plan = planner.Search{Dimensions: 4, RowCount: rowCount, MatchCount: rowCount, Limit: rowCount}
-		searcher := x.graph.AcquireSearcher(request.Embedding)
+		s := inspect(x).NewSearch(editFixture{index: x}.beginReadWithEdit(t, scope, edit), &request)
+		*s.Plan = planner.Search{Dimensions: 4, RowCount: rowCount, MatchCount: rowCount, Limit: rowCount}
+		searcher := inspect(x).Graph.AcquireSearcher(request.Embedding)
 		defer searcher.Release()
-		isComplete, err := s.searchCells(searcher, nil)
+		isComplete, err := s.SearchCells(searcher, nil)
 		require.NoError(t, err)
 		if isComplete {
-			resultCount := len(s.results.Compact())
+			resultCount := len(s.GetResults())
 			require.Equal(t, rowCount-deletedCount, resultCount)
 		}
 		return isComplete

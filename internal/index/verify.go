@@ -1,13 +1,11 @@
 package index
 
 import (
-	"fmt"
+	"cmp"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/component"
 )
-
-// linksPerCheckSlice keeps CheckStructure between yields for some milliseconds.
-const linksPerCheckSlice, linksPerCheckItem = 8 << 10, 256
 
 // Comparison is the relation of a row to a base record.
 type Comparison uint8
@@ -17,30 +15,49 @@ const (
 	Equal Comparison = iota
 	// Missing means that the key has no row.
 	Missing
-	// Different means that the version's low byte, an indexed field or the embedding's code differs.
+	// Different means that the version's low byte, an indexed field or an indexed part differs.
 	Different
 )
 
-// Compare reports how the row of key relates to the given record.
+// Compare is CompareRecords for one record that has no part but the default embedding.
 func (x *Index) Compare(key record.Key, version uint64, fields record.Fields, embedding record.Embedding) (Comparison, error) {
-	if dimensions := x.config.Schema.Dimensions; len(embedding) != 0 && len(embedding) != 4*dimensions {
-		return Different, fmt.Errorf("embedding has %d bytes, expected %d", len(embedding), 4*dimensions)
-	}
-	comparison := Different
-	err := x.rows.RunShortRead(func() error {
-		row := x.table.FindRow(key)
-		if row == noRow {
-			comparison = Missing
-			return nil
+	var results [1]Comparison
+	stored := Change{Key: key, Version: version, Fields: fields, EmbeddingChanged: true, Embedding: embedding}
+	err := x.CompareRecords([]Change{stored}, results[:])
+	return results[0], err
+}
+
+// CompareRecords stores in results how the rows relate to records, each of which sets all the parts that it has.
+// It holds the lock throughout, so records should be few.
+func (x *Index) CompareRecords(records []Change, results []Comparison) error {
+	return x.rows.RunShortRead(func() error {
+		comparisons, indexes := make([]component.Comparison, 0, len(records)), make([]int, 0, len(records))
+		for i := range records {
+			stored := &records[i]
+			if row := x.table.FindRow(stored.Key); row == noRow {
+				results[i] = Missing
+			} else {
+				indexes, comparisons = append(indexes, i), append(comparisons, component.Comparison{
+					Row: row, Fields: stored.Fields, IsDifferent: x.table.GetVersionByte(row) != uint8(stored.Version),
+				})
+			}
 		}
-		slot := x.links.getSlot(row)
-		if x.table.GetVersionByte(row) == uint8(version) && x.table.HasFields(row, fields) &&
-			(slot == noSlot) == (len(embedding) == 0) && (slot == noSlot || x.graph.HasEmbedding(slot, embedding.GetValues())) {
-			comparison = Equal
+		err := fieldColumns{x}.CompareRows(comparisons)
+		for _, m := range x.listMembers() {
+			for i, recordIndex := range indexes {
+				comparisons[i].Part, _ = records[recordIndex].GetPart(m.PartID)
+			}
+			if !m.isDropped.Load() {
+				err = cmp.Or(err, m.CompareRows(comparisons))
+			}
 		}
-		return nil
+		for i, recordIndex := range indexes {
+			if results[recordIndex] = Equal; comparisons[i].IsDifferent || err != nil {
+				results[recordIndex] = Different
+			}
+		}
+		return err
 	})
-	return comparison, err
 }
 
 // CheckStructure counts the rows that repeat a key, the live slots that no search
@@ -51,62 +68,15 @@ func (x *Index) CheckStructure(yield func()) (duplicateCount, unreachableCount, 
 	if yield == nil {
 		yield = func() {}
 	}
-	duplicateCount, corruptCount = x.table.CheckStructure(x.GetWorkerPool(), yield)
-	limit := max(x.table.GetRowLimit(), x.graph.GetStats().SlotCount)
-	for first := 0; first < limit; first += linksPerCheckSlice {
-		// SetWorkerCount may have replaced the pool, and the workers' scratch memory, during yield.
-		pool := x.GetWorkerPool()
-		corruptCount += pool.SumInParallel(min(linksPerCheckSlice, limit-first),
-			linksPerCheckItem, func(workerIndex, start, end int) int {
-				return x.countInvalidLinks(workerIndex, first+start, first+end)
-			})
-		yield()
+	check := func(structure component.Structure) {
+		violations := structure.CheckStructure(yield)
+		duplicateCount += violations.DuplicateCount
+		unreachableCount += violations.UnreachableCount
+		corruptCount += violations.CorruptCount
 	}
-	return duplicateCount, x.graph.CountUnreachable(yield), corruptCount
-}
-
-// countInvalidLinks checks the rows and the slots from start up to end.
-func (x *Index) countInvalidLinks(workerIndex, start, end int) (invalidCount int) {
-	for i := start; i < end; i++ {
-		if i < x.table.GetRowLimit() && (!x.isRowLinkValid(uint32(i)) || !x.isRowCellValid(workerIndex, uint32(i))) {
-			invalidCount++
-		}
-		if !x.isSlotLinkValid(uint32(i)) {
-			invalidCount++
-		}
+	check(fieldColumns{x})
+	for _, m := range x.listMembers() {
+		m.use(func() { check(m.Component) })
 	}
-	return invalidCount
-}
-
-func (x *Index) isRowOfSlot(row, slot uint32) bool {
-	return x.table.IsLive(row) && x.links.getSlot(row) == slot
-}
-
-// isRowLinkValid reports whether row has no slot, or agrees with its neighbors
-// in the list of a live slot.
-func (x *Index) isRowLinkValid(row uint32) bool {
-	slot := x.links.getSlot(row)
-	if slot == noSlot {
-		return true
-	}
-	if !x.table.IsLive(row) || !x.graph.IsLive(slot) {
-		return false
-	}
-	previous, next := x.links.getPreviousRow(row), x.links.getNextRow(row)
-	if next != noRow && (next == row || !x.isRowOfSlot(next, slot) || x.links.getPreviousRow(next) != row) {
-		return false
-	}
-	if previous == noRow {
-		return x.links.getFirstRow(slot) == row
-	}
-	return x.isRowOfSlot(previous, slot) && x.links.getNextRow(previous) == row
-}
-
-// isSlotLinkValid reports whether slot has rows if and only if it is live.
-func (x *Index) isSlotLinkValid(slot uint32) bool {
-	row := x.links.getFirstRow(slot)
-	if row == noRow {
-		return !x.graph.IsLive(slot)
-	}
-	return x.isRowOfSlot(row, slot) && x.links.getPreviousRow(row) == noRow
+	return duplicateCount, unreachableCount, corruptCount
 }

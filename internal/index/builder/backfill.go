@@ -179,7 +179,7 @@ func (r *run) fillSlice() error {
 }
 
 // fillFields leaves the batch intact for another attempt.
-func (r *run) fillFields() error { return r.index.FillFields(slices.Clone(r.batch.changes)) }
+func (r *run) fillFields() error { return r.index.FillRows(slices.Clone(r.batch.changes)) }
 
 // hasReached reports whether every feed has indexed the changes up to states, or
 // will have before it is ready.

@@ -143,6 +143,11 @@ func (r *run) saveCheckpoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer func() {
+		r.turn.Lock()
+		defer r.turn.Unlock()
+		checkpoint.Abort()
+	}()
 	manifest, err := r.writeLogs(ctx, checkpoint)
 	if err != nil {
 		return errors.Join(err, r.removeUnlistedSegments())
@@ -216,7 +221,7 @@ func (r *run) yieldToCheckpoint(turnDuration time.Duration) {
 }
 
 func (r *run) removeUnlistedSegments() error {
-	return r.builder.config.getSegmentDirectory().RemoveUnlisted(r.index.ListLogs()...)
+	return r.index.RemoveObsoleteFiles(r.builder.config.getSegmentDirectory())
 }
 
 // removeLeftovers frees the space of interrupted checkpoints, of a replaced index and of earlier releases.

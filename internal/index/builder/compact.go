@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/index/component"
 )
 
 const (
@@ -24,7 +25,7 @@ func (r *run) advanceCompaction(isBacklogged bool) (hasMoreWork bool, err error)
 			r.isCompactionUrgent = r.isCompactionUrgent && hasMoreWork
 		}
 		if err == nil && !hasMoreWork {
-			hasMoreWork, err = r.index.RefreshTags()
+			hasMoreWork, err = r.index.RunTask(component.RefreshCache)
 		}
 		if err != nil || !hasMoreWork || len(r.builder.urgent) > 0 || time.Since(start) >= compactionSlice {
 			return hasMoreWork, err
@@ -37,7 +38,7 @@ func (r *run) advanceCompaction(isBacklogged bool) (hasMoreWork bool, err error)
 func (r *run) compactAndRetry(write func() error) error {
 	// Each retry of a write costs about as much as a slice, so their number doubles.
 	for sliceCount, retryCount := 1, 1; r.ctx.Err() == nil; sliceCount++ {
-		if hasWorked, err := r.index.ReleaseDroppedKeywords(); err != nil {
+		if hasWorked, err := r.index.RunTask(component.ReleaseDropped); err != nil {
 			return err
 		} else if !hasWorked {
 			break
@@ -58,14 +59,18 @@ func (r *run) compactAndRetry(write func() error) error {
 	}
 }
 
-// runWithCellMemory calls write, and again without the cells if it lacks memory. Admission and EstimateField
-// offer the memory of optional cells, and a restore that of any.
+// runWithCellMemory calls write, and again with one cache less for as long as it lacks memory. Admission and
+// EstimateField offer the memory of optional cells, and a restore that of any.
 func (r *run) runWithCellMemory(write func() error) error {
-	err := write()
-	if errors.Is(err, memory.ErrExhausted) && r.index.DropCells() {
-		return write()
+	for {
+		err := write()
+		if !errors.Is(err, memory.ErrExhausted) {
+			return err
+		}
+		if hasDropped, dropErr := r.index.RunTask(component.DropCache); !hasDropped || dropErr != nil {
+			return err
+		}
 	}
-	return err
 }
 
 // releaseMemory compacts and sweeps until it has released targetBytes. It reports false if it runs out of work first.

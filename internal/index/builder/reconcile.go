@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/component"
 )
 
 const (
@@ -109,7 +110,7 @@ func (r *run) advanceRecovery() (hasWorked bool, err error) {
 	if weight > 0 || err != nil {
 		return true, err
 	}
-	if hasReleased, err := r.index.ReleaseDroppedKeywords(); hasReleased || err != nil {
+	if hasReleased, err := r.index.RunTask(component.ReleaseDropped); hasReleased || err != nil {
 		return true, err
 	}
 	if orphan := b.getFirstOrphan(); orphan != nil {

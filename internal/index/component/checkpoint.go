@@ -12,7 +12,7 @@ type Checkpoint interface {
 	// checkpoint must include this one's changes.
 	Commit()
 	// Abort releases any memory that the checkpoint holds. The index calls it at most once, instead of Commit, and at
-	// the latest before the next checkpoint, compaction or Close. Write may still be running, but its Guard fails.
+	// the latest before the next checkpoint or Close. Write may still be running, but its Guard fails.
 	Abort()
 }
 

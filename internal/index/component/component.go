@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/capacity"
@@ -88,6 +89,8 @@ type Component interface {
 	// reports true. It reports whether the tombstones that existed when the sweep began are gone. It needs no free
 	// memory. Like Update.Prepare, it may overlap the methods of an Update that write rows.
 	Sweep(maxDuration time.Duration, shouldStop func() bool) (isDone bool)
+	// SetWorkerPool follows Open, and each change of Environment.Rows.GetWorkerPool. It runs under the lock.
+	SetWorkerPool(*concurrent.WorkerPool)
 	// GetStats returns the current statistics. The caller is the writer or holds the lock.
 	GetStats(*capacity.Model) Stats
 	// LimitWorkRates lowers the measured rates to what the costliest values would allow. Any goroutine may call it.
@@ -99,7 +102,7 @@ type Component interface {
 	// during a method of a Checkpoint.
 	ListLogs() []*itemlog.Log
 	// ReadCheckpoint fills a component that was just opened from a result of Checkpoint.Write. The rows are loaded
-	// meanwhile, so it must not use Environment.Rows, and GrowRows may overlap it. After an error, the index
+	// meanwhile, so it must not read the rows, and GrowRows may overlap it. After an error, the index
 	// closes the component.
 	ReadCheckpoint(directory itemlog.Directory, section []byte) error
 	// FinishLoad follows ReadCheckpoint once the rows are loaded. Until the replay has passed the checkpoint's end,
@@ -152,6 +155,8 @@ type Violations struct {
 type TagHolder interface {
 	// SetTagColumns follows Open, and each change of the indexed fields.
 	SetTagColumns([]tags.Column)
+	// EstimateTagBytes returns what further columns would add to a required cache, at the present rows.
+	EstimateTagBytes([]tags.Column) int64
 	// UpdateTags follows a compaction that changed the tags of fields in rows. hasMore says that those of other rows
 	// are wrong until the next call.
 	UpdateTags(rows []uint32, fields record.FieldSet, hasMore bool)

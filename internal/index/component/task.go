@@ -15,7 +15,7 @@ const (
 	ReleaseDropped
 
 	// CompactValues is the first step of a compaction, which runs each step until no structure has work for it, and
-	// never during a checkpoint. It returns Footprint.FreeValueBytes to the budget.
+	// never while a checkpoint reads. It returns Footprint.FreeValueBytes to the budget.
 	CompactValues
 	// CompactRowIndexes shrinks whatever Footprint estimates from the row limit, apart from the arrays that are
 	// indexed by row.

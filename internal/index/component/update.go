@@ -2,6 +2,9 @@ package component
 
 import "github.com/lagbound/lagbound/internal/base/record"
 
+// MaxRetainedWrites is the largest batch whose scratch memory may outlive its update.
+const MaxRetainedWrites = 16384
+
 // PartID identifies a part of a record that is stored and logged apart from its fields.
 type PartID uint32
 
@@ -73,6 +76,7 @@ type Batch struct {
 	RowCount int
 	PartID   PartID
 	// PartChanges holds, for each write, the index of its last change of the part, or -1.
+	// BeginUpdate may set it to -1 if the row already has the value.
 	PartChanges []int32
 }
 
@@ -102,8 +106,8 @@ func (b *Batch) GetHint(write *Write) []uint32 {
 //
 // The writes with NeedsPrepare go through Prepare in chunks. All writes then reach the rows in short slices, each with
 // either only deletes or none: Prefetch, and under the lock either Remove, or GrowRows, Reserve and Publish. Prepare
-// may run on another goroutine, beside those methods and Flush for other writes. After any error the index calls
-// only Finish, so each key keeps its old state or has its new one in all components.
+// may run on another goroutine, beside those methods and Flush for other writes. A write that meets an error
+// is published nowhere, so each key keeps its old state or has its new one in all components.
 type Update interface {
 	// CountPreparable returns how many of the first writes there are spare entries for. It returns
 	// memory.ErrExhausted instead of 0.

@@ -131,8 +131,14 @@ type Directory struct {
 func (d Directory) getPath(s *segment) string { return d.FS.PathJoin(d.Path, s.getName()) }
 
 // RemoveUnlisted removes the files that are not committed segments of logs.
-func (d Directory) RemoveUnlisted(logs ...*Log) error {
+func (d Directory) RemoveUnlisted(logs ...*Log) error { return d.RemoveUnlistedExcept(nil, logs) }
+
+// RemoveUnlistedExcept is RemoveUnlisted that also keeps the subdirectories in keptNames.
+func (d Directory) RemoveUnlistedExcept(keptNames []string, logs []*Log) error {
 	isListed := map[string]bool{}
+	for _, name := range keptNames {
+		isListed[name] = true
+	}
 	for _, log := range logs {
 		for _, segment := range log.committed.segments {
 			isListed[segment.getName()] = true
@@ -145,7 +151,7 @@ func (d Directory) RemoveUnlisted(logs ...*Log) error {
 	for _, name := range names {
 		if !isListed[name] {
 			failpoint.Reach("checkpoint/before-remove")
-			err = errors.Join(err, d.FS.Remove(d.FS.PathJoin(d.Path, name)))
+			err = errors.Join(err, d.FS.RemoveAll(d.FS.PathJoin(d.Path, name)))
 		}
 	}
 	return err

@@ -70,7 +70,7 @@ func (w *Writer) Write(log *Log, source Source) (err error) {
 	s.refreshDebt = debt - refreshCount
 
 	var replacingCount int
-	if err := w.readSource(func() { replacingCount = source.Changes.CountSealed(log.committed.itemCount) }); err != nil {
+	if err := w.ReadGuarded(func() { replacingCount = source.Changes.CountSealed(log.committed.itemCount) }); err != nil {
 		return err
 	}
 	for kind, items := range [segmentKindCount]*selection{
@@ -86,7 +86,8 @@ func (w *Writer) Write(log *Log, source Source) (err error) {
 	return nil
 }
 
-func (w *Writer) readSource(read func()) error {
+// ReadGuarded calls read within Guard.
+func (w *Writer) ReadGuarded(read func()) error {
 	if w.Guard != nil {
 		return w.Guard(read)
 	}
@@ -101,7 +102,7 @@ func (w *Writer) writeItems(kind int, items *selection, appendItem func([]byte, 
 	}
 	defer func() { err = errors.Join(err, output.closeFile()) }()
 	var hasMore bool
-	if err := w.readSource(func() { hasMore = items.hasMore() }); err != nil {
+	if err := w.ReadGuarded(func() { hasMore = items.hasMore() }); err != nil {
 		return err
 	}
 	if w.Slice == nil && hasMore {
@@ -110,7 +111,7 @@ func (w *Writer) writeItems(kind int, items *selection, appendItem func([]byte, 
 	for maxBytes := failpoint.Vary(max(len(w.Slice), MinSliceBytes), 1<<10); hasMore; {
 		var parts []slicePart
 		err := w.TakeTurn(func() error {
-			return w.readSource(func() {
+			return w.ReadGuarded(func() {
 				parts = w.copySlice(items, appendItem, maxBytes)
 				hasMore = items.hasMore()
 			})

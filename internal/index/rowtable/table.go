@@ -14,6 +14,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
+	"github.com/lagbound/lagbound/internal/index/itemlog"
 )
 
 const (
@@ -42,12 +43,14 @@ type Config struct {
 type Table struct {
 	// mutex guards the fields up to isInconsistent, and the per-row state of every component.
 	// The writer reads them without it.
-	mutex    sync.RWMutex
-	Columns  *fieldindex.Table
-	Edits    EditLog
-	rowMoves *moveLog
-	config   Config
-	pool     *concurrent.WorkerPool
+	mutex   sync.RWMutex
+	Columns *fieldindex.Table
+	Edits   EditLog
+	// ChangedRows holds the rows whose key, version, values or state in a component the checkpoint lacks.
+	ChangedRows itemlog.ChangeSet
+	rowMoves    *moveLog
+	config      Config
+	pool        *concurrent.WorkerPool
 	// isInconsistent is true during a change, and stays true if the change panics.
 	isInconsistent bool
 
@@ -74,7 +77,8 @@ func New(config Config) (*Table, error) {
 	if t.Columns, err = fieldindex.NewTable(config.Budget, config.MaxRows); err != nil {
 		return nil, err
 	}
-	if err := t.Edits.Initialize(config.Budget); err != nil {
+	err = errors.Join(t.Edits.Initialize(config.Budget), t.ChangedRows.Initialize(config.Budget, config.MaxRows))
+	if err != nil {
 		t.Close(func() {})
 		return nil, err
 	}
@@ -92,6 +96,7 @@ func (t *Table) Close(closeComponents func()) {
 	closeComponents()
 	t.Columns.Close()
 	t.Edits.Close()
+	t.ChangedRows.Close()
 }
 
 // IsClosed reports whether Close was called.

@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -46,9 +47,9 @@ func TestMemoryLimitsOfAMemberFollowTheCurrentKeywords(t *testing.T) {
 			getAssignment: func(transport.NodeID) (int64, float64, int) { return test.peerMebibytes << 20, 1, 2 },
 			estimateStats: func(peer index.PeerLoad) index.Stats {
 				require.Equal(t, index.PeerLoad{BudgetBytes: smallBudgetBytes, RecordCount: 600, RowRatio: 0.75}, peer, name)
-				return index.Stats{
+				return index.Stats{Limits: capacity.Limits{
 					RecordCapacity: int(test.freeBytes / rowBytes), KeywordBytesAvailable: test.freeBytes, KeywordReserveBytes: 1 << 20,
-				}
+				}}
 			},
 		}
 		limits, report := unlimitedMemory, test.report

@@ -70,11 +70,14 @@ func (c *Checkpoint) WriteLogs(writer *itemlog.Writer) ([]byte, error) {
 	if err := c.writeCentroids(writer); err != nil {
 		return nil, err
 	}
-	manifest := appendFloat(p.saved.Rows.AppendPending(p.saved.Centroids.AppendPending([]byte{storedVersion})), p.space.unit)
-	for _, value := range p.space.origin[:p.space.dimensions] {
-		manifest = appendFloat(manifest, value)
-	}
-	return manifest, nil
+	manifest := p.saved.Rows.AppendPending(p.saved.Centroids.AppendPending([]byte{storedVersion}))
+	err := writer.ReadGuarded(func() {
+		manifest = appendFloat(manifest, p.space.unit)
+		for _, value := range p.space.origin[:p.space.dimensions] {
+			manifest = appendFloat(manifest, value)
+		}
+	})
+	return manifest, err
 }
 
 // writeCentroids saves the cells whose labels have changed.

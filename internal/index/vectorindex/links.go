@@ -1,4 +1,4 @@
-package index
+package vectorindex
 
 import (
 	"errors"
@@ -6,7 +6,6 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
-	"github.com/lagbound/lagbound/internal/index/itemlog"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
@@ -27,32 +26,26 @@ func (a *linkArray) setTarget(index, target uint32) { a.Set(index, target+1) }
 type slotLinks struct {
 	slots, previousRows, nextRows linkArray // by row
 	firstRows                     linkArray // by slot
-	// changedRows holds the rows whose key, version, values or slot the checkpoint lacks.
-	changedRows itemlog.ChangeSet
 	// slotLimit is the accessible length of firstRows.
-	slotLimit               int
-	maxRowLink, maxSlotLink uint32
+	slotLimit int
 }
 
-func (l *slotLinks) setMaxLinks(maxRows, maxSlots int) {
-	// During a load, previousRows holds generations.
-	l.maxRowLink, l.maxSlotLink = uint32(max(maxRows, math.MaxUint8)), uint32(maxSlots)
-}
+// getMaxRowLink leaves room for the generations that previousRows holds during a load.
+func (l *layout) getMaxRowLink() uint32 { return uint32(max(l.maxRows, math.MaxUint8)) }
 
-func (l *slotLinks) initialize(budget *memory.Budget, maxRows, maxSlots int) error {
-	l.setMaxLinks(maxRows, maxSlots)
-	var errs [5]error
-	l.slots.PackedArray, errs[0] = memory.NewPackedArray(budget, maxRows, l.maxSlotLink)
-	l.previousRows.PackedArray, errs[1] = memory.NewPackedArray(budget, maxRows, l.maxRowLink)
-	l.nextRows.PackedArray, errs[2] = memory.NewPackedArray(budget, maxRows, l.maxRowLink)
-	l.firstRows.PackedArray, errs[3] = memory.NewPackedArray(budget, maxSlots, l.maxRowLink)
-	errs[4] = l.changedRows.Initialize(budget, maxRows)
+func (l *slotLinks) initialize(sizes *layout) error {
+	budget, maxRowLink := sizes.budget, sizes.getMaxRowLink()
+	var errs [4]error
+	l.slots.PackedArray, errs[0] = memory.NewPackedArray(budget, sizes.maxRows, uint32(sizes.maxSlots))
+	l.previousRows.PackedArray, errs[1] = memory.NewPackedArray(budget, sizes.maxRows, maxRowLink)
+	l.nextRows.PackedArray, errs[2] = memory.NewPackedArray(budget, sizes.maxRows, maxRowLink)
+	l.firstRows.PackedArray, errs[3] = memory.NewPackedArray(budget, sizes.maxSlots, maxRowLink)
 	return errors.Join(errs[:]...)
 }
 
-func (l *slotLinks) estimateBytes(rowLimit, slotCount int) int64 {
-	return memory.EstimatePackedBytes(rowLimit, l.maxSlotLink) + 2*memory.EstimatePackedBytes(rowLimit, l.maxRowLink) +
-		memory.EstimatePackedBytes(slotCount, l.maxRowLink) + itemlog.EstimateChangeSetBytes(rowLimit)
+func (l *layout) estimateLinkBytes(rowLimit, slotCount int) int64 {
+	return memory.EstimatePackedBytes(rowLimit, uint32(l.maxSlots)) +
+		2*memory.EstimatePackedBytes(rowLimit, l.getMaxRowLink()) + memory.EstimatePackedBytes(slotCount, l.getMaxRowLink())
 }
 
 func (l *slotLinks) close() {
@@ -60,28 +53,28 @@ func (l *slotLinks) close() {
 	l.previousRows.Close()
 	l.nextRows.Close()
 	l.firstRows.Close()
-	l.changedRows.Close()
 }
 
 func (l *slotLinks) growRows(rowLimit int) error {
-	return errors.Join(l.slots.Grow(rowLimit), l.previousRows.Grow(rowLimit), l.nextRows.Grow(rowLimit),
-		l.changedRows.Grow(rowLimit))
+	return errors.Join(l.slots.Grow(rowLimit), l.previousRows.Grow(rowLimit), l.nextRows.Grow(rowLimit))
 }
 
 func (l *slotLinks) growSlots(slotLimit int) error {
+	if slotLimit <= l.slotLimit {
+		return nil
+	}
 	err := l.firstRows.Grow(slotLimit)
 	if err == nil {
-		l.slotLimit = max(l.slotLimit, slotLimit)
+		l.slotLimit = slotLimit
 	}
 	return err
 }
 
-// truncateRows removes the rows from rowLimit up to oldRowLimit, which have no slot.
-func (l *slotLinks) truncateRows(rowLimit, oldRowLimit int) {
+// truncateRows removes the rows from rowLimit on, which have no slot.
+func (l *slotLinks) truncateRows(rowLimit int) {
 	l.slots.Shrink(rowLimit)
 	l.previousRows.Shrink(rowLimit)
 	l.nextRows.Shrink(rowLimit)
-	l.changedRows.Truncate(rowLimit, oldRowLimit)
 }
 
 // truncateSlots removes the slots from slotLimit on, which have no row.

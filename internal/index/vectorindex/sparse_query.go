@@ -1,4 +1,4 @@
-package index
+package vectorindex
 
 import (
 	"github.com/lagbound/lagbound/internal/base/vector"

@@ -1,4 +1,4 @@
-package index
+package vectorindex
 
 import (
 	"sync"
@@ -9,16 +9,16 @@ import (
 const (
 	// A search's scan gets one goroutine for each multiple of this many bytes of codes,
 	// which take about half a millisecond.
-	scanBytesPerGoroutine = 1 << 20
-	// Each goroutine keeps its own results, so maxParallelLimit bounds its memory.
-	maxParallelLimit = 2048
+	ScanBytesPerGoroutine = 1 << 20
+	// Each goroutine keeps its own results, so MaxParallelLimit bounds its memory.
+	MaxParallelLimit = 2048
 )
 
 // scanInParallel offers every match, like ScanRows. Long scans are the slowest
 // searches, and they wait for memory, so they divide well.
 func (s *search) scanInParallel() error {
-	requestedCount := s.plan.MatchCount*len(s.request.Embedding)/scanBytesPerGoroutine - 1
-	if requestedCount <= 0 || s.request.Limit > maxParallelLimit {
+	requestedCount := s.plan.MatchCount*len(s.request.Embedding)/ScanBytesPerGoroutine - 1
+	if requestedCount <= 0 || s.request.Limit > MaxParallelLimit {
 		return s.ScanRows(s.offerRows)
 	}
 	var (

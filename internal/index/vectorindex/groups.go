@@ -1,4 +1,4 @@
-package index
+package vectorindex
 
 import (
 	"encoding/binary"
@@ -141,7 +141,7 @@ func (s *search) offerGroupedBeam(beam *planner.Beam, neighbors, matches []hnsw.
 	rows := s.listFirstRows(matches[:min(len(matches), 2*s.request.Limit)])
 	s.index.table.PrefetchKeys(rows)
 	s.groups.groups = s.groups.reader.AppendGroups(s.groups.groups[:0], rows) // This fills the reader's cache.
-	remainingRows := s.LimitStepRows(maxSharedRows) + len(matches)
+	remainingRows := s.LimitStepRows(MaxSharedRows) + len(matches)
 	for _, match := range matches {
 		if match.Distance > s.getMaxDistance() {
 			break

@@ -1,27 +1,30 @@
-package index
+package vectorindex
 
 import (
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
-// hintsPerGroup is the number of hints whose cache misses overlap.
-const hintsPerGroup = 32
+// HintsPerGroup is the number of hints whose cache misses overlap.
+const HintsPerGroup = 32
 
-// VisitHints calls visit, in order, with the index of each of changes that sets an
-// embedding, and the hint for its key's present embedding, if it has one. A hint is
+// VisitHints calls visit, in order, with the index of each of changes that sets the
+// part partID, and the hint for its key's present embedding, if it has one. A hint is
 // valid only during its visit. Calls may overlap each other, but no other writer method.
-func (x *Index) VisitHints(changes []Change, visit func(changeIndex int, hint hnsw.Hint)) {
+func (x *Index) VisitHints(
+	changes []component.Change, partID component.PartID, visit func(changeIndex int, hint hnsw.Hint),
+) {
 	var (
-		indexes     [hintsPerGroup]int
-		keys        [hintsPerGroup]record.Key
-		rows, slots [hintsPerGroup]uint32
+		indexes     [HintsPerGroup]int
+		keys        [HintsPerGroup]record.Key
+		rows, slots [HintsPerGroup]uint32
 		hint        [hnsw.MaxHintLength]uint32
 	)
 	for next := 0; next < len(changes); {
 		keyCount, slotCount := 0, 0
-		for ; next < len(changes) && keyCount < hintsPerGroup; next++ {
-			if len(changes[next].getEmbedding()) > 0 {
+		for ; next < len(changes) && keyCount < HintsPerGroup; next++ {
+			if embedding, _ := changes[next].GetPart(partID); len(embedding) > 0 {
 				indexes[keyCount], keys[keyCount] = next, changes[next].Key
 				keyCount++
 			}

@@ -1,0 +1,95 @@
+package vectorindex
+
+import (
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/capacity"
+	"github.com/lagbound/lagbound/internal/index/component"
+	"github.com/lagbound/lagbound/internal/index/tags"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/cells"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
+)
+
+// layout holds what determines the size of an index's arrays, on this node or on another.
+type layout struct {
+	Kind
+	budget            *memory.Budget
+	maxRows, maxSlots int
+}
+
+func (k Kind) newLayout(budget *memory.Budget, maxRows int) layout {
+	return layout{Kind: k, budget: budget, maxRows: maxRows, maxSlots: k.ComputeMaxSlots(budget.Limit())}
+}
+
+// ComputeMaxSlots returns the number of slots for which a graph reserves address space. It stays within the graph's
+// narrow layout for as long as that holds more records than the wide one.
+func (k Kind) ComputeMaxSlots(budgetBytes int64) int {
+	// These are the bytes per slot beside the code: a lower bound, and a typical
+	// value in the wide layout, with the slot's share of the rows.
+	const minSlotBytes, wideSlotBytes = 64, 225
+	codeBytes := int64(max(64, k.Dimensions))
+	maxSlots := min(budgetBytes/(codeBytes+minSlotBytes)+1, hnsw.SlotLimit)
+	if budgetBytes/(codeBytes+wideSlotBytes) <= hnsw.NarrowSlotLimit {
+		maxSlots = min(maxSlots, hnsw.NarrowSlotLimit)
+	}
+	return int(maxSlots)
+}
+
+func (l *layout) getGraphConfig() hnsw.Config {
+	return hnsw.Config{Dimensions: l.Dimensions, Metric: l.Metric, MaxSlots: l.maxSlots, Budget: l.budget, Seed: 1}
+}
+
+func (l *layout) getCellConfig(host cells.Host) cells.Config {
+	return cells.Config{Dimensions: l.Dimensions, Metric: l.Metric, MaxRows: l.maxRows, Budget: l.budget, Host: host}
+}
+
+// areCellsOptional reports whether the index is so small that its record capacity leaves no room for cells.
+func (l *layout) areCellsOptional() bool {
+	return l.maxSlots*vector.GetPaddedLength(l.Dimensions) <= maxScannedCodeBytes
+}
+
+// estimateCellBytes takes the present partition, which may be nil.
+func (l *layout) estimateCellBytes(rowCount int, partition *cells.Partition, columns []tags.Column) int64 {
+	cellLimit := 0
+	if partition != nil {
+		cellLimit = partition.GetCellLimit()
+	} else if rowCount < MinCellEmbeddings {
+		return 0
+	}
+	config := l.getCellConfig(nil)
+	return config.EstimateBytes(rowCount, cellLimit, columns)
+}
+
+// newFootprint describes an index with the given layout and partition, and the tag columns of x.
+func (x *Index) newFootprint(l *layout, partition *cells.Partition) capacity.Footprint {
+	graphConfig, fixedBytes := l.getGraphConfig(), x.cells.moves.GetChargedBytes()
+	return capacity.Footprint{
+		EstimateArrayBytes: func(rowLimit, slotCount int) int64 {
+			return fixedBytes + l.estimateLinkBytes(rowLimit, slotCount) + graphConfig.EstimateBytes(slotCount)
+		},
+		MaxEntryCount: l.maxSlots,
+		Cache: capacity.Cache{
+			EstimateBytes: func(rowCount int) int64 { return l.estimateCellBytes(rowCount, partition, x.cells.columns) },
+			IsOptional:    l.areCellsOptional(), IsPresent: partition != nil,
+		},
+	}
+}
+
+// GetFootprint implements component.Component.
+func (x *Index) GetFootprint() capacity.Footprint {
+	footprint, graph := x.newFootprint(&x.layout, x.cells.partition), x.graph.GetStats()
+	footprint.EntryLimit = graph.SlotCount
+	footprint.Cache.IsDropped = x.cells.partition == nil && graph.LiveCount >= MinCellEmbeddings
+	return footprint
+}
+
+// EstimateFootprint implements component.Component.
+func (x *Index) EstimateFootprint(peer component.Peer) capacity.Footprint {
+	return x.newFootprint(new(x.newLayout(peer.Budget, peer.MaxRows)), nil)
+}
+
+// getSpareSlotCount includes the memory of optional cells, because an insert without a slot waits for a sweep.
+func (x *Index) getSpareSlotCount() int {
+	graph := x.graph.GetStats()
+	return x.getMemoryModel().CountSpareEntries(graph.SlotCount, graph.FreeCount, capacity.RequiredCaches)
+}

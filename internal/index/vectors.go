@@ -1,0 +1,54 @@
+package index
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lagbound/lagbound/internal/index/component"
+	"github.com/lagbound/lagbound/internal/index/vectorindex"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
+)
+
+// The types of a vector search.
+type (
+	SearchRequest = vectorindex.SearchRequest
+	Candidate     = vectorindex.Candidate
+	Grouping      = vectorindex.Grouping
+)
+
+// UseVectors is UseComponent for the index of an embedding.
+func (x *Index) UseVectors(id component.ID, read func(*vectorindex.Index) error) error {
+	return x.UseComponent(id, func(found component.Component) error {
+		vectors, ok := found.(*vectorindex.Index)
+		if !ok {
+			return fmt.Errorf("index component %d has type %T, expected a vector index", id, found)
+		}
+		return read(vectors)
+	})
+}
+
+// Search is vectorindex.Index.Search for the default embedding.
+func (x *Index) Search(ctx context.Context, request SearchRequest) (candidates []Candidate, err error) {
+	err = x.UseVectors(DefaultEmbeddingID, func(vectors *vectorindex.Index) (err error) {
+		candidates, err = vectors.Search(ctx, request)
+		return err
+	})
+	return candidates, err
+}
+
+// EstimateErrorMargin is vectorindex.Index.EstimateErrorMargin for the default embedding.
+func (x *Index) EstimateErrorMargin(embedding []float32, candidates []Candidate) (margin float32, err error) {
+	err = x.UseVectors(DefaultEmbeddingID, func(vectors *vectorindex.Index) (err error) {
+		margin, err = vectors.EstimateErrorMargin(embedding, candidates)
+		return err
+	})
+	return margin, err
+}
+
+// VisitHints is vectorindex.Index.VisitHints for the default embedding. An index without one has no hints.
+func (x *Index) VisitHints(changes []Change, visit func(changeIndex int, hint hnsw.Hint)) {
+	_ = x.UseVectors(DefaultEmbeddingID, func(vectors *vectorindex.Index) error {
+		vectors.VisitHints(changes, component.DefaultEmbedding, visit)
+		return nil
+	})
+}
