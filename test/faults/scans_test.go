@@ -24,16 +24,16 @@ const (
 
 // shortScanPatches let the builder run and compact within nearly every scan, and make most results need several scans.
 var shortScanPatches = []patch{
-	{"internal/index/reader.go", "walkRowsPerSlice = 4096", "walkRowsPerSlice = 512"},
-	{"internal/index/reader.go", "scanRowsPerSlice = 32768", "scanRowsPerSlice = fieldindex.ScanBatchSize"},
+	{"internal/index/rowtable/reader.go", "WalkRowsPerSlice = 4096", "WalkRowsPerSlice = 512"},
+	{"internal/index/rowtable/reader.go", "ScanRowsPerSlice = 32768", "ScanRowsPerSlice = fieldindex.ScanBatchSize"},
 	// A count without a filter outlasts a delete and a put. Only clients' reads have onLongRead.
-	{"internal/index/reader.go", "r.sliceCount++", `r.sliceCount++
+	{"internal/index/rowtable/reader.go", "r.sliceCount++", `r.sliceCount++
 		if r.onLongRead != nil { time.Sleep(time.Millisecond) }
 		if r.skippedRows != nil && r.conditionCount == 0 { time.Sleep(80 * time.Millisecond) }`},
 	{"internal/index/count.go", "maxCountWalkLength = 64 << 10", "maxCountWalkLength = 0"},
 	// Compactions run in one second of four. In the others, creates reuse the rows of deletes.
-	{"internal/index/compact.go", "import (", "import (\n\"time\""},
-	{"internal/index/compact.go", "(minGainEighths, 0)", "(time.Now().Unix()%4, 0)"},
+	{"internal/index/maintenance.go", "import (", "import (\n\"time\""},
+	{"internal/index/maintenance.go", "(minGainEighths, 0)", "(time.Now().Unix()%4, 0)"},
 	{"internal/coordinator/division.go", "peerpb.MaxCandidateCount)", "peerpb.MaxCandidateCount, 8+c.resultLimit/4)"},
 }
 
