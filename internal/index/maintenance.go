@@ -63,6 +63,9 @@ func (x *Index) ReleaseMemory() (hasWorked bool, err error) {
 	return x.isCompacting, err
 }
 
+// StartCompaction makes a compaction due, however little it would gain.
+func (x *Index) StartCompaction() { x.isCompacting = true }
+
 func (x *Index) isCompactionDue() bool {
 	model := x.getMemoryModel()
 	unassignedBytes := max(0, model.ComputeUnassignedBytes(capacity.AllCaches))
