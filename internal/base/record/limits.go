@@ -7,6 +7,7 @@ const (
 	MaxIDBytes             = 256
 	MaxKeywordBytes        = 256
 	MaxPayloadBytes        = 64 << 10
+	MaxTextBytes           = 16 << 10
 	MaxJSONDepth           = 64
 	MaxDimensions          = vector.MaxDimensions
 	MaxFieldCount          = 64
@@ -30,6 +31,9 @@ const MaxTotalFilterValues = 2 * MaxFieldCount * MaxFilterValues
 // MaxFieldsBytes limits the encoded Fields of a record, which the store keeps in an item of under 32 KiB.
 // Only lists can reach it.
 const MaxFieldsBytes = 30 << 10
+
+// MaxPartCount limits the Parts of a record, whose pointers share that item.
+const MaxPartCount = 16
 
 // MaxCallsPerConnection limits the concurrent calls of one gRPC connection.
 const MaxCallsPerConnection = 256

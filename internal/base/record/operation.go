@@ -54,7 +54,17 @@ type Operation struct {
 	ReplaceFields bool
 	// ProtectEmbedding makes the operation fail if the record has an embedding. It requires entry version 5.
 	ProtectEmbedding bool
+	Extensions
 }
+
+// extensionsMarker precedes the Extensions of an operation that has any. As an operation's flags it is invalid.
+const extensionsMarker = 0
+
+// NeedsVersion5 reports whether releases before 0.6.0 cannot apply o.
+func (o *Operation) NeedsVersion5() bool { return o.ProtectEmbedding || o.getFlags() != 0 }
+
+// KeepsFields reports whether the stored fields that o does not name stay.
+func (o *Operation) KeepsFields() bool { return o.Kind == Patch && !o.ReplaceFields }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -73,6 +83,9 @@ func (o *Operation) HasPatchOptions() bool { return o.Upsert || o.ReplaceFields 
 
 // Append appends the encoding that ReadOperation reads.
 func (o *Operation) Append(buffer []byte) []byte {
+	if extensionFlags := o.getFlags(); extensionFlags != 0 {
+		buffer = o.appendMembers(binary.AppendUvarint(append(buffer, extensionsMarker), extensionFlags))
+	}
 	flags := byte(o.Kind)
 	if o.HasPatchOptions() {
 		flags = 0
@@ -102,28 +115,27 @@ func (o *Operation) Append(buffer []byte) []byte {
 }
 
 // ReadOperation reads one operation from decoder.
-func ReadOperation(decoder *wire.Decoder) Operation {
+func ReadOperation(decoder *wire.Decoder) (operation Operation) {
+	operation.Decode(decoder)
+	return operation
+}
+
+// Decode is ReadOperation without a copy. o must be zero.
+func (o *Operation) Decode(decoder *wire.Decoder) {
 	flags := decoder.ReadUint8()
-	kind, hasPatchOptions := OperationKind(flags&kindMask), flags&patchOptionFlags != 0
-	if hasPatchOptions != (kind == 0) {
+	if flags == extensionsMarker {
+		o.readMembers(decoder, decoder.ReadUvarint())
+		flags = decoder.ReadUint8()
+	}
+	o.Kind = OperationKind(flags & kindMask)
+	if hasPatchOptions := flags&patchOptionFlags != 0; hasPatchOptions != (o.Kind == 0) {
 		decoder.Fail()
+	} else if hasPatchOptions {
+		o.Kind = Patch
 	}
-	if hasPatchOptions {
-		kind = Patch
-	}
-	return Operation{
-		Kind:             kind,
-		Upsert:           flags&upsertFlag != 0,
-		ReplaceFields:    flags&replaceFieldsFlag != 0,
-		HasIfVersion:     flags&hasIfVersionFlag != 0,
-		ClearEmbedding:   flags&clearEmbeddingFlag != 0,
-		ClearPayload:     flags&clearPayloadFlag != 0,
-		ProtectEmbedding: flags&protectEmbeddingFlag != 0,
-		Key:              ReadKey(decoder),
-		ID:               decoder.ReadBytes(),
-		IfVersion:        decoder.ReadUvarint(),
-		Fields:           decoder.ReadBytes(),
-		Embedding:        decoder.ReadBytes(),
-		Payload:          decoder.ReadBytes(),
-	}
+	o.Upsert, o.ReplaceFields = flags&upsertFlag != 0, flags&replaceFieldsFlag != 0
+	o.ClearEmbedding, o.ClearPayload = flags&clearEmbeddingFlag != 0, flags&clearPayloadFlag != 0
+	o.HasIfVersion, o.ProtectEmbedding = flags&hasIfVersionFlag != 0, flags&protectEmbeddingFlag != 0
+	o.Key, o.ID, o.IfVersion = ReadKey(decoder), decoder.ReadBytes(), decoder.ReadUvarint()
+	o.Fields, o.Embedding, o.Payload = decoder.ReadBytes(), decoder.ReadBytes(), decoder.ReadBytes()
 }

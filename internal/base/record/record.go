@@ -11,34 +11,51 @@ import (
 	"github.com/lagbound/lagbound/internal/base/wire"
 )
 
-// Record is a base record without its embedding, which is stored separately.
+// hasEmbeddingFlag shares a uvarint with the flags of Extensions.
+const hasEmbeddingFlag = 1
+
+// Record is a base record without the parts that are stored separately.
 // A decoded Record aliases its input.
 type Record struct {
-	Version      uint64
+	Version uint64
+	// HasEmbedding says that the record has the EmbeddingPart.
 	HasEmbedding bool
 	ID           []byte
 	Fields       Fields
 	// Payload is JSON text, or empty.
 	Payload []byte
+	Extensions
+}
+
+// HasPart reports whether the record has part id.
+func (r *Record) HasPart(id PartID) bool {
+	switch id {
+	case EmbeddingPart:
+		return r.HasEmbedding
+	case PayloadPart:
+		return len(r.Payload) > 0
+	default:
+		_, isListed := r.Parts.Get(id)
+		return isListed
+	}
 }
 
 // Append appends the encoding that DecodeRecord reads.
 func (r *Record) Append(buffer []byte) []byte {
-	buffer = wire.AppendBool(binary.AppendUvarint(buffer, r.Version), r.HasEmbedding)
+	buffer = binary.AppendUvarint(buffer, r.Version)
+	buffer = binary.AppendUvarint(buffer, r.getFlags()|uint64(getFlag(r.HasEmbedding, hasEmbeddingFlag)))
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, r.ID), r.Fields)
-	return append(buffer, r.Payload...)
+	return append(r.appendMembers(buffer), r.Payload...)
 }
 
 // DecodeRecord decodes all of data as one record.
-func DecodeRecord(data []byte) (Record, error) {
+func DecodeRecord(data []byte) (decoded Record, err error) {
 	decoder := wire.NewDecoder(data)
-	decoded := Record{
-		Version:      decoder.ReadUvarint(),
-		HasEmbedding: decoder.ReadBool(),
-		ID:           decoder.ReadBytes(),
-		Fields:       decoder.ReadBytes(),
-		Payload:      decoder.Remaining(),
-	}
+	decoded.Version = decoder.ReadUvarint()
+	flags := decoder.ReadUvarint()
+	decoded.HasEmbedding, decoded.ID, decoded.Fields = flags&hasEmbeddingFlag != 0, decoder.ReadBytes(), decoder.ReadBytes()
+	decoded.readMembers(&decoder, flags)
+	decoded.Payload = decoder.Remaining()
 	return decoded, decoder.Err()
 }
 

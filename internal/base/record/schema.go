@@ -10,7 +10,8 @@ import (
 	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
-// FieldID identifies a field in stored data. It is never reused.
+// FieldID identifies a field in stored data. A field is never undeclared, so its ID is also its index in
+// Schema.Fields and in a FieldSet. An embedding, which can be dropped, has a PartID instead.
 type FieldID uint16
 
 // FieldType is the type of a field's values. Its values are stored on disk.

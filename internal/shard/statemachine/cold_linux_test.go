@@ -43,7 +43,7 @@ func (c *churnShard) rerank(view *store.View) error {
 	for i := range keys {
 		keys[i] = record.NewKey(fmt.Sprint("listing-", c.ids[c.random.IntN(len(c.ids))]))
 	}
-	view.Prefetch(keys, store.Parts{Embedding: true, Payload: true})
+	view.Prefetch(keys, store.SelectAllParts)
 	for _, key := range keys {
 		if embedding, err := view.GetEmbedding(key); len(embedding) == 0 {
 			return errors.Join(fmt.Errorf("record %x has no embedding", key), err)

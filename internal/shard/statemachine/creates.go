@@ -51,7 +51,7 @@ func (w *Write) readVersions(source *store.Store) (map[record.Key]uint64, error)
 	}
 	versions := map[record.Key]uint64{}
 	err := source.WithView(func(view *store.View) error {
-		view.Prefetch(keys, store.Parts{})
+		view.Prefetch(keys, nil)
 		for _, key := range keys {
 			encoded, err := view.GetRecord(key)
 			if err != nil {

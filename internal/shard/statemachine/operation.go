@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/admission"
@@ -39,11 +40,15 @@ func (t *transaction) applyOperation(operation *record.Operation) (outcome, *api
 			"the patched fields of record %q would have %d bytes, above the limit of %d",
 			operation.ID, len(fields), record.MaxFieldsBytes)
 	}
+	changedParts := computeChangedParts(operation, target)
+	if failure := checkPartLimits(operation, target, changedParts); failure != nil {
+		return outcome{}, failure
+	}
 	t.advanceVersion()
 	applied := outcome{version: t.state.Version, found: target.exists}
 	switch {
 	case operation.Kind != record.Delete:
-		t.updateRow(target, operation, fields)
+		t.updateRow(target, operation, fields, changedParts)
 	case target.exists:
 		t.deleteRow(target)
 	}
@@ -99,7 +104,7 @@ func addsKeyword(requested, current record.Fields) bool {
 // computeFields returns the fields of target after operation, from the end of the arena.
 func (t *transaction) computeFields(operation *record.Operation, target *row) record.Fields {
 	var base record.Fields
-	if operation.Kind == record.Patch && !operation.ReplaceFields {
+	if operation.KeepsFields() {
 		base = target.record.Fields
 	}
 	start := len(t.arena)
@@ -111,8 +116,8 @@ func (t *transaction) computeFields(operation *record.Operation, target *row) re
 	return t.arena[start:]
 }
 
-// updateRow applies a put or a patch, whose result has fields.
-func (t *transaction) updateRow(target *row, operation *record.Operation, fields record.Fields) {
+// updateRow applies a put or a patch, which results in fields and changes parts.
+func (t *transaction) updateRow(target *row, operation *record.Operation, fields record.Fields, parts record.Parts) {
 	isPut := operation.Kind == record.Put
 	if !target.exists {
 		t.state.RecordCount++
@@ -124,7 +129,9 @@ func (t *transaction) updateRow(target *row, operation *record.Operation, fields
 	if isPut || operation.ClearPayload || len(operation.Payload) > 0 {
 		target.setPayload(operation.Payload)
 	}
-	change := store.Change{Key: target.key, ID: stored.ID, Version: stored.Version, Fields: stored.Fields}
+	stored.SourceVersion = cmp.Or(operation.SourceVersion, stored.SourceVersion)
+	t.setParts(target, parts)
+	change := store.Change{Key: target.key, ID: stored.ID, Version: stored.Version, Fields: stored.Fields, Parts: parts}
 	if isPut || operation.ClearEmbedding || len(operation.Embedding) > 0 {
 		target.setEmbedding(operation.Embedding)
 		change.EmbeddingChanged, change.Embedding = true, operation.Embedding
@@ -136,8 +143,7 @@ func (t *transaction) deleteRow(target *row) {
 	t.state.RecordCount--
 	t.addRemovalWeight(target.record.Fields, nil)
 	t.logChange(&store.Change{Key: target.key, ID: target.record.ID, Version: t.state.Version, Deleted: true})
-	target.setEmbedding(nil)
-	target.setPayload(nil)
+	target.removeParts()
 	target.record, target.exists, target.recordChanged = record.Record{}, false, true
 }
 

@@ -50,6 +50,13 @@ func NewRestore(encoded []byte, versionFloor, versionLimit uint64) (restore *Res
 	return restore, err
 }
 
+func (r *Restore) getRequiredVersion() uint8 {
+	if r.Records == nil {
+		return 1
+	}
+	return r.Records.getRequiredVersion()
+}
+
 func (r *Restore) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendBytes(append(buffer, restoreKind), r.getEncodedRecords())
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, r.VersionFloor), r.VersionLimit)
@@ -93,7 +100,7 @@ func (r *Restore) applyTo(t *transaction) (Result, error) {
 		// updateRow stores the shard's version.
 		maxVersion := max(t.state.Version, operation.IfVersion)
 		t.state.Version = operation.IfVersion
-		t.updateRow(target, operation, t.computeFields(operation, target))
+		t.updateRow(target, operation, t.computeFields(operation, target), computeChangedParts(operation, target))
 		t.state.Version = maxVersion
 	}
 	return Result{}, nil

@@ -17,6 +17,10 @@ type row struct {
 	// With its flag, each of these replaces the stored value; empty deletes it.
 	embedding record.Embedding
 	payload   []byte
+	// changedParts replace the other stored parts.
+	changedParts partValues
+	// text is the current record.TextPart, or nil if it was neither loaded nor set.
+	text record.Fields
 
 	recordChanged, embeddingChanged, payloadChanged bool
 }
@@ -55,6 +59,8 @@ type transactionBuffers struct {
 	results map[resultKey][]byte
 	// resultBytes sums the capacities of the values in results.
 	resultBytes int
+	// partBytes is the memory of the changedParts and the text of rows.
+	partBytes int
 }
 
 func (t *transaction) begin() {
@@ -69,7 +75,7 @@ func (t *transaction) moveRowsToBatch() {
 	t.batch.AppendChanges(t.state.ID, &t.changes)
 	clear(t.rows)
 	clear(t.rowIndexes)
-	t.rows, t.arena = t.rows[:0], t.arena[:0]
+	t.rows, t.arena, t.partBytes = t.rows[:0], t.arena[:0], 0
 	t.changes.Reset()
 }
 
@@ -87,7 +93,7 @@ func (t *transaction) getBufferedBytes() int { return t.getRowBytes() + t.result
 // getRowBytes returns the size of what moveRowsToBatch and the batch's commit free.
 func (t *transaction) getRowBytes() int {
 	const rowBytes = 450
-	return t.batch.GetSize() + len(t.arena) + t.changes.GetSize() + rowBytes*len(t.rows)
+	return t.batch.GetSize() + len(t.arena) + t.partBytes + t.changes.GetSize() + rowBytes*len(t.rows)
 }
 
 // getView returns a view of the store as of the previous commit.
@@ -108,7 +114,7 @@ func (t *transaction) closeView() {
 
 // prefetchRows announces the reads of the records that commands name.
 func (t *transaction) prefetchRows(commands ...Command) {
-	t.getView().Prefetch(listKeys(commands...), store.Parts{})
+	t.getView().Prefetch(listKeys(commands...), nil)
 }
 
 func listKeys(commands ...Command) (keys []record.Key) {
@@ -207,6 +213,9 @@ func (t *transaction) writeRows(batch *store.Batch) {
 		}
 		if changed.payloadChanged {
 			batch.SetPayload(changed.key, changed.payload)
+		}
+		for _, part := range changed.changedParts {
+			batch.SetPart(changed.key, part.id, part.value)
 		}
 		if changed.recordChanged {
 			batch.SetRecord(changed.key, &changed.record)

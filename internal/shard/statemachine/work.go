@@ -54,7 +54,7 @@ type estimator struct {
 // addCommand omits the operations that apply will defer, because they are admitted again.
 func (e *estimator) addCommand(command Command) (err error) {
 	if e.view != nil {
-		e.view.Prefetch(listKeys(command), store.Parts{})
+		e.view.Prefetch(listKeys(command), nil)
 	}
 	switch command := command.(type) {
 	case *Write:
@@ -92,7 +92,7 @@ func (e *estimator) addOperation(operation *record.Operation, stored record.Fiel
 	if len(operation.Embedding) > 0 {
 		e.Work[admission.GraphWork] += admission.ComputeGraphWork(e.schema.Dimensions)
 	}
-	keepsFields := operation.Kind == record.Patch && !operation.ReplaceFields
+	keepsFields := operation.KeepsFields()
 	if e.view == nil {
 		if keepsFields {
 			e.RewrittenBytes += uint64(e.maxFieldsBytes)

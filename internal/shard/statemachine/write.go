@@ -40,7 +40,7 @@ func NewWrite(encoded, idempotencyKey []byte, ordinals []uint32) (*Write, error)
 	count := 0
 	decoder := wire.NewDecoder(encoded)
 	for ; decoder.HasMore(); count++ {
-		record.ReadOperation(&decoder)
+		new(record.Operation).Decode(&decoder)
 	}
 	if decoder.Err() != nil || count == 0 || count > record.MaxBatchSize ||
 		len(ordinals) != 0 && len(ordinals) != count || len(idempotencyKey) != 0 && len(idempotencyKey) != record.KeySize {
@@ -50,10 +50,10 @@ func NewWrite(encoded, idempotencyKey []byte, ordinals []uint32) (*Write, error)
 	write.operations, write.ends = make([]record.Operation, count), make([]int, count)
 	decoder = wire.NewDecoder(encoded)
 	for i := range write.operations {
-		write.operations[i] = record.ReadOperation(&decoder)
+		write.operations[i].Decode(&decoder)
 		write.ends[i] = len(encoded) - len(decoder.Remaining())
 		write.weight += computeWeight(&write.operations[i])
-		write.needsVersion5 = write.needsVersion5 || write.operations[i].ProtectEmbedding
+		write.needsVersion5 = write.needsVersion5 || write.operations[i].NeedsVersion5()
 		for _, value := range write.operations[i].Fields.All() {
 			write.hasLists = write.hasLists || value.Type == record.KeywordList
 		}
@@ -197,6 +197,9 @@ func (w *Write) applyTo(t *transaction) (Result, error) {
 			continue
 		}
 		if err := t.accessRow(operation.Key); err != nil {
+			return Result{}, err
+		}
+		if err := t.loadPatchedText(operation); err != nil {
 			return Result{}, err
 		}
 		applied, failure := history.applyOnce(t, i)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -38,21 +39,6 @@ type Batch struct {
 	staged *StagedSnapshot
 }
 
-// write is the change of one key.
-type write struct {
-	// previous is the key's item, if the directory still has its entry.
-	previous item
-	// With its flag, each of these replaces the stored value; nil deletes it.
-	record    []byte
-	parts     [partCount][]byte
-	hasRecord bool
-	hasParts  [partCount]bool
-	// blobNumbers holds, for each part, the index plus one of its last blob in the batch, or 0.
-	blobNumbers [partCount]int32
-}
-
-func (w *write) isChanged() bool { return w.hasRecord || w.hasParts != [partCount]bool{} }
-
 var batchPool = sync.Pool{New: func() any { return &Batch{writeIndexes: map[record.Key]int{}} }}
 
 // NewBatch returns an empty batch, which has no effect until Commit.
@@ -63,11 +49,15 @@ func (s *Store) NewBatch() *Batch {
 }
 
 func (b *Batch) release() {
-	const writeBytes = 288
+	const writeBytes = 208
 	if cap(b.arena)+writeBytes*cap(b.writes) > maxRetainedBytes {
 		return
 	}
-	clear(b.writes)
+	for i := range b.writes {
+		w := &b.writes[i]
+		clear(w.parts)
+		*w = write{parts: w.parts[:0]}
+	}
 	clear(b.writeIndexes)
 	clear(b.blobs)
 	*b = Batch{writes: b.writes[:0], writeIndexes: b.writeIndexes, blobs: b.blobs[:0], arena: b.arena[:0]}
@@ -91,7 +81,9 @@ func (b *Batch) getWrite(key record.Key) *write {
 	index, exists := b.writeIndexes[key]
 	if !exists {
 		index, b.writeIndexes[key] = len(b.writes), len(b.writes)
-		b.writes = append(b.writes, write{previous: item{key: key}})
+		// A released write keeps the memory of its parts.
+		b.writes = slices.Grow(b.writes, 1)[:index+1]
+		b.writes[index].previous.key = key
 	}
 	return &b.writes[index]
 }
@@ -106,11 +98,14 @@ func (b *Batch) copyValue(value []byte) []byte {
 	return b.arena[len(b.arena)-len(value):]
 }
 
-// SetRecord writes a record. A nil value deletes it, with its embedding and payload.
+// SetRecord writes a record. A nil value deletes it, with its parts.
 func (b *Batch) SetRecord(key record.Key, value *record.Record) {
 	target := b.getWrite(key)
 	if target.hasRecord = true; value == nil {
-		target.record, target.parts, target.hasParts = nil, [partCount][]byte{}, [partCount]bool{true, true}
+		target.record, target.deletesParts = nil, true
+		for i := range target.parts {
+			target.parts[i].value = nil
+		}
 		return
 	}
 	b.reserveArena(datalog.MaxLocationBytes)
@@ -119,19 +114,21 @@ func (b *Batch) SetRecord(key record.Key, value *record.Record) {
 	target.record = b.arena[start:]
 }
 
-func (b *Batch) setPart(key record.Key, index int, value []byte) {
-	target := b.getWrite(key)
-	target.parts[index], target.hasParts[index] = b.copyValue(value), true
+// SetPart writes a part of a record that exists after the batch, or deletes the part if value is empty.
+func (b *Batch) SetPart(key record.Key, id record.PartID, value []byte) {
+	target := b.getWrite(key).getPart(id)
+	target.value, target.hasValue = b.copyValue(value), true
 }
 
-// SetEmbedding writes the embedding of a record that exists after the batch, or
-// deletes it if embedding is empty.
+// SetEmbedding is SetPart for record.EmbeddingPart.
 func (b *Batch) SetEmbedding(key record.Key, embedding record.Embedding) {
-	b.setPart(key, embeddingPart, embedding)
+	b.SetPart(key, record.EmbeddingPart, embedding)
 }
 
-// SetPayload is like SetEmbedding for a separated payload.
-func (b *Batch) SetPayload(key record.Key, payload []byte) { b.setPart(key, payloadPart, payload) }
+// SetPayload is SetPart for a separated payload.
+func (b *Batch) SetPayload(key record.Key, payload []byte) {
+	b.SetPart(key, record.PayloadPart, payload)
+}
 
 // SetResults saves the results of an idempotency key, which must not be empty.
 func (b *Batch) SetResults(generation Generation, key record.Key, results []byte) {

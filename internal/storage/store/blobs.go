@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/storage/datalog"
 )
 
@@ -78,49 +79,62 @@ func (b *Batch) selectStream(previous *part) datalog.Stream {
 	}
 }
 
-// addBlob makes value the blob of the part of w at index.
-func (b *Batch) addBlob(w *write, index int, value []byte) {
-	b.blobs = append(b.blobs, pendingBlob{
-		stream: b.selectStream(&w.previous.parts[index]), hash: w.previous.key.Hash(), value: value,
-	})
-	w.blobNumbers[index] = int32(len(b.blobs))
+// addBlob makes value the blob of part id of w.
+func (b *Batch) addBlob(w *write, id record.PartID, value []byte) {
+	previous := w.previous.parts.findPart(id)
+	b.blobs = append(b.blobs, pendingBlob{stream: b.selectStream(&previous), hash: w.previous.key.Hash(), value: value})
+	w.getPart(id).blobNumber = int32(len(b.blobs))
 }
 
 // getBlob returns the last result of addBlob for a part, or an empty blob.
-func (b *Batch) getBlob(w *write, index int) pendingBlob {
-	if w.blobNumbers[index] == 0 {
+func (b *Batch) getBlob(change *partWrite) pendingBlob {
+	if change.blobNumber == 0 {
 		return pendingBlob{}
 	}
-	return b.blobs[w.blobNumbers[index]-1]
+	return b.blobs[change.blobNumber-1]
 }
 
-// isLoggedAsBlob is false in a snapshot, whose items do not share the embeddings of its changes.
-func (b *Batch) isLoggedAsBlob(embedding loggedEmbedding) bool {
-	return b.staged == nil && embedding.end-embedding.start > b.store.maxInlineBytes
+// isLoggedAsBlob is false in a snapshot, whose items do not share the parts of its changes.
+func (b *Batch) isLoggedAsBlob(logged loggedPart) bool {
+	return b.staged == nil && b.store.needsBlob(logged.id, int(logged.end-logged.start))
 }
 
 // listBlobs adds those of the changes first, in order, and then those of the parts that cannot share them.
 func (b *Batch) listBlobs() error {
+	if b.isRelocation {
+		return b.listRelocatedBlobs()
+	}
 	for _, pending := range b.chunks {
-		for _, embedding := range pending.embeddings {
-			if b.isLoggedAsBlob(embedding) {
-				b.addBlob(b.getWrite(embedding.key), embeddingPart, pending.data[embedding.start:embedding.end])
+		for _, logged := range pending.parts {
+			if b.isLoggedAsBlob(logged) {
+				b.addBlob(b.getWrite(logged.key), logged.id, pending.data[logged.start:logged.end])
 			}
 		}
 	}
 	for i := range b.writes {
 		w := &b.writes[i]
-		for index, value := range w.parts {
-			if stored := &w.previous.parts[index]; b.relocatesBlob(stored) {
-				b.reserveArena(stored.pointer.GetContentSize())
-				content, err := b.store.readPart(&b.arena, stored)
-				if err != nil {
-					return err
-				}
-				b.addBlob(w, index, content)
-			} else if len(value) > b.store.maxInlineBytes && !bytes.Equal(b.getBlob(w, index).value, value) {
-				b.addBlob(w, index, value)
+		for _, change := range w.parts {
+			if b.store.needsBlob(change.id, len(change.value)) && !bytes.Equal(b.getBlob(&change).value, change.value) {
+				b.addBlob(w, change.id, change.value)
 			}
+		}
+	}
+	return nil
+}
+
+func (b *Batch) listRelocatedBlobs() error {
+	for i := range b.writes {
+		w := &b.writes[i]
+		for stored := range w.previous.parts.all() {
+			if !b.relocatesBlob(&stored) {
+				continue
+			}
+			b.reserveArena(stored.pointer.GetContentSize())
+			content, err := b.store.readPart(&b.arena, &stored)
+			if err != nil {
+				return err
+			}
+			b.addBlob(w, stored.id, content)
 		}
 	}
 	return nil
@@ -197,15 +211,4 @@ func (s *Store) appendBlobFrame(b *Batch, stream datalog.Stream) error {
 func (e *edit) addBlobUse(use blobUse) {
 	isSuperseded := func(other blobUse) bool { return other.slot == use.slot && other.shardID == use.shardID }
 	e.blobUses = append(slices.DeleteFunc(e.blobUses, isSuperseded), use)
-}
-
-// readLoggedEmbedding reads a change's blob into buffer. Later changes have the blobs
-// that follow it, so it prefetches those at each multiple of readAheadBytes.
-func (s *Store) readLoggedEmbedding(buffer *[]byte, pointer datalog.Pointer) ([]byte, error) {
-	const readAheadBytes = 128 << 10
-	if end := pointer.Offset + pointer.Size; end%readAheadBytes < pointer.Size {
-		s.log.Prefetch(pointer.Slot, end, readAheadBytes)
-	}
-	*buffer = (*buffer)[:0]
-	return s.readPart(buffer, &part{pointer: pointer})
 }

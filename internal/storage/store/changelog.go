@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/storage/datalog"
 )
@@ -17,30 +16,9 @@ import (
 // and consecutive changes.
 const chunkBytes = 32 << 10
 
-// A byte of these flags precedes the embedding of a change.
-const (
-	embeddingChangedFlag = 1 << iota
-	// With embeddingPointerFlag, a pointer to a blob follows. Snapshot streams never have it.
-	embeddingPointerFlag
-)
-
 // ErrChangesMissing reports that the change log does not continue from a
 // sequence, because it was truncated or a snapshot skipped part of it.
 var ErrChangesMissing = errors.New("the change log has a gap")
-
-// Change is one entry of a shard's change log.
-type Change struct {
-	Sequence uint64
-	Key      record.Key
-	ID       []byte
-	Version  uint64
-	Deleted  bool
-	// Fields holds all the record's fields after the change.
-	Fields record.Fields
-	// With EmbeddingChanged, Embedding is the new embedding, or empty for none.
-	EmbeddingChanged bool
-	Embedding        record.Embedding
-}
 
 // ChangeWriter encodes consecutive changes. Its zero value is empty.
 type ChangeWriter struct {
@@ -51,13 +29,7 @@ type ChangeWriter struct {
 type chunk struct {
 	start, end                  int
 	firstSequence, lastSequence uint64
-	embeddings                  []loggedEmbedding
-}
-
-// loggedEmbedding is a change's embedding. Its offsets are in its chunk.
-type loggedEmbedding struct {
-	key                     record.Key
-	flagsOffset, start, end int
+	parts                       []loggedPart
 }
 
 type pendingChunk struct {
@@ -78,35 +50,9 @@ func (w *ChangeWriter) Append(change *Change) {
 		w.chunks = append(w.chunks, chunk{start: len(w.buffer), firstSequence: change.Sequence})
 		w.buffer = binary.AppendUvarint(w.buffer, change.Sequence)
 	}
-	buffer := wire.AppendBytes(append(w.buffer, change.Key[:]...), change.ID)
-	buffer = wire.AppendBool(binary.AppendUvarint(buffer, change.Version), change.Deleted)
-	buffer = wire.AppendBool(wire.AppendBytes(buffer, change.Fields), change.EmbeddingChanged)
-	w.buffer = wire.AppendBytes(buffer, change.Embedding)
 	last := &w.chunks[len(w.chunks)-1]
+	w.buffer = last.appendChange(w.buffer, change)
 	last.end, last.lastSequence = len(w.buffer), change.Sequence
-	if len(change.Embedding) > 0 {
-		flagsOffset, end := len(buffer)-1-last.start, last.end-last.start
-		last.embeddings = append(last.embeddings, loggedEmbedding{change.Key, flagsOffset, end - len(change.Embedding), end})
-	}
-}
-
-// readChange also returns the blob that holds the change's embedding, or zero.
-func readChange(decoder *wire.Decoder, sequence uint64) (Change, datalog.Pointer) {
-	change := Change{
-		Sequence: sequence,
-		Key:      record.ReadKey(decoder),
-		ID:       decoder.ReadBytes(),
-		Version:  decoder.ReadUvarint(),
-		Deleted:  decoder.ReadBool(),
-		Fields:   decoder.ReadBytes(),
-	}
-	flags := decoder.ReadUint8()
-	change.EmbeddingChanged = flags&embeddingChangedFlag != 0
-	if flags&embeddingPointerFlag != 0 {
-		return change, datalog.ReadPointer(decoder)
-	}
-	change.Embedding = decoder.ReadBytes()
-	return change, datalog.Pointer{}
 }
 
 // AppendChanges adds the writer's changes to a shard's log.
@@ -135,18 +81,19 @@ func (b *Batch) encodeChunks(frame *datalog.Frame, logs map[uint64]changeLog) {
 	}
 }
 
-// encodeChunk replaces large embeddings with pointers to the first of blobs, and returns the rest.
+// encodeChunk replaces large parts with pointers to the first of blobs, and returns the rest.
 func (b *Batch) encodeChunk(frame *datalog.Frame, pending *pendingChunk, blobs []pendingBlob) []pendingBlob {
 	offset := 0
-	for _, embedding := range pending.embeddings {
-		if !b.isLoggedAsBlob(embedding) {
+	for _, logged := range pending.parts {
+		if !b.isLoggedAsBlob(logged) {
 			continue
 		}
 		pointer := blobs[0].pointer
 		b.edit.addBlobUse(blobUse{pointer.Slot, pending.shardID, pending.lastSequence})
-		frame.Data = append(frame.Data, pending.data[offset:embedding.flagsOffset]...)
-		frame.Data = pointer.Append(append(frame.Data, pending.data[embedding.flagsOffset]|embeddingPointerFlag))
-		offset, blobs = embedding.end, blobs[1:]
+		frame.Data = append(frame.Data, pending.data[offset:logged.lengthOffset]...)
+		frame.Data[len(frame.Data)-int(logged.lengthOffset-logged.flagsOffset)] |= logged.pointerFlag
+		frame.Data = pointer.Append(frame.Data)
+		offset, blobs = int(logged.end), blobs[1:]
 	}
 	frame.Data = append(frame.Data, pending.data[offset:]...)
 	return blobs
@@ -175,9 +122,7 @@ func (v *View) ScanChanges(state *ShardState, after uint64, visit func(*Change) 
 	buffer := chunkBufferPool.Get().(*[]byte)
 	defer chunkBufferPool.Put(buffer)
 	var chunks [][]byte
-	var change Change
-	var blob datalog.Pointer
-	var embeddingBuffer []byte
+	var reader changeReader
 	for logs := state.listLogs(); after < state.Sequence; {
 		run, log, exists := v.pin.findRun(logs, after+1)
 		if !exists {
@@ -190,21 +135,20 @@ func (v *View) ScanChanges(state *ShardState, after uint64, visit func(*Change) 
 		for _, chunk := range slices.Backward(chunks) {
 			decoder := wire.NewDecoder(chunk)
 			for sequence := decoder.ReadUvarint(); decoder.HasMore() && sequence <= log.LastSequence; sequence++ {
-				change, blob = readChange(&decoder, sequence)
+				reader.readChange(&decoder, sequence)
 				if decoder.Err() != nil || sequence > after+1 {
 					break
 				} else if sequence <= after {
 					continue
 				}
-				isInRange := state.Range.Contains(change.Key.Hash())
-				if isInRange && blob.Size > 0 {
-					change.Embedding, err = v.store.readLoggedEmbedding(&embeddingBuffer, blob)
-					if err != nil {
+				isInRange := state.Range.Contains(reader.change.Key.Hash())
+				if isInRange {
+					if err := reader.loadParts(v.store); err != nil {
 						return after, err
 					}
 				}
 				after = sequence
-				if isInRange && !visit(&change) {
+				if isInRange && !visit(&reader.change) {
 					return after, nil
 				}
 			}

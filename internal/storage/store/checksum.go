@@ -7,7 +7,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
-// RecordVisitor receives a record that is valid until it returns.
+// RecordVisitor receives a record with all its parts, which is valid until it returns.
 type RecordVisitor func(record.Key, *record.Record, record.Embedding) error
 
 // unorderedDigest combines the hashes of its writes, whatever their order.
@@ -34,12 +34,13 @@ func (s *Snapshot) writeChecksumMessages(stream *messageWriter, visit RecordVisi
 		return err
 	}
 	var decoded record.Record
-	err := s.scanRecords(func(stored *item, values [partCount][]byte) (err error) {
+	err := s.scanRecords(func(stored *item, values *partValues) (err error) {
 		decoded, err = s.store.decodeRecord(stored)
 		if err != nil {
 			return err
 		}
-		if err := visit(stored.key, &decoded, values[embeddingPart]); err != nil {
+		values.completeRecord(&decoded)
+		if err := visit(stored.key, &decoded, values.embedding); err != nil {
 			return err
 		}
 		return stream.writeRecord(stored, values)

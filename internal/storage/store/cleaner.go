@@ -109,9 +109,9 @@ func (r *relocation) addItem(data []byte, location datalog.Location) error {
 	}
 	if r.size += len(data); stored.dependsOn(r.slot) {
 		r.batch.getWrite(stored.key).previous = stored
-		for i := range stored.parts {
-			if r.batch.relocatesBlob(&stored.parts[i]) {
-				r.size += int(stored.parts[i].pointer.Size)
+		for blob := range stored.parts.all() {
+			if r.batch.relocatesBlob(&blob) {
+				r.size += int(blob.pointer.Size)
 			}
 		}
 	}

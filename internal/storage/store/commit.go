@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -17,6 +16,7 @@ type writer struct {
 	mutex   sync.Mutex
 	frame   datalog.Frame
 	entries []keydir.Entry
+	parts   partList
 	usage   segmentUsages
 	// installedTables are the tables that the frames after the checkpoint need.
 	installedTables []uint64
@@ -109,71 +109,6 @@ func (s *Store) encodeBatch(b *Batch, frame *datalog.Frame) error {
 	frame.StartMetadata()
 	frame.Data = b.edit.appendTo(frame.Data)
 	return nil
-}
-
-// refreshPrevious makes w.previous the current item of its key.
-func (s *Store) refreshPrevious(b *Batch, w *write) error {
-	known := w.previous.getEntry()
-	s.writer.entries, _ = s.directory.AppendRange(s.writer.entries[:0], known.Hash, known.Hash, 1)
-	if slices.Contains(s.writer.entries, known) {
-		return nil
-	}
-	b.reserveArena(datalog.MaxLocationBytes)
-	return s.findItem(&b.arena, w.previous.key, s.writer.entries, &w.previous)
-}
-
-func (s *Store) encodeWrite(b *Batch, w *write, frame *datalog.Frame) error {
-	if b.staged == nil {
-		if err := s.refreshPrevious(b, w); err != nil {
-			return err
-		}
-	}
-	if b.isRelocation && !w.previous.dependsOn(b.sourceSlot) {
-		return nil
-	}
-	next := w.previous
-	if next.location = 0; w.hasRecord {
-		next.record = w.record
-	}
-	for index := range next.parts {
-		stored := &next.parts[index]
-		if b.relocatesBlob(stored) {
-			// The current item has inherited the blob that was copied.
-			copied := part{pointer: b.getBlob(w, index).pointer}
-			if copied.getFingerprint() != stored.getFingerprint() {
-				return fmt.Errorf("record %x has gained a blob in segment slot %d during its relocation", next.key, b.sourceSlot)
-			}
-			w.parts[index], w.hasParts[index] = b.getBlob(w, index).value, true
-		}
-		if w.hasParts[index] && next.record != nil || w.hasRecord && w.record == nil {
-			b.replacePart(w, index, stored)
-		}
-	}
-	if next.record != nil {
-		if err := next.appendTo(frame); err != nil {
-			return err
-		}
-	}
-	if !b.isRelocation {
-		b.digest.delta += w.getDigestDelta(&next)
-	}
-	if w.previous.location != 0 || next.location != 0 {
-		b.edit.updates = append(b.edit.updates, update{next.key.Hash(), w.previous.location, next.location})
-	}
-	return nil
-}
-
-// replacePart sets stored to the write's part, or to its blob if it is large.
-func (b *Batch) replacePart(w *write, index int, stored *part) {
-	if stored.isBlob() {
-		b.edit.addBlobBytes(stored.pointer.Slot, -int64(stored.pointer.Size))
-	}
-	if value := w.parts[index]; len(value) <= b.store.maxInlineBytes || w.hasRecord && w.record == nil {
-		*stored = part{value: value}
-		return
-	}
-	*stored = part{pointer: b.getBlob(w, index).pointer}
-	b.edit.addBlobBytes(stored.pointer.Slot, int64(stored.pointer.Size))
 }
 
 // publishEdit makes an edit the current version, apart from its saved results.

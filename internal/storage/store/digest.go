@@ -20,7 +20,7 @@ const digestVersion = 1
 // ShardState, and each batch that sets the state updates it from its writes.
 // A state without one, as release 0.3.0 writes it, has the zero Digest.
 type Digest struct {
-	// Sum adds the hashes of all records, embeddings and separated payloads, modulo 2^64.
+	// Sum adds the hashes of all records and their parts, modulo 2^64.
 	// Without IsComplete, it has an unknown offset, which RecomputeDigest removes.
 	Sum        uint64
 	IsComplete bool
@@ -61,28 +61,41 @@ func (s *Store) GetDigest(shardID uint64) (*ShardState, Digest) {
 	return state, digest
 }
 
-// hashComponent binds contentHash to key and to an index in item.parts, or to partCount for the record.
-func hashComponent(key record.Key, index int, contentHash uint64) uint64 {
-	var buffer [record.KeySize + 9]byte
+// recordTag is the tag of hashComponent for an item's record.
+const recordTag = 2
+
+// hashComponent binds contentHash to key and to one component of its item.
+func hashComponent(key record.Key, tag, contentHash uint64) uint64 {
+	var buffer [record.KeySize + binary.MaxVarintLen64 + 8]byte
 	copy(buffer[:], key[:])
-	buffer[record.KeySize] = byte(index)
-	binary.BigEndian.PutUint64(buffer[record.KeySize+1:], contentHash)
-	return xxhash.Sum64(buffer[:])
+	return xxhash.Sum64(binary.BigEndian.AppendUint64(binary.AppendUvarint(buffer[:record.KeySize], tag), contentHash))
 }
 
-// sumHashes adds the hashes of the record and of the selected parts. It reads no
-// blob, because a blob's pointer holds the checksum of its content.
-func (i *item) sumHashes(isSelected [partCount]bool) uint64 {
+func (i *item) hashRecord() uint64 { return hashComponent(i.key, recordTag, xxhash.Sum64(i.record)) }
+
+// sumHashes adds the hashes of the record and of its parts.
+func (i *item) sumHashes() uint64 {
 	if i.record == nil {
 		return 0
 	}
-	sum := hashComponent(i.key, partCount, xxhash.Sum64(i.record))
-	for index := range i.parts {
-		if isSelected[index] {
-			sum += hashComponent(i.key, index, i.parts[index].getFingerprint())
-		}
+	sum := i.hashRecord()
+	for stored := range i.parts.all() {
+		sum += stored.computeHash(i.key)
 	}
 	return sum
+}
+
+// computeHash reads no blob, because a blob's pointer holds the checksum of its content.
+// It returns 0 for a part that a partList omits.
+func (p *part) computeHash(key record.Key) uint64 {
+	switch {
+	case p.id.HasFixedSlot():
+		return hashComponent(key, uint64(p.id), p.getFingerprint())
+	case p.isBlob() || len(p.value) > 0:
+		return hashComponent(key, recordTag+uint64(p.id), p.getFingerprint())
+	default:
+		return 0
+	}
 }
 
 // getFingerprint returns the size and the checksum of the part's content, wherever it is stored.
@@ -91,17 +104,6 @@ func (p *part) getFingerprint() uint64 {
 		return uint64(p.pointer.GetContentSize())<<32 | uint64(p.pointer.GetContentChecksum())
 	}
 	return uint64(len(p.value))<<32 | uint64(datalog.ComputeContentChecksum(p.value))
-}
-
-var allParts = [partCount]bool{true, true}
-
-// getDigestDelta returns the change of Digest.Sum when next replaces w.previous.
-func (w *write) getDigestDelta(next *item) uint64 {
-	isChanged := w.hasParts
-	if w.previous.record == nil || next.record == nil {
-		isChanged = allParts
-	}
-	return next.sumHashes(isChanged) - w.previous.sumHashes(isChanged)
 }
 
 // digestEdit is a batch's effect on digests.
@@ -192,17 +194,17 @@ func (s *Store) RecomputeDigest(shardID uint64, checkCanceled func() error) erro
 		return err
 	}
 	err = snapshot.WithView(func(view *View) error {
-		return snapshot.scanAndCorrectDigest(view, Parts{}, func(*item) error { return checkCanceled() })
+		return snapshot.scanAndCorrectDigest(view, nil, func(*item) error { return checkCanceled() })
 	})
 	return errors.Join(err, snapshot.Close())
 }
 
 // scanAndCorrectDigest visits all items of the snapshot. The error of the digest
 // at the snapshot equals its error now, so it then corrects the current digest.
-func (s *Snapshot) scanAndCorrectDigest(view *View, parts Parts, visit func(*item) error) error {
+func (s *Snapshot) scanAndCorrectDigest(view *View, parts PartFilter, visit func(*item) error) error {
 	var sum uint64
 	err := s.scanSequentially(view, parts, func(stored *item) error {
-		sum += stored.sumHashes(allParts)
+		sum += stored.sumHashes()
 		return visit(stored)
 	})
 	if err != nil {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/storage/datalog"
 )
 
 // recomputeDigest calls duringScan, unless it is nil, at the first record.
@@ -135,14 +134,14 @@ func TestCorrectedDigestSurvivesACrash(t *testing.T) {
 
 // Replicas of different releases compare sums, so a new value needs a new digestVersion.
 func TestDigestSumIsStable(t *testing.T) {
-	stored := item{key: record.NewKey("a"), record: []byte("record"), parts: [partCount]part{{value: []byte("embedding")}}}
-	require.Equal(t, uint64(0xf88ed7dda613231f), stored.sumHashes(allParts))
+	stored := item{key: record.NewKey("a"), record: []byte("record")}
+	stored.parts = stored.parts.appendPart(&part{value: []byte("embedding")}).appendPart(&part{id: record.PayloadPart})
+	require.Equal(t, uint64(0xf88ed7dda613231f), stored.sumHashes())
 }
 
 func BenchmarkDigestOfFieldEdit(b *testing.B) {
-	edit := write{hasRecord: true, previous: item{record: bytes.Repeat([]byte{1}, 80)}}
-	edit.previous.parts[embeddingPart].pointer = datalog.Pointer{Size: 4 * 768}
+	previous, next := item{record: bytes.Repeat([]byte{1}, 80)}, item{record: bytes.Repeat([]byte{2}, 80)}
 	for b.Loop() {
-		edit.getDigestDelta(&edit.previous)
+		_ = next.hashRecord() - previous.hashRecord()
 	}
 }

@@ -124,7 +124,7 @@ func (s *StagedSnapshot) stageRecords(stream *messageReader) (err error) {
 	s.store.writer.mutex.Unlock()
 	sorter := s.store.newSorter()
 	defer func() { err = errors.Join(err, sorter.Close()) }()
-	for stream.kind == recordMessage {
+	for stream.isAtRecord() {
 		if err := s.stageBatch(stream); err != nil {
 			return err
 		}
@@ -144,7 +144,7 @@ func (s *StagedSnapshot) stageRecords(stream *messageReader) (err error) {
 func (s *StagedSnapshot) stageBatch(stream *messageReader) error {
 	batch := s.store.NewBatch()
 	batch.staged = s
-	for stream.kind == recordMessage && batch.GetSize() < stagedBatchBytes {
+	for stream.isAtRecord() && batch.GetSize() < stagedBatchBytes {
 		key := stream.fields[0]
 		if len(key) != record.KeySize || !s.State.Range.Contains(record.Key(key).Hash()) {
 			return fmt.Errorf("snapshot key %x is outside shard %d", key, s.State.ID)
@@ -159,6 +159,11 @@ func (s *StagedSnapshot) stageBatch(stream *messageReader) error {
 		target.record, target.hasRecord = batch.copyValue(stream.fields[1]), true
 		batch.SetEmbedding(record.Key(key), stream.fields[2])
 		batch.SetPayload(record.Key(key), stream.fields[3])
+		if stream.kind == recordWithPartsMessage {
+			for id, value := range record.Parts(stream.fields[4]).All() {
+				batch.SetPart(record.Key(key), id, value)
+			}
+		}
 		if err := stream.advance(); err != nil {
 			return err
 		}

@@ -15,10 +15,6 @@ import (
 // stored separately, so that a field edit neither loads nor rewrites it.
 const MaxInlinePayloadBytes = 512
 
-// maxInlinePartBytes is the size up to which copying a part with each edit is
-// cheaper than a second read.
-const maxInlinePartBytes = 512
-
 // SeparatedPayload stands in a stored record for a payload that is stored
 // separately. It is not valid JSON.
 var SeparatedPayload = []byte{0}
@@ -28,53 +24,36 @@ func HasSeparatedPayload(stored *record.Record) bool {
 	return bytes.Equal(stored.Payload, SeparatedPayload)
 }
 
-const (
-	embeddingPart = iota
-	payloadPart
-	partCount
-)
-
-// part is an embedding or a separated payload. It is either value, or the blob
-// at pointer, which successive items of a key share.
-type part struct {
-	value   []byte
-	pointer datalog.Pointer
-}
-
-func (p *part) isBlob() bool { return p.pointer.Size > 0 }
-
 // item is what a directory entry points to. It is encoded as a checksum, the key,
-// the record, and for each part a flag followed by its value or its pointer.
+// the record and its parts.
 type item struct {
 	// location is 0 for an absent item.
 	location datalog.Location
 	key      record.Key
 	record   []byte
-	parts    [partCount]part
+	parts    partList
 }
 
 func (i *item) getEntry() keydir.Entry { return keydir.Entry{Hash: i.key.Hash(), Location: i.location} }
 
 // dependsOn reports whether any of the item's bytes are in slot.
 func (i *item) dependsOn(slot datalog.Slot) bool {
-	isInSlot := i.location != 0 && i.location.GetSlot() == slot
-	for _, stored := range i.parts {
-		isInSlot = isInSlot || stored.isBlob() && stored.pointer.Slot == slot
+	if i.location != 0 && i.location.GetSlot() == slot {
+		return true
 	}
-	return isInSlot
+	for stored := range i.parts.all() {
+		if stored.isBlob() && stored.pointer.Slot == slot {
+			return true
+		}
+	}
+	return false
 }
 
 // appendTo adds the item to frame, and sets its location.
 func (i *item) appendTo(frame *datalog.Frame) error {
 	start := len(frame.Data)
 	data := wire.AppendBytes(append(append(frame.Data, 0, 0, 0, 0), i.key[:]...), i.record)
-	for _, stored := range i.parts {
-		if data = wire.AppendBool(data, stored.isBlob()); stored.isBlob() {
-			data = stored.pointer.Append(data)
-		} else {
-			data = wire.AppendBytes(data, stored.value)
-		}
-	}
+	data = append(data, i.parts...)
 	if size := len(data) - start; size > datalog.MaxLocationBytes {
 		return fmt.Errorf("record %x has %d bytes, expected at most %d", i.key, size, datalog.MaxLocationBytes)
 	}
@@ -91,13 +70,7 @@ func (i *item) decode(data []byte, location datalog.Location) error {
 		decoder.Fail()
 	}
 	*i = item{location: location, key: record.ReadKey(&decoder), record: decoder.ReadBytes()}
-	for index := range i.parts {
-		if decoder.ReadBool() {
-			i.parts[index].pointer = datalog.ReadPointer(&decoder)
-		} else if value := decoder.ReadBytes(); len(value) > 0 {
-			i.parts[index].value = value
-		}
-	}
+	i.parts = decoder.Remaining()
 	if decoder.Err() != nil {
 		*i = item{}
 		return fmt.Errorf("%w: the record at offset %d of segment slot %d has a wrong checksum or encoding", ErrCorrupt, location.GetOffset(), location.GetSlot())

@@ -37,7 +37,34 @@ func openTestStore(t testing.TB, fs vfs.FS) *Store {
 	return opened
 }
 
-type modelRecord struct{ encoded, embedding, payload []byte }
+type modelRecord struct {
+	encoded, embedding, payload []byte
+	// parts has the values of the parts that encoded lists.
+	parts record.Parts
+}
+
+var testPartIDs = []record.PartID{
+	record.TextPart, record.NewPartID(1, record.Float16Embedding), record.NewPartID(1<<28-1, record.Float32Embedding),
+}
+
+// writeParts sets or removes some parts, and returns the record's list of them.
+func (r *modelRecord) writeParts(batch *Batch, change *Change) (listed record.Parts) {
+	random, previous := rand.New(rand.NewPCG(change.Key.Hash(), change.Sequence)), r.parts
+	r.parts = nil
+	for _, id := range testPartIDs {
+		value, _ := previous.Get(id)
+		// The first step has none, so that it does not make segment 1 one of blobs.
+		if change.Sequence > 6 && random.IntN(10) == 0 {
+			value = generateValue(random)
+			change.Parts = change.Parts.Append(id, value)
+			batch.SetPart(change.Key, id, value)
+		}
+		if value != nil {
+			r.parts, listed = r.parts.Append(id, value), listed.Append(id, nil)
+		}
+	}
+	return listed
+}
 
 // modelShard is the expected content of a shard after state.AppliedIndex steps.
 // It is immutable once a later one exists.
@@ -126,6 +153,7 @@ func (m *modelShard) writeRecord(random *rand.Rand, batch *Batch, key record.Key
 	if value.payload != nil {
 		stored.Payload = SeparatedPayload
 	}
+	stored.Parts = value.writeParts(batch, change)
 	batch.SetRecord(key, &stored)
 	value.encoded = stored.Append(nil)
 	m.records[key] = value
@@ -173,10 +201,16 @@ func (h *shardHistory) checkView(t testing.TB, view *View, withResults bool) uin
 
 func (m *modelShard) checkRecords(t testing.TB, view *View) {
 	var keys []record.Key
-	require.NoError(t, view.ScanRecords(m.state.Range, record.Key{}, func(key record.Key, stored *record.Record, embedding record.Embedding) (bool, error) {
+	isNotPayload := func(id record.PartID) bool { return id != record.PayloadPart }
+	require.NoError(t, view.ScanParts(m.state.Range, record.Key{}, isNotPayload, func(key record.Key, stored *record.Record, embedding record.Embedding) (bool, error) {
 		keys = append(keys, key)
-		payload, err := view.getPart(key, payloadPart)
-		require.Equal(t, m.records[key], modelRecord{stored.Append(nil), embedding, payload}, "key %x", key)
+		payload, err := view.GetPart(key, record.PayloadPart)
+		parts := stored.Parts
+		stored.Parts = nil
+		for id := range parts.All() {
+			stored.Parts = stored.Parts.Append(id, nil)
+		}
+		require.Equal(t, m.records[key], modelRecord{stored.Append(nil), embedding, payload, parts}, "key %x", key)
 		return true, err
 	}))
 	require.Equal(t, slices.SortedFunc(maps.Keys(m.records), record.Key.Compare), keys)
@@ -210,6 +244,7 @@ func (m *modelShard) checkRetainedChanges(t testing.TB, view *View) {
 	_, err := view.ScanChanges(m.state, m.state.Sequence-uint64(len(remaining)), func(change *Change) bool {
 		require.Equal(t, remaining[0].Key, change.Key)
 		require.True(t, bytes.Equal(remaining[0].Embedding, change.Embedding), "change %d", change.Sequence)
+		require.Equal(t, remaining[0].Parts, change.Parts, "change %d", change.Sequence)
 		remaining = remaining[1:]
 		return true
 	})

@@ -78,7 +78,7 @@ func TestSlowReadPrefetchesTheRest(t *testing.T) {
 	}
 	// Only the first item and its blob miss.
 	require.Equal(t, 2, countMisses(func(view *View) error {
-		view.Prefetch(append(keys[:keyCount:keyCount], record.NewKey("absent")), Parts{Embedding: true})
+		view.Prefetch(append(keys[:keyCount:keyCount], record.NewKey("absent")), record.PartID.IsEmbedding)
 		for _, key := range keys {
 			embedding, err := view.GetEmbedding(key)
 			require.NoError(t, err)

@@ -28,7 +28,7 @@ func (v *View) scanEntries(keyRange record.Range, visit func([]keydir.Entry) (bo
 
 // scanItems visits the items in keyRange in key order. The visit function may
 // read their parts.
-func (v *View) scanItems(keyRange record.Range, parts Parts, visit func(*item) (bool, error)) error {
+func (v *View) scanItems(keyRange record.Range, parts PartFilter, visit func(*item) (bool, error)) error {
 	var buffer []byte
 	var items []item
 	defer func() { v.pending = pendingReads{} }()
@@ -74,35 +74,42 @@ func (v *View) HasHash(hash uint64) (exists bool, err error) {
 	return len(v.entries) > 0, err
 }
 
-// ScanRecords visits the records in keyRange whose keys are above after, in key
-// order, until visit returns false or an error. The zero Key precedes all keys.
-// The visit function may call the view's other methods.
-func (v *View) ScanRecords(keyRange record.Range, after record.Key, visit func(record.Key, *record.Record, record.Embedding) (bool, error)) error {
-	var buffer []byte
+// ScanVisitor receives a record that is valid until it returns. It may call the view's other methods.
+// It ends the scan by returning false or an error.
+type ScanVisitor = func(record.Key, *record.Record, record.Embedding) (bool, error)
+
+// ScanRecords is ScanParts for only record.EmbeddingPart.
+func (v *View) ScanRecords(keyRange record.Range, after record.Key, visit ScanVisitor) error {
+	return v.ScanParts(keyRange, after, func(id record.PartID) bool { return id == record.EmbeddingPart }, visit)
+}
+
+// ScanParts visits the records in keyRange whose keys are above after, in key order, with the values
+// of the selected parts. The zero Key precedes all keys.
+func (v *View) ScanParts(keyRange record.Range, after record.Key, selected PartFilter, visit ScanVisitor) error {
+	var values partValues
 	var decoded record.Record
 	keyRange.First = max(keyRange.First, after.Hash())
-	return v.scanItems(keyRange, Parts{Embedding: true}, func(stored *item) (more bool, err error) {
+	return v.scanItems(keyRange, selected, func(stored *item) (more bool, err error) {
 		if stored.key.Compare(after) <= 0 {
 			return true, nil
 		}
 		if decoded, err = v.store.decodeRecord(stored); err != nil {
 			return false, err
 		}
-		var embedding []byte
-		if buffer = buffer[:0]; decoded.HasEmbedding {
-			if embedding, err = v.readPart(&buffer, stored, embeddingPart); err != nil {
-				return false, err
-			} else if embedding == nil {
-				return false, fmt.Errorf("the embedding of record %q is missing", decoded.ID)
-			}
+		if err := v.readParts(&values, stored, selected); err != nil {
+			return false, err
 		}
-		return visit(stored.key, &decoded, embedding)
+		if decoded.HasEmbedding && values.embedding == nil && selected.selects(record.EmbeddingPart) {
+			return false, fmt.Errorf("the embedding of record %q is missing", decoded.ID)
+		}
+		values.completeRecord(&decoded)
+		return visit(stored.key, &decoded, values.embedding)
 	})
 }
 
 // ScanFields visits the fields of every record in the store, until visit returns an error.
 func (v *View) ScanFields(visit func(record.Fields) error) error {
-	return v.scanItems(record.FullRange, Parts{}, func(stored *item) (bool, error) {
+	return v.scanItems(record.FullRange, nil, func(stored *item) (bool, error) {
 		decoded, err := v.store.decodeRecord(stored)
 		if err != nil {
 			return false, err

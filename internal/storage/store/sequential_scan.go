@@ -16,7 +16,7 @@ const (
 
 // scanSequentially visits all items of the snapshot in the order of their locations, so
 // that neighbors share a read. It prefetches the blobs of the selected parts.
-func (s *Snapshot) scanSequentially(view *View, parts Parts, visit func(*item) error) (err error) {
+func (s *Snapshot) scanSequentially(view *View, parts PartFilter, visit func(*item) error) (err error) {
 	sorter := s.store.newSorter()
 	defer func() { err = errors.Join(err, sorter.Close()) }()
 	err = view.scanEntries(s.State.Range, func(entries []keydir.Entry) (bool, error) {
@@ -45,7 +45,7 @@ func swapFields(entry keydir.Entry) keydir.Entry {
 // sequentialScan reads entries that are in order of location, in batches.
 type sequentialScan struct {
 	store *Store
-	parts Parts
+	parts PartFilter
 	visit func(*item) error
 
 	pending      []keydir.Entry
@@ -116,9 +116,9 @@ func (s *sequentialScan) addItem(entry keydir.Entry, data []byte) error {
 
 func (s *sequentialScan) prefetchBlobs() {
 	s.extents = s.extents[:0]
-	for index, isSelected := range s.parts.getFlags() {
-		for i := range s.items {
-			if blob := &s.items[i].parts[index]; isSelected && blob.isBlob() {
+	for i := range s.items {
+		for blob := range s.items[i].parts.all() {
+			if blob.isBlob() && s.parts.selects(blob.id) {
 				s.extents = append(s.extents, blob.pointer.GetExtent())
 			}
 		}

@@ -153,19 +153,14 @@ func (s *Snapshot) encodeResults(stream *messageWriter) error {
 }
 
 // scanRecords visits each item with the values of its parts.
-func (s *Snapshot) scanRecords(visit func(*item, [partCount][]byte) error) error {
-	var buffer []byte
+func (s *Snapshot) scanRecords(visit func(*item, *partValues) error) error {
+	var values partValues
 	return s.WithView(func(view *View) error {
-		return s.scanAndCorrectDigest(view, Parts{Embedding: true, Payload: true}, func(stored *item) (err error) {
-			buffer = buffer[:0]
-			var values [partCount][]byte
-			for index := range values {
-				values[index], err = view.readPart(&buffer, stored, index)
-				if err != nil {
-					return err
-				}
+		return s.scanAndCorrectDigest(view, SelectAllParts, func(stored *item) error {
+			if err := view.readParts(&values, stored, SelectAllParts); err != nil {
+				return err
 			}
-			return visit(stored, values)
+			return visit(stored, &values)
 		})
 	})
 }

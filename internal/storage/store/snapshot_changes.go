@@ -40,6 +40,7 @@ func (s *Snapshot) encodeChanges(view *View, stream *messageWriter) error {
 // join the shard's own log, those of its ancestors too.
 func (s *StagedSnapshot) stageChanges(stream *messageReader) error {
 	var writer ChangeWriter
+	var reader changeReader
 	var lastSequence uint64
 	for stream.kind == changesMessage {
 		decoder := wire.NewDecoder(stream.fields[0])
@@ -48,11 +49,14 @@ func (s *StagedSnapshot) stageChanges(stream *messageReader) error {
 			return fmt.Errorf("a snapshot's chunk at sequence %d is empty or does not follow sequence %d", sequence, lastSequence)
 		}
 		for ; decoder.HasMore(); sequence++ {
-			change, blob := readChange(&decoder, sequence)
-			if decoder.Err() != nil || sequence == 0 || blob.Size > 0 {
+			reader.readChange(&decoder, sequence)
+			if decoder.Err() != nil || sequence == 0 || reader.hasBlob {
 				return fmt.Errorf("%w: change %d of a snapshot", wire.ErrMalformed, sequence)
 			}
-			writer.Append(&change)
+			if err := reader.loadParts(s.store); err != nil {
+				return err
+			}
+			writer.Append(&reader.change)
 			lastSequence = sequence
 		}
 		if err := stream.advance(); err != nil {

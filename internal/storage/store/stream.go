@@ -29,11 +29,15 @@ const (
 	changesMessage
 	// sizeMessage holds the estimated bytes of the records on disk, as a uvarint.
 	sizeMessage
+	// recordWithPartsMessage is a recordMessage followed by the record.Parts of a record that has any.
+	recordWithPartsMessage
 
 	maxMessageBytes = 16 << 20
 )
 
-var fieldCounts = map[uint8]int{stateMessage: 1, recordMessage: 4, resultMessage: 2, changesMessage: 1, sizeMessage: 1}
+var fieldCounts = map[uint8]int{
+	stateMessage: 1, recordMessage: 4, resultMessage: 2, changesMessage: 1, sizeMessage: 1, recordWithPartsMessage: 5,
+}
 
 type messageWriter struct {
 	writer io.Writer
@@ -50,8 +54,11 @@ func (w *messageWriter) write(kind uint8, fields ...[]byte) error {
 	return err
 }
 
-func (w *messageWriter) writeRecord(stored *item, values [partCount][]byte) error {
-	return w.write(recordMessage, stored.key[:], stored.record, values[embeddingPart], values[payloadPart])
+func (w *messageWriter) writeRecord(stored *item, values *partValues) error {
+	if len(values.others) > 0 {
+		return w.write(recordWithPartsMessage, stored.key[:], stored.record, values.embedding, values.payload, values.others)
+	}
+	return w.write(recordMessage, stored.key[:], stored.record, values.embedding, values.payload)
 }
 
 // messageReader holds the current message of a stream.
@@ -61,6 +68,10 @@ type messageReader struct {
 	buffer []byte
 	kind   uint8
 	fields [][]byte
+}
+
+func (r *messageReader) isAtRecord() bool {
+	return r.kind == recordMessage || r.kind == recordWithPartsMessage
 }
 
 func (r *messageReader) advance() error {

@@ -25,6 +25,7 @@ type View struct {
 	// last is the item of the latest lookup, in itemBuffer.
 	last                   item
 	itemBuffer, partBuffer []byte
+	values                 partValues
 	entries                []keydir.Entry
 	pending                pendingReads
 }
@@ -91,12 +92,15 @@ func (v *View) loadItem(key record.Key) error {
 	return v.findItem(&v.itemBuffer, key, &v.last)
 }
 
-func (v *View) getPart(key record.Key, index int) ([]byte, error) {
+// GetPart returns a part of a record, or nil if it is absent or is a payload inside the record.
+// Directly after a read of the same record, it does not repeat that read.
+func (v *View) GetPart(key record.Key, id record.PartID) ([]byte, error) {
 	if err := v.loadItem(key); err != nil {
 		return nil, err
 	}
 	v.partBuffer = v.partBuffer[:0]
-	return v.readPart(&v.partBuffer, &v.last, index)
+	stored := v.last.parts.findPart(id)
+	return v.readPart(&v.partBuffer, key, &stored)
 }
 
 // GetRecord returns an encoded record.Record, or nil if it is absent. Its
@@ -115,7 +119,10 @@ func (v *View) GetRecordForUpdate(batch *Batch, key record.Key) ([]byte, error) 
 	return previous.record, err
 }
 
-// ReadRecord returns a copy of an encoded record.Record with its full payload,
+// SelectContent is the PartFilter for all parts but embeddings, which reads return only on request.
+func SelectContent(id record.PartID) bool { return !id.IsEmbedding() }
+
+// ReadRecord returns a copy of an encoded record.Record with the parts of SelectContent,
 // or nil if it is absent.
 func (v *View) ReadRecord(key record.Key) ([]byte, error) {
 	encoded, err := v.GetRecord(key)
@@ -126,19 +133,19 @@ func (v *View) ReadRecord(key record.Key) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !HasSeparatedPayload(&stored) {
+	if !HasSeparatedPayload(&stored) && len(stored.Parts) == 0 {
 		return bytes.Clone(encoded), nil
 	}
-	if stored.Payload, err = v.getPart(key, payloadPart); err != nil {
+	if err := v.readParts(&v.values, &v.last, SelectContent); err != nil {
 		return nil, err
 	}
+	v.values.completeRecord(&stored)
 	return stored.Append(nil), nil
 }
 
-// GetEmbedding returns a record's embedding, or nil if it has none. Directly
-// after a read of the same record, it does not repeat that read.
+// GetEmbedding is GetPart for record.EmbeddingPart.
 func (v *View) GetEmbedding(key record.Key) (record.Embedding, error) {
-	return v.getPart(key, embeddingPart)
+	return v.GetPart(key, record.EmbeddingPart)
 }
 
 // GetResults returns the results saved under an idempotency key, or nil. Except

@@ -1,0 +1,54 @@
+package record
+
+import (
+	"encoding/binary"
+
+	"github.com/lagbound/lagbound/internal/base/wire"
+)
+
+// A uvarint of these flags says which members of Extensions follow. Bit 0 belongs to the enclosing encoding.
+const (
+	hasPartsFlag = 1 << (iota + 1)
+	hasSourceVersionFlag
+	extensionFlagLimit
+)
+
+// Extensions are the optional members of a Record or an Operation. They require entry version 5.
+// An empty member takes no bytes, so a record or operation without any has the encoding of earlier versions.
+type Extensions struct {
+	// In a Record, Parts lists the parts that it has. A value is empty unless the part was read too.
+	//
+	// In an Operation, each listed part replaces the stored one, and an empty value removes it.
+	// The TextPart is instead treated like Operation.Fields: a patch changes only the fields that it names.
+	Parts Parts
+	// SourceVersion is the position of the write in the caller's own database, or 0.
+	// An operation without one keeps that of the record.
+	SourceVersion uint64
+}
+
+func (e *Extensions) getFlags() uint64 {
+	return uint64(getFlag(len(e.Parts) > 0, hasPartsFlag) | getFlag(e.SourceVersion != 0, hasSourceVersionFlag))
+}
+
+func (e *Extensions) appendMembers(buffer []byte) []byte {
+	if len(e.Parts) > 0 {
+		buffer = wire.AppendBytes(buffer, e.Parts)
+	}
+	if e.SourceVersion != 0 {
+		buffer = binary.AppendUvarint(buffer, e.SourceVersion)
+	}
+	return buffer
+}
+
+// readMembers fails on an unknown flag, because it cannot skip that member.
+func (e *Extensions) readMembers(decoder *wire.Decoder, flags uint64) {
+	if flags >= extensionFlagLimit {
+		decoder.Fail()
+	}
+	if flags&hasPartsFlag != 0 {
+		e.Parts = decoder.ReadBytes()
+	}
+	if flags&hasSourceVersionFlag != 0 {
+		e.SourceVersion = decoder.ReadUvarint()
+	}
+}
