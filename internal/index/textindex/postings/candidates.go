@@ -21,7 +21,8 @@ var getPostingIndexes = sync.OnceValue(func() (indexes []uint16) {
 // candidateSet holds ascending documents of one segment, with their partial scores.
 type candidateSet struct {
 	documents, scores []int32
-	buffer            []uint16
+	// buffer holds the documents of a list, and impacts those that it has for the candidates.
+	buffer, impacts []uint16
 }
 
 func (c *candidateSet) resizeTo(count int) {
@@ -49,14 +50,28 @@ func (c *candidateSet) selectPostings(source *list, minImpact, weight int) {
 		return
 	}
 	c.truncateTo(kernels.selectPostings(getPostingIndexes(), source.impacts, minImpact, weight, c.documents, c.scores))
-	// Finding one posting's document costs about as much as expanding 8 words.
-	if 8*len(c.documents) < len(source.bitmap) {
+	c.resolveIndexes(source)
+}
+
+// resolveIndexes replaces the indexes of postings in documents by their documents, and decodes no more than it needs.
+func (c *candidateSet) resolveIndexes(source *list) {
+	// Finding one document in a bitmap costs about as much as expanding 8 words.
+	const wordsPerSearch = 8
+	switch {
+	case len(c.documents) == 0:
+	case source.lowBytes != nil:
+		positions := resizeBuffer(&c.buffer, len(source.impacts))
+		kernels.expandBitmap(positions, source.highBits)
+		for i, index := range c.documents {
+			c.documents[i] = (int32(positions[index])-index)<<8 | int32(source.lowBytes[index])
+		}
+	case wordsPerSearch*len(c.documents) < len(source.bitmap):
 		resolveBitmapIndexes(c.documents, source)
-		return
-	}
-	documents := source.expandDocuments(&c.buffer)
-	for i, index := range c.documents {
-		c.documents[i] = int32(documents[index])
+	default:
+		documents := source.expandDocuments(&c.buffer)
+		for i, index := range c.documents {
+			c.documents[i] = int32(documents[index])
+		}
 	}
 }
 
@@ -84,8 +99,8 @@ func (c *candidateSet) addImpacts(source *list, weight, minScore, absentScore in
 	if len(c.documents) == 0 {
 		return
 	}
-	impacts := resizeBuffer(&c.buffer, len(c.documents))
-	source.lookUpImpacts(c.documents, impacts)
+	impacts := resizeBuffer(&c.impacts, len(c.documents))
+	source.lookUpImpacts(c.documents, impacts, &c.buffer)
 	c.truncateTo(kernels.addImpacts(c.documents, c.scores, impacts, weight, minScore, absentScore))
 }
 

@@ -19,6 +19,7 @@ type kernelSet struct {
 	lookUpBitmap      func(candidates []int32, bitmap []uint64, ranks []uint16, impacts []uint8, output []uint16)
 	addImpacts        func(candidates, scores []int32, impacts []uint16, weight, minScore, absentScore int) int
 	expandBitmap      func(documents []uint16, bitmap []uint64)
+	joinLowBytes      func(positions []uint16, lowBytes []uint8)
 	uniteBitmaps      func(output, input []uint64)
 	intersectBitmaps  func(output, input []uint64)
 	countIntersection func(first, second []uint64) int
@@ -30,6 +31,7 @@ var portableKernels = kernelSet{
 	lookUpBitmap:      lookUpBitmapPortable,
 	addImpacts:        addImpactsPortable,
 	expandBitmap:      expandBitmapPortable,
+	joinLowBytes:      joinLowBytesPortable,
 	uniteBitmaps:      uniteBitmapsPortable,
 	intersectBitmaps:  intersectBitmapsPortable,
 	countIntersection: countIntersectionPortable,
@@ -114,6 +116,13 @@ func expandBitmapPortable(documents []uint16, bitmap []uint64) {
 			documents[count] = uint16(64*i + bits.TrailingZeros64(word))
 			count++
 		}
+	}
+}
+
+// joinLowBytesPortable replaces the positions of an Elias-Fano code's high bits by its documents.
+func joinLowBytesPortable(positions []uint16, lowBytes []uint8) {
+	for i, lowByte := range lowBytes[:len(positions)] {
+		positions[i] = (positions[i]-uint16(i))<<8 | uint16(lowByte)
 	}
 }
 

@@ -21,6 +21,7 @@ var instructionSets = []instructionSet{
 		lookUpBitmap:      lookUpBitmapAVX512,
 		addImpacts:        addImpactsAVX512,
 		expandBitmap:      expandBitmapAVX512,
+		joinLowBytes:      joinLowBytesAVX512,
 		uniteBitmaps:      uniteBitmapsAVX512,
 		intersectBitmaps:  intersectBitmapsAVX512,
 		countIntersection: countIntersectionAVX512,
@@ -31,6 +32,7 @@ var instructionSets = []instructionSet{
 		lookUpBitmap:      lookUpBitmapAVX2,
 		addImpacts:        addImpactsAVX2,
 		expandBitmap:      expandBitmapAVX2,
+		joinLowBytes:      joinLowBytesAVX2,
 		uniteBitmaps:      uniteBitmapsAVX2,
 		intersectBitmaps:  intersectBitmapsAVX2,
 		countIntersection: countIntersectionAVX2,
@@ -82,6 +84,9 @@ func addImpactsAVX512(candidates, scores []int32, impacts []uint16, weight, minS
 func expandBitmapAVX512(documents []uint16, bitmap []uint64)
 
 //go:noescape
+func joinLowBytesAVX512(positions []uint16, lowBytes []uint8)
+
+//go:noescape
 func uniteBitmapsAVX512(output, input []uint64)
 
 //go:noescape
@@ -104,6 +109,9 @@ func addImpactsAVX2(candidates, scores []int32, impacts []uint16, weight, minSco
 
 //go:noescape
 func expandBitmapAVX2(documents []uint16, bitmap []uint64)
+
+//go:noescape
+func joinLowBytesAVX2(positions []uint16, lowBytes []uint8)
 
 //go:noescape
 func uniteBitmapsAVX2(output, input []uint64)

@@ -210,6 +210,29 @@ loop:
 	JB   loop
 	RET
 
+TEXT ·joinLowBytesAVX2(SB), NOSPLIT, $0-48
+	MOVQ positions_base+0(FP), DI
+	MOVQ positions_len+8(FP), CX
+	MOVQ lowBytes_base+24(FP), SI
+	VMOVDQU ·laneIndexes(SB), Y0
+	MOVL $16, AX
+	VMOVD AX, X1
+	VPBROADCASTW X1, Y1
+	XORL AX, AX
+loop:
+	VMOVDQU (DI)(AX*2), Y2
+	VPSUBW Y0, Y2, Y2
+	VPSLLW $8, Y2, Y2
+	VPMOVZXBW (SI)(AX*1), Y3
+	VPADDW Y3, Y2, Y2
+	VMOVDQU Y2, (DI)(AX*2)
+	VPADDW Y1, Y0, Y0
+	ADDQ $16, AX
+	CMPQ AX, CX
+	JL   loop
+	VZEROUPPER
+	RET
+
 #define COMBINE_BITMAPS(operation) \
 loop: \
 	VMOVDQU (DI), Y0 \

@@ -70,6 +70,29 @@ loop:
 	VZEROUPPER
 	RET
 
+TEXT ·joinLowBytesAVX512(SB), NOSPLIT, $0-48
+	MOVQ positions_base+0(FP), DI
+	MOVQ positions_len+8(FP), CX
+	MOVQ lowBytes_base+24(FP), SI
+	VMOVDQU16 ·laneIndexes(SB), Z0
+	MOVL $32, AX
+	VMOVD AX, X1
+	VPBROADCASTW X1, Z1
+	XORL AX, AX
+loop:
+	VMOVDQU16 (DI)(AX*2), Z2
+	VPSUBW Z0, Z2, Z2
+	VPSLLW $8, Z2, Z2
+	VPMOVZXBW (SI)(AX*1), Z3
+	VPADDW Z3, Z2, Z2
+	VMOVDQU16 Z2, (DI)(AX*2)
+	VPADDW Z1, Z0, Z0
+	ADDQ $32, AX
+	CMPQ AX, CX
+	JL   loop
+	VZEROUPPER
+	RET
+
 TEXT ·uniteBitmapsAVX512(SB), NOSPLIT, $0-48
 	MOVQ output_base+0(FP), DI
 	MOVQ input_base+24(FP), SI

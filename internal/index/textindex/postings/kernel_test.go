@@ -80,6 +80,8 @@ func runKernels(set kernelSet, seed uint64) map[string][]int {
 	clear(documents)
 	set.expandBitmap(documents, bitmap)
 	outputs["expandBitmap"] = convertIntegers(documents)
+	set.joinLowBytes(documents, impacts)
+	outputs["joinLowBytes"] = convertIntegers(documents)
 	outputs["countIntersection"] = []int{set.countIntersection(bitmap, other)}
 	union := slices.Clone(bitmap)
 	set.uniteBitmaps(union, other)

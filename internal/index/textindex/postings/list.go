@@ -10,10 +10,17 @@ import (
 //
 //	count u16 | an impact byte per posting, padded to an even length | documents
 //
-// The documents are 16-bit numbers, or a bitmap and its ranks if that is smaller.
+// The documents take one of three forms:
+//
+//   - In a short list, they are 16-bit numbers.
+//   - From 48 postings, they are an Elias-Fano code of about 9 bits each: their low bytes, and then a bitmap in which
+//     posting i sets the bit at i plus its high byte.
+//   - From a density of 8%, they are a bitmap and its ranks, which need no decoding.
 type list struct {
 	impacts   []uint8
 	documents []uint16
+	lowBytes  []uint8
+	highBits  []uint64
 	bitmap    Bitmap
 	// ranks has the number of postings before each word of bitmap.
 	ranks []uint16
@@ -22,7 +29,14 @@ type list struct {
 const (
 	listHeaderBytes    = 2
 	bytesPerBitmapWord = 8 + 2
+	// From minEliasFanoPostings on, the code takes less than 2 bytes per posting in a segment of any size.
+	minEliasFanoPostings = 48
 )
+
+func roundUpToEven(count int) int { return (count + 1) &^ 1 }
+
+// countHighWords takes the length of the segment's bitmaps, in which 4 words have the same high byte.
+func countHighWords(postingCount, wordCount int) int { return (postingCount + wordCount/4 + 63) / 64 }
 
 func usesBitmap(postingCount, wordCount int) bool {
 	return 2*postingCount > bytesPerBitmapWord*wordCount
@@ -30,17 +44,51 @@ func usesBitmap(postingCount, wordCount int) bool {
 
 // encodeList writes a list to the start of output, which is zeroed, and returns its even size.
 func encodeList(output []byte, documents []uint16, impacts []uint8, wordCount int) int {
-	count := len(documents)
-	binary.LittleEndian.PutUint16(output, uint16(count))
-	copy(output[listHeaderBytes:], impacts)
-	offset := listHeaderBytes + (count+1)&^1
-	if !usesBitmap(count, wordCount) {
-		return offset + 2*copy(viewAs[uint16](output, offset, count), documents)
+	binary.LittleEndian.PutUint16(output, uint16(len(documents)))
+	var encoded list
+	size := encoded.viewEncoding(output, wordCount)
+	copy(encoded.impacts, impacts)
+	switch {
+	case encoded.bitmap != nil:
+		addDocuments(encoded.bitmap, documents)
+		computeRanks(encoded.ranks, encoded.bitmap)
+	case encoded.lowBytes != nil:
+		encodeEliasFano(encoded.lowBytes, encoded.highBits, documents)
+	default:
+		copy(encoded.documents, documents)
 	}
-	bitmap, ranks := viewAs[uint64](output, offset, wordCount), viewAs[uint16](output, offset+8*wordCount, wordCount)
-	addDocuments(bitmap, documents)
-	computeRanks(ranks, bitmap)
-	return offset + bytesPerBitmapWord*wordCount
+	return size
+}
+
+// encodeEliasFano keeps the current word in a register, because consecutive postings mostly share it.
+func encodeEliasFano(lowBytes []uint8, highBits []uint64, documents []uint16) {
+	var word, wordIndex uint64
+	for i, document := range documents[:len(lowBytes)] {
+		position := uint64(i) + uint64(document>>8)
+		if position/64 != wordIndex {
+			word = 0
+		}
+		word, wordIndex = word|1<<(position%64), position/64
+		lowBytes[i], highBits[wordIndex] = uint8(document), word
+	}
+}
+
+// viewEncoding makes the empty l a view of the list at the start of data, and returns its size.
+func (l *list) viewEncoding(data []byte, wordCount int) int {
+	count := int(binary.LittleEndian.Uint16(data))
+	l.impacts = data[listHeaderBytes:][:count]
+	offset := listHeaderBytes + roundUpToEven(count)
+	switch {
+	case usesBitmap(count, wordCount):
+		l.bitmap, l.ranks = viewAs[uint64](data, offset, wordCount), viewAs[uint16](data, offset+8*wordCount, wordCount)
+		return offset + bytesPerBitmapWord*wordCount
+	case count >= minEliasFanoPostings:
+		l.lowBytes, offset = data[offset:][:count], offset+roundUpToEven(count)
+		l.highBits = viewAs[uint64](data, offset, countHighWords(count, wordCount))
+		return offset + 8*len(l.highBits)
+	}
+	l.documents = viewAs[uint16](data, offset, count)
+	return offset + 2*count
 }
 
 func computeRanks(ranks []uint16, bitmap Bitmap) {
@@ -59,37 +107,35 @@ func (s *Segment) getListLength(entry *Entry) int {
 	return int(binary.LittleEndian.Uint16(s.lists[entry.getOffset():]))
 }
 
-func (s *Segment) decodeList(entry *Entry) list {
+func (s *Segment) decodeList(entry *Entry) (decoded list) {
 	if entry.high == singletonFlag {
-		return list{impacts: unsafe.Slice(&entry.maxImpact, 1), documents: unsafe.Slice(&entry.low, 1)}
-	}
-	count, wordCount, offset := s.getListLength(entry), len(s.live), entry.getOffset()+listHeaderBytes
-	decoded := list{impacts: s.lists[offset : offset+count]}
-	offset += (count + 1) &^ 1
-	if usesBitmap(count, wordCount) {
-		decoded.bitmap = viewAs[uint64](s.lists, offset, wordCount)
-		decoded.ranks = viewAs[uint16](s.lists, offset+8*wordCount, wordCount)
+		decoded.impacts, decoded.documents = unsafe.Slice(&entry.maxImpact, 1), unsafe.Slice(&entry.low, 1)
 	} else {
-		decoded.documents = viewAs[uint16](s.lists, offset, count)
+		decoded.viewEncoding(s.lists[entry.getOffset():], len(s.live))
 	}
 	return decoded
 }
 
 // expandDocuments returns the list's documents, read-only. It may store them in buffer.
 func (l *list) expandDocuments(buffer *[]uint16) []uint16 {
-	if l.documents != nil {
+	switch {
+	case l.documents != nil:
 		return l.documents
+	case l.bitmap != nil:
+		kernels.expandBitmap(resizeBuffer(buffer, len(l.impacts)), l.bitmap)
+	default:
+		kernels.expandBitmap(resizeBuffer(buffer, len(l.impacts)), l.highBits)
+		kernels.joinLowBytes(*buffer, l.lowBytes)
 	}
-	kernels.expandBitmap(resizeBuffer(buffer, len(l.impacts)), l.bitmap)
 	return *buffer
 }
 
 // lookUpImpacts stores the impact of each of the ascending candidates in output, or 0 if the list lacks it.
-func (l *list) lookUpImpacts(candidates []int32, output []uint16) {
+func (l *list) lookUpImpacts(candidates []int32, output []uint16, buffer *[]uint16) {
 	if l.bitmap != nil {
 		kernels.lookUpBitmap(candidates, l.bitmap, l.ranks, l.impacts, output)
 	} else {
-		kernels.lookUpArray(candidates, l.documents, l.impacts, output)
+		kernels.lookUpArray(candidates, l.expandDocuments(buffer), l.impacts, output)
 	}
 }
 
@@ -120,8 +166,10 @@ func (s *Segment) CountPostings(entry *Entry, bitmap Bitmap, buffer *[]uint16) (
 	return count
 }
 
-// GetListBytes returns the size of a list's postings.
+// GetListBytes returns the size of a list's encoding.
 func (s *Segment) GetListBytes(entry *Entry) int {
-	decoded := s.decodeList(entry)
-	return len(decoded.impacts) + 2*len(decoded.documents) + bytesPerBitmapWord*len(decoded.bitmap)
+	if entry.high == singletonFlag {
+		return 0
+	}
+	return new(list).viewEncoding(s.lists[entry.getOffset():], len(s.live))
 }
