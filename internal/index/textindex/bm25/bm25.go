@@ -17,9 +17,10 @@ const (
 	DefaultFieldWeight = 1
 	MinFieldWeight     = 0.001
 	MaxFieldWeight     = 1000
-	DefaultMeanLength  = 20
-	MinMeanLength      = 0.001
-	MaxMeanLength      = 16384
+	// DefaultMeanLength is high, because too low a mean harms the ranking more. See journal/text-analysis.md.
+	DefaultMeanLength = 100
+	MinMeanLength     = 0.001
+	MaxMeanLength     = 16384
 )
 
 const (
