@@ -59,12 +59,15 @@ func New(name string) (*Analyzer, error) {
 // GetName returns the name that was passed to New.
 func (a *Analyzer) GetName() string { return a.name }
 
-// StemWord returns the term of a Token.Word. The result may alias word, and must not be modified.
-func (a *Analyzer) StemWord(word []byte) []byte {
+// StemWord returns the term of a Token.Word. The result may alias word.
+func (a *Analyzer) StemWord(word []byte) []byte { return a.stemWord(word, nil) }
+
+// stemWord may overwrite buffer.
+func (a *Analyzer) stemWord(word, buffer []byte) []byte {
 	if a.stemmer == nil {
 		return word
 	}
-	return a.stemmer.stemWord(word)
+	return a.stemmer.stemWord(word, buffer)
 }
 
 // RemoveStemming returns the analyzer whose terms are the words of a.

@@ -87,13 +87,15 @@ func TestUnknownNamesAreRefused(t *testing.T) {
 
 func TestASCIIPathEqualsUnicodePath(t *testing.T) {
 	random, tokenizer := rand.New(rand.NewPCG(1, 1)), newTestAnalyzer(t, "").NewTokenizer()
-	parts := strings.Split(strings.Repeat("aL1'.,-& ", 20), "")
+	parts := strings.Split(strings.Repeat("aL1'.,-&  ", 20)+"Éß\u0301\u3099カ´½\u00ad\xff", "")
 	for character := range rune(utf8.RuneSelf) {
 		parts = append(parts, string(character))
 	}
 	for range 10000 {
-		text := generateText(random, parts, 20)
-		require.Equal(t, formatTerms(tokenizer, text+"\u00a0"), formatTerms(tokenizer, text), "text=%q", text)
+		text := generateText(random, parts, 40)
+		expected := string(newTestAnalyzer(t, "").NewTokenizer().normalizer.foldUnicode([]byte(text)))
+		require.Equal(t, expected, tokenizer.FoldText(text), "text=%q", text)
+		require.Equal(t, strings.TrimSpace(formatTerms(tokenizer, text)+" я"), formatTerms(tokenizer, text+" я"))
 	}
 }
 
@@ -117,15 +119,15 @@ func TestTokensAreValidForArbitraryInput(t *testing.T) {
 
 func TestStemCacheIsCorrectUnderConcurrentEviction(t *testing.T) {
 	analyzer := newTestAnalyzer(t, "en")
-	parts := strings.Fields("a e i o b d l n r t s ing ed ly")
+	parts := strings.Fields("a e i o b d l n r t s ing ed ly ational fulness")
 	var group sync.WaitGroup
 	for seed := range uint64(4) {
 		group.Go(func() {
 			random := rand.New(rand.NewPCG(seed, 3))
-			for range 3 * stemCacheSets {
+			for range 2 << stemCacheBits {
 				word := generateText(random, parts, 6)
-				expected, actual := analyzer.stemmer.computeEntry(word).getStem(), analyzer.StemWord([]byte(word))
-				if string(expected) != string(actual) {
+				expected, actual := analyzer.stemmer.computeStem(word), analyzer.StemWord([]byte(word))
+				if expected != string(actual) {
 					t.Errorf("word=%q expected=%q actual=%q", word, expected, actual)
 				}
 			}

@@ -1,7 +1,8 @@
 package analyzer
 
 import (
-	"slices"
+	"bytes"
+	"encoding/binary"
 	"unicode"
 	"unicode/utf8"
 
@@ -31,33 +32,58 @@ var foldedASCII = func() (table [256]byte) {
 
 // normalizer folds case, accents and width. It reuses its buffers.
 type normalizer struct {
-	caser           cases.Caser
-	output, scratch []byte
+	caser                 cases.Caser
+	output, first, second []byte
 }
 
-// foldText returns valid UTF-8, which the next call overwrites.
+// foldText returns valid UTF-8, which the next call overwrites. No rule reaches across a space, so only the words with
+// a character beyond ASCII are normalized.
 func (n *normalizer) foldText(text []byte) (folded []byte, isASCII bool) {
-	output := slices.Grow(n.output[:0], len(text))[:len(text)]
-	var allBits byte
-	for i, character := range text {
-		output[i] = foldedASCII[character]
-		allBits |= character
+	output, isASCII := n.output[:0], true
+	for {
+		asciiEnd := findNonASCII(text)
+		if asciiEnd == len(text) {
+			n.output = appendFoldedASCII(output, text)
+			return n.output, isASCII
+		}
+		start, end := bytes.LastIndexByte(text[:asciiEnd], ' ')+1, asciiEnd
+		for end < len(text) && (text[end] != ' ' || end+1 < len(text) && text[end+1] >= utf8.RuneSelf) {
+			end++
+		}
+		words := n.foldUnicode(text[start:end])
+		output, text = append(appendFoldedASCII(output, text[:start]), words...), text[end:]
+		isASCII = isASCII && findNonASCII(words) == len(words)
 	}
-	n.output = output
-	if allBits < utf8.RuneSelf {
-		return output, true
-	}
-	return n.foldUnicode(text), false
 }
 
+// findNonASCII returns the length of the text's longest ASCII prefix.
+func findNonASCII(text []byte) (index int) {
+	for index+8 <= len(text) && binary.LittleEndian.Uint64(text[index:])&0x8080808080808080 == 0 {
+		index += 8
+	}
+	for index < len(text) && text[index] < utf8.RuneSelf {
+		index++
+	}
+	return index
+}
+
+func appendFoldedASCII(output, text []byte) []byte {
+	output = append(output, text...)
+	added := output[len(output)-len(text):]
+	for i, character := range added {
+		added[i] = foldedASCII[character]
+	}
+	return output
+}
+
+// foldUnicode ignores the errors of its transformers. They fail only for a short buffer, which Append handles.
 func (n *normalizer) foldUnicode(text []byte) []byte {
-	n.output = appendWithPlainPunctuation(n.output[:0], text)
-	n.scratch = norm.NFKD.Append(n.scratch[:0], n.output...)
-	// Case folding fails only for a short buffer, which Append handles.
-	n.output, _, _ = transform.Append(n.caser, n.output[:0], n.scratch)
-	n.scratch = appendWithoutAccents(n.scratch[:0], n.output)
-	n.output = norm.NFC.Append(n.output[:0], n.scratch...)
-	return n.output
+	n.first = appendWithPlainPunctuation(n.first[:0], text)
+	n.second, _, _ = transform.Append(norm.NFKD, n.second[:0], n.first)
+	n.first, _, _ = transform.Append(&n.caser, n.first[:0], n.second)
+	n.second = appendWithoutAccents(n.second[:0], n.first)
+	n.first, _, _ = transform.Append(norm.NFC, n.first[:0], n.second)
+	return n.first
 }
 
 // appendWithPlainPunctuation unifies apostrophes and removes invisible characters. It also separates the characters

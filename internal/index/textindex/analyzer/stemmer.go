@@ -2,8 +2,6 @@ package analyzer
 
 import (
 	"bytes"
-	"hash/maphash"
-	"sync/atomic"
 	"unicode"
 
 	"github.com/blevesearch/snowballstem"
@@ -20,13 +18,6 @@ import (
 	"github.com/blevesearch/snowballstem/turkish"
 )
 
-const (
-	// maxStemmedBytes is the length of the longest word that is stemmed. It makes a stemEntry 96 bytes.
-	maxStemmedBytes = 47
-	// stemCacheSets bounds the cache to 16,384 entries, or 1.6 MiB.
-	stemCacheSets = 1 << 13
-)
-
 type stemFunction func(*snowballstem.Env) bool
 
 var stemFunctions = map[string]stemFunction{
@@ -35,63 +26,40 @@ var stemFunctions = map[string]stemFunction{
 	"tr": turkish.Stem,
 }
 
-// stemEntry is immutable. content holds the word and then its stem.
-type stemEntry struct {
-	wordEnd, stemEnd uint8
-	content          [2 * maxStemmedBytes]byte
-}
-
-func (e *stemEntry) hasWord(word []byte) bool {
-	return e != nil && bytes.Equal(e.content[:e.wordEnd], word)
-}
-
-func (e *stemEntry) getStem() []byte { return e.content[e.wordEnd:e.stemEnd:e.stemEnd] }
-
-// stemmer is a Snowball stemmer behind a lock-free, two-way set-associative cache. A new word enters the second way
-// and moves to the first on a hit, so words that occur once do not evict frequent ones.
+// stemmer is a Snowball stemmer behind a cache. It is safe for concurrent use.
 type stemmer struct {
+	cache *stemCache
 	stem  stemFunction
-	seed  maphash.Seed
-	cache [stemCacheSets][2]atomic.Pointer[stemEntry]
 }
 
-func newStemmer(stem stemFunction) *stemmer { return &stemmer{stem: stem, seed: maphash.MakeSeed()} }
+func newStemmer(stem stemFunction) *stemmer { return &stemmer{new(stemCache), stem} }
 
-func (s *stemmer) stemWord(word []byte) []byte {
-	if len(word) > maxStemmedBytes {
-		return word
-	}
-	set := &s.cache[maphash.Bytes(s.seed, word)%stemCacheSets]
-	first := set[0].Load()
-	if first.hasWord(word) {
-		return first.getStem()
-	}
-	if second := set[1].Load(); second.hasWord(word) {
-		set[0].Store(second)
-		set[1].Store(first)
-		return second.getStem()
+// stemWord returns a prefix of word, or overwrites buffer.
+func (s *stemmer) stemWord(word, buffer []byte) []byte {
+	key, isCacheable := newWordKey(word), len(word) <= maxCachedWordBytes
+	set := s.cache.getSet(&key)
+	if edit, isFound := set.findEdit(&key); isFound && isCacheable {
+		return edit.applyTo(word, buffer)
 	}
 	if bytes.ContainsFunc(word, preventsStemming) {
 		return word
 	}
-	entry := s.computeEntry(string(word))
-	set[1].Store(entry)
-	return entry.getStem()
+	stem := s.computeStem(string(word))
+	if edit, isPossible := newStemEdit(word, stem); isPossible && isCacheable {
+		set.storeEdit(&key, edit)
+	}
+	return append(buffer[:0], stem...)
 }
 
 func preventsStemming(character rune) bool {
 	return unicode.IsDigit(character) || isUnspaced(character)
 }
 
-func (s *stemmer) computeEntry(word string) *stemEntry {
+func (s *stemmer) computeStem(word string) string {
 	environment := snowballstem.NewEnv(word)
 	s.stem(environment)
-	stem := environment.Current()
-	if stem == "" || len(stem) > maxStemmedBytes {
-		stem = word
+	if stem := environment.Current(); stem != "" && len(stem) <= MaxTermBytes {
+		return stem
 	}
-	entry := &stemEntry{wordEnd: uint8(len(word)), stemEnd: uint8(len(word) + len(stem))}
-	copy(entry.content[:], word)
-	copy(entry.content[len(word):], stem)
-	return entry
+	return word
 }

@@ -37,6 +37,7 @@ type Tokenizer struct {
 	previous       []byte
 	isConnected    bool
 	word, compound []byte
+	stem           [MaxTermBytes]byte
 }
 
 // NewTokenizer returns a tokenizer with the analyzer's rules.
@@ -197,5 +198,5 @@ func (t *Tokenizer) emitToken(word []byte, kind TokenKind) {
 		}
 		word = word[:end]
 	}
-	t.visit(Token{Word: word, Term: t.analyzer.StemWord(word), Kind: kind})
+	t.visit(Token{Word: word, Term: t.analyzer.stemWord(word, t.stem[:]), Kind: kind})
 }

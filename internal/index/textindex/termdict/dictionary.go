@@ -34,6 +34,7 @@ type Dictionary struct {
 	directory []pageReference
 	terms     *memory.Array[termState]
 	ids       memory.Allocator
+	cache     idCache
 	termCount int
 	// suspendedTermCount counts the terms that have suspensionReference.
 	suspensionCount, suspendedTermCount int
@@ -104,9 +105,15 @@ func (d *Dictionary) AcquireTerms(getTerm func(index int) []byte, ids []uint32) 
 }
 
 func (d *Dictionary) acquireTerm(term []byte) (id uint32, err error) {
+	cached, key := d.cache.locateEntry(term)
+	if cached.key == key && key != (cacheKey{}) {
+		d.terms.Items[cached.id].referenceCount++
+		return cached.id, nil
+	}
 	at, isPresent := d.findPosition(term)
 	if isPresent {
 		id = d.getID(at)
+		*cached = cacheEntry{key, id}
 		d.terms.Items[id].referenceCount++
 		return id, nil
 	}

@@ -130,6 +130,9 @@ func (d *Dictionary) insertPage(pageIndex int) error {
 func (d *Dictionary) removeTerm(id uint32) {
 	current := &d.pages.Items[d.terms.Items[id].pageNumber]
 	pageIndex, entryIndex := d.findPage(current.getTerm(0)), current.findID(id)
+	if cached, key := d.cache.locateEntry(current.getTerm(entryIndex)); cached.key == key {
+		*cached = cacheEntry{}
+	}
 	current.removeEntries(entryIndex, entryIndex+1)
 	d.updatePrefix(pageIndex)
 	d.termCount--

@@ -1,0 +1,30 @@
+package termdict
+
+import "encoding/binary"
+
+const (
+	// The cache takes 512 KiB of the Go heap.
+	idCacheBits        = 15
+	maxCachedTermBytes = 11
+)
+
+// cacheKey is a term padded with zero bytes, and one more than its length. It is zero for a term that is too long.
+type cacheKey [maxCachedTermBytes + 1]byte
+
+type cacheEntry struct {
+	key cacheKey
+	id  uint32
+}
+
+// idCache is a direct-mapped cache of short terms. It answers with one miss of the CPU cache, where the tree has about 8.
+type idCache [1 << idCacheBits]cacheEntry
+
+// locateEntry returns the only entry that may have term.
+func (c *idCache) locateEntry(term []byte) (entry *cacheEntry, key cacheKey) {
+	if len(term) <= maxCachedTermBytes {
+		key[maxCachedTermBytes] = byte(1 + copy(key[:], term))
+	}
+	const multiplier = 0x9e3779b97f4a7c15
+	hash := (uint64(binary.LittleEndian.Uint32(key[8:]))*multiplier + binary.LittleEndian.Uint64(key[:])) * multiplier
+	return &c[hash>>(64-idCacheBits)], key
+}
