@@ -39,36 +39,22 @@ func (x *Index) Prepare(documents []Document) (*Prepared, error) {
 	return prepared, nil
 }
 
-// Publish assigns the documents from firstIndex on to rows, in place of their previous ones. Each document is
-// published at most once. It cannot fail, and requires the exclusive lock.
-func (p *Prepared) Publish(firstIndex int, rows []uint32) {
-	x := p.index
-	var changed *segment
-	for i, row := range rows {
-		document := &p.documents[firstIndex+i]
-		if !document.isPresent {
-			x.RemoveDocument(row)
-			continue
-		}
-		// An unchanged text keeps its document, so that a replay leaves no garbage in the large segments.
-		if entry := &x.rows.Items[row]; entry.slot != 0 && entry.documentSummary == document.summary {
-			continue
-		}
-		if owner := p.segments[document.segmentIndex]; owner != changed {
-			changed = owner
-			x.beginPublishing(owner)
-		}
-		x.replaceDocument(row, changed, int(document.number), document.summary)
+// Publish gives row the document at index, in place of its previous one. Each document is published at most once.
+// It cannot fail, and requires the exclusive lock.
+func (p *Prepared) Publish(index int, row uint32) {
+	x, document := p.index, &p.documents[index]
+	if !document.isPresent {
+		x.RemoveDocument(row)
+		return
 	}
-}
-
-func (x *Index) beginPublishing(changed *segment) {
-	if changed.slot == 0 {
-		changed.referenceCount.Add(1)
-		x.appendSegment(changed)
+	owner := p.segments[document.segmentIndex]
+	if owner.slot == 0 {
+		owner.referenceCount.Add(1)
+		x.appendSegment(owner)
 	}
-	x.raiseVersion(changed)
-	changed.ranges.columns = nil
+	x.raiseVersion(owner)
+	owner.ranges.columns = nil
+	x.replaceDocument(row, owner, int(document.number), document.summary)
 }
 
 // Release must follow Prepare, after any calls of Publish. It frees the segments of which nothing was published, and

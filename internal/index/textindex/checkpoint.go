@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 
@@ -38,16 +39,6 @@ func generateFileName(extension string) string {
 // fileSets names the files to keep. A checkpoint that was written may be durable even though its commit failed.
 type fileSets struct{ committed, written []string }
 
-func (f *fileSets) removeUnlisted(directory Directory) error {
-	names, err := directory.FS.List(directory.Path)
-	for _, name := range names {
-		if !slices.Contains(f.committed, name) && !slices.Contains(f.written, name) {
-			err = errors.Join(err, directory.FS.Remove(directory.joinPath(name)))
-		}
-	}
-	return err
-}
-
 // catalogEntry is a segment as a checkpoint found it.
 type catalogEntry struct {
 	segment *segment
@@ -55,11 +46,11 @@ type catalogEntry struct {
 	live    []byte
 }
 
-// WriteCheckpoint saves the segments that have no file yet and a new catalog, and returns the manifest for Load. The
-// index may change meanwhile: a replay of the changes since the start of the call makes a loaded index exact.
-// It takes the lock briefly for each segment, and delays the release of at most one.
+// WriteCheckpoint saves the segments that have no file yet and a new catalog, and returns the manifest for
+// LoadCheckpoint. The index may change meanwhile: a replay of the changes since the start of the call makes a loaded
+// index exact. It takes the lock briefly for each segment, and delays the release of at most one.
 //
-// Calls of WriteCheckpoint and CommitCheckpoint must not overlap, and must use the same directory.
+// Calls of WriteCheckpoint, CommitCheckpoint and RemoveObsoleteFiles must not overlap, and must use one directory.
 func (x *Index) WriteCheckpoint(ctx context.Context, directory Directory) (manifest []byte, err error) {
 	if err := safefile.CreateDirectory(directory.FS, directory.Path); err != nil {
 		return nil, err
@@ -75,16 +66,27 @@ func (x *Index) WriteCheckpoint(ctx context.Context, directory Directory) (manif
 			entry.segment.file, x.files.written = entry.file, append(x.files.written, entry.file.name)
 		}
 	}
-	if err := errors.Join(err, x.files.removeUnlisted(directory)); err != nil {
+	if err := errors.Join(err, x.RemoveObsoleteFiles(directory)); err != nil {
 		return nil, fmt.Errorf("write text checkpoint: %w", err)
 	}
 	return []byte(catalogName), nil
 }
 
-// CommitCheckpoint reports that the last manifest is durable, and removes the files that it does not need.
-func (x *Index) CommitCheckpoint(directory Directory) error {
-	x.files.committed = x.files.written
-	return x.files.removeUnlisted(directory)
+// CommitCheckpoint reports that the last manifest is durable. It does no I/O.
+func (x *Index) CommitCheckpoint() { x.files.committed = x.files.written }
+
+// RemoveObsoleteFiles removes the files that neither the last committed checkpoint nor a later one needs.
+func (x *Index) RemoveObsoleteFiles(directory Directory) error {
+	names, err := directory.FS.List(directory.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if !slices.Contains(x.files.committed, name) && !slices.Contains(x.files.written, name) {
+			err = errors.Join(err, directory.FS.Remove(directory.joinPath(name)))
+		}
+	}
+	return err
 }
 
 func (x *Index) writeSegments(ctx context.Context, directory Directory) (entries []catalogEntry, err error) {

@@ -39,7 +39,7 @@ func (m *model) restartFrom(directory Directory, saved savedState) *model {
 		row := table.allocator.Allocate()
 		table.rows[id], table.ids[row], table.values[row] = row, id, saved.records[id].value
 	}
-	index, err := Load(newConfig(m.t, table, 256<<20, listingLengths), directory, saved.manifest, modelIDLimit)
+	index, err := loadIndex(newConfig(m.t, table, 256<<20, listingLengths), directory, saved.manifest)
 	require.NoError(m.t, err)
 	m.t.Cleanup(index.Close)
 	restarted := wrapInModel(&fixture{m.t, table, index}, m.random.Uint64())
@@ -68,7 +68,7 @@ func TestReplayMakesAConcurrentCheckpointExact(t *testing.T) {
 				saved, err = m.writeCheckpoint(Directory{fileSystem, "text"})
 				require.NoError(t, err)
 				m.table.beforeRead = nil
-				require.NoError(t, m.index.CommitCheckpoint(Directory{fileSystem, "text"}))
+				m.commitCheckpoint(Directory{fileSystem, "text"})
 			}
 			m.runWriterSteps(m.random.IntN(20))
 			fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
@@ -84,7 +84,7 @@ func TestCheckpointWritesEachSegmentOnce(t *testing.T) {
 		f.compactRows()
 		manifest, err := f.index.WriteCheckpoint(t.Context(), directory)
 		require.NoError(t, err)
-		require.NoError(t, f.index.CommitCheckpoint(directory))
+		f.commitCheckpoint(directory)
 		return slices.DeleteFunc(listFiles(t, directory), func(name string) bool { return name == string(manifest) })
 	}
 	first := saveChanges(change{id: 0, document: newTitle("coat")}, change{id: 1, document: newTitle("hat")})
@@ -108,7 +108,7 @@ func TestFailedCheckpointKeepsThePreviousOne(t *testing.T) {
 		}))}
 		committed, err := m.writeCheckpoint(directory)
 		require.NoError(t, err)
-		require.NoError(t, m.index.CommitCheckpoint(directory))
+		m.commitCheckpoint(directory)
 		failureCount := 0
 		for operationCount := range 40 {
 			m.runWriterSteps(4)
@@ -118,7 +118,7 @@ func TestFailedCheckpointKeepsThePreviousOne(t *testing.T) {
 				require.ErrorIs(t, err, errorfs.ErrInjected)
 				failureCount++
 			} else if operationCount%8 == 0 {
-				require.NoError(t, m.index.CommitCheckpoint(directory))
+				m.commitCheckpoint(directory)
 				committed = saved
 			}
 			crashed := fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: m.random})
@@ -135,12 +135,12 @@ func TestLoadRefusesDamageAndReleasesItsMemory(t *testing.T) {
 		directory := Directory{vfs.NewMem(), "text"}
 		saved, err := m.writeCheckpoint(directory)
 		require.NoError(t, err)
-		loadIndex := func(budgetBytes int64, meanLengths [2]float64) error {
-			_, err := Load(newConfig(t, m.table, budgetBytes, meanLengths), directory, saved.manifest, modelIDLimit)
+		tryLoad := func(budgetBytes int64, meanLengths [2]float64) error {
+			_, err := loadIndex(newConfig(t, m.table, budgetBytes, meanLengths), directory, saved.manifest)
 			return err
 		}
-		assert.ErrorContains(t, loadIndex(64<<20, [2]float64{8, 40}), "mean_length=8")
-		assert.ErrorIs(t, loadIndex(1300<<10, listingLengths), memory.ErrExhausted)
+		assert.ErrorContains(t, tryLoad(64<<20, [2]float64{8, 40}), "mean_length=8")
+		assert.ErrorIs(t, tryLoad(1300<<10, listingLengths), memory.ErrExhausted)
 		var otherContent []byte
 		for _, name := range listFiles(t, directory) {
 			content := readFile(t, directory, name)
@@ -148,10 +148,10 @@ func TestLoadRefusesDamageAndReleasesItsMemory(t *testing.T) {
 			flipped[len(flipped)/2]++
 			for _, damaged := range [][]byte{flipped, content[:len(content)-1], otherContent} {
 				writeFile(t, directory, name, damaged)
-				assert.Error(t, loadIndex(64<<20, listingLengths))
+				assert.Error(t, tryLoad(64<<20, listingLengths))
 			}
 			require.NoError(t, directory.FS.Remove(directory.joinPath(name)))
-			assert.Error(t, loadIndex(64<<20, listingLengths))
+			assert.Error(t, tryLoad(64<<20, listingLengths))
 			writeFile(t, directory, name, content)
 			otherContent = content
 		}

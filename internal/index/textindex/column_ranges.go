@@ -3,6 +3,8 @@ package textindex
 import (
 	"math"
 	"sync"
+
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 // ValueRange holds the lowest and the highest value of a column among some rows.
@@ -16,58 +18,46 @@ func (r ValueRange) Unite(other ValueRange) ValueRange {
 	return ValueRange{min(r.Min, other.Min), max(r.Max, other.Max)}
 }
 
-// Column is an input of boosts. The index keeps its range in each segment from the first search that needs it, and a
-// search skips the segments in which no boost is high enough.
-type Column interface {
-	// GetID returns a number that no other column has ever had.
-	GetID() uint64
-	// ComputeRange is called under the lock.
-	ComputeRange(rows []uint32) ValueRange
-}
-
 type columnRange struct {
-	columnID uint64
-	values   ValueRange
+	field  record.FieldID
+	values ValueRange
 }
 
-// rangeCache holds the ranges of a segment. Its mutex orders the readers, which share the lock.
+// rangeCache holds the ranges of the boosts' columns in a segment, each from the first search that needs it. With them,
+// a search skips the segments in which no boost is high enough. Its mutex orders the readers, which share the lock.
 type rangeCache struct {
 	mutex   sync.Mutex
 	columns []columnRange
 }
 
-func (c *rangeCache) findRange(columnID uint64) *ValueRange {
-	for i := range c.columns {
-		if c.columns[i].columnID == columnID {
-			return &c.columns[i].values
-		}
-	}
-	return nil
-}
-
 // getRange computes a range that is not cached only if mayCompute.
-func (s *segment) getRange(column Column, mayCompute bool) (values ValueRange, isKnown bool) {
-	s.ranges.mutex.Lock()
-	defer s.ranges.mutex.Unlock()
-	if cached := s.ranges.findRange(column.GetID()); cached != nil {
-		return *cached, true
+func (x *Index) getRange(owner *segment, field record.FieldID, mayCompute bool) (values ValueRange, isKnown bool) {
+	owner.ranges.mutex.Lock()
+	defer owner.ranges.mutex.Unlock()
+	for _, cached := range owner.ranges.columns {
+		if cached.field == field {
+			return cached.values, true
+		}
 	}
 	if !mayCompute {
 		return ValueRange{}, false
 	}
-	values = column.ComputeRange(s.AppendLiveRows(make([]uint32, 0, s.GetLiveCount()), s.GetLiveBitmap()))
-	s.ranges.columns = append(s.ranges.columns, columnRange{column.GetID(), values})
+	rows := owner.AppendLiveRows(make([]uint32, 0, owner.GetLiveCount()), owner.GetLiveBitmap())
+	values = x.config.Table.ComputeRange(field, rows)
+	owner.ranges.columns = append(owner.ranges.columns, columnRange{field, values})
+	x.rangedFields.Or(uint64(record.NewFieldSet(field)))
 	return values, true
 }
 
-// WidenRanges must follow each edit of a column's values, under the same hold of the exclusive lock.
-func (x *Index) WidenRanges(column Column, rows []uint32) {
-	columnID := column.GetID()
-	for i, row := range rows {
-		if slot := x.rows.Items[row].slot; slot != 0 {
-			if cached := x.slots[slot].ranges.findRange(columnID); cached != nil {
-				*cached = cached.Unite(column.ComputeRange(rows[i : i+1]))
-			}
+// WidenRanges must follow each edit of a row's columns, under the same hold of the exclusive lock.
+func (x *Index) WidenRanges(row uint32, changedFields record.FieldSet) {
+	if uint64(changedFields)&x.rangedFields.Load() == 0 || x.rows.Items[row].slot == 0 {
+		return
+	}
+	columns := x.slots[x.rows.Items[row].slot].ranges.columns
+	for i, cached := range columns {
+		if changedFields.Contains(cached.field) {
+			columns[i].values = cached.values.Unite(x.config.Table.ComputeRange(cached.field, []uint32{row}))
 		}
 	}
 }

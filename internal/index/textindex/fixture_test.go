@@ -16,7 +16,9 @@ import (
 	"github.com/lagbound/lagbound/internal/index/textindex/bm25"
 )
 
-// testTable is a Table of numbered records with one value each. It is also the Column of that value.
+const valueField record.FieldID = 3
+
+// testTable is a Table of numbered records with one value each.
 type testTable struct {
 	lock      sync.RWMutex
 	allocator memory.Allocator
@@ -64,9 +66,7 @@ func (t *testTable) FindRows(keys []record.Key, rows []uint32) {
 	}
 }
 
-func (t *testTable) GetID() uint64 { return 1 }
-
-func (t *testTable) ComputeRange(rows []uint32) ValueRange {
+func (t *testTable) ComputeRange(_ record.FieldID, rows []uint32) ValueRange {
 	values := EmptyRange
 	for _, row := range rows {
 		values = values.Unite(ValueRange{t.values[row], t.values[row]})
@@ -74,18 +74,23 @@ func (t *testTable) ComputeRange(rows []uint32) ValueRange {
 	return values
 }
 
+type filterFunc func(rows []uint32) []uint32
+
+func (f filterFunc) Filter(rows []uint32) []uint32 { return f(rows) }
+func (f filterFunc) MatchesAll() bool              { return false }
+
 // valueBooster multiplies a score by a function that never falls as the table's value rises.
 type valueBooster struct {
 	table         *testTable
-	columns       []Column
+	fields        []record.FieldID
 	computeFactor func(value int64) float64
 }
 
 func newValueBooster(table *testTable, computeFactor func(value int64) float64) Booster {
-	return &valueBooster{table, []Column{table}, computeFactor}
+	return &valueBooster{table, []record.FieldID{valueField}, computeFactor}
 }
 
-func (b *valueBooster) GetColumns() []Column { return b.columns }
+func (b *valueBooster) GetFields() []record.FieldID { return b.fields }
 func (b *valueBooster) ComputeMaxFactor(ranges []ValueRange) float64 {
 	return b.computeFactor(max(0, ranges[0].Max))
 }
@@ -170,7 +175,7 @@ func newFixture(t testing.TB, idLimit int, budgetBytes int64, meanLengths [2]flo
 	index, err := New(newConfig(t, table, budgetBytes, meanLengths))
 	require.NoError(t, err)
 	t.Cleanup(index.Close)
-	require.NoError(t, index.ResizeRows(idLimit))
+	require.NoError(t, index.GrowRows(idLimit))
 	return &fixture{t, table, index}
 }
 
@@ -189,9 +194,10 @@ func (f *fixture) publishChange(prepared *Prepared, index int, published change)
 		row = table.allocator.Allocate()
 	}
 	table.rows[published.id], table.ids[row], table.values[row] = row, published.id, published.value
-	rows := table.rows[published.id:][:1]
-	prepared.Publish(index, rows)
-	f.index.WidenRanges(table, rows)
+	if !f.index.HasDocument(row, published.document) {
+		prepared.Publish(index, row)
+	}
+	f.index.WidenRanges(row, record.NewFieldSet(valueField))
 	if published.document == nil {
 		table.allocator.Release(row)
 		table.rows[published.id] = NoRow
@@ -229,8 +235,27 @@ func (f *fixture) compactRows() {
 		table.allocator.Compact(len(table.ids), func(source, destination uint32) {
 			table.ids[destination], table.values[destination] = table.ids[source], table.values[source]
 			table.rows[table.ids[source]] = destination
-			f.index.MoveRows([]uint32{source}, []uint32{destination})
+			f.index.MoveRow(source, destination)
 		})
 		return nil
 	})
+}
+
+func loadIndex(config Config, directory Directory, manifest []byte) (*Index, error) {
+	index, err := New(config)
+	if err != nil {
+		return nil, err
+	}
+	if err = index.GrowRows(config.MaxRows); err == nil {
+		err = index.LoadCheckpoint(directory, manifest)
+	}
+	if err != nil {
+		index.Close()
+	}
+	return index, err
+}
+
+func (f *fixture) commitCheckpoint(directory Directory) {
+	f.index.CommitCheckpoint()
+	require.NoError(f.t, f.index.RemoveObsoleteFiles(directory))
 }

@@ -49,8 +49,9 @@ func TestIndexFollowsAModel(t *testing.T) {
 		stats := m.index.GetStats()
 		assert.Zero(t, stats.DeletedDocumentCount)
 		assert.Len(t, m.countFrequencies(), stats.TermCount)
-		assert.Equal(t, m.index.config.Budget.Used(), stats.GetUsedBytes())
-		assert.EqualValues(t, stats.SegmentCount, m.index.openSegmentCount.Load())
+		budget := m.index.config.Budget
+		assert.Equal(t, budget.Used(), stats.SegmentBytes+stats.DictionaryBytes+EstimateFixedBytes(budget.Limit(), modelIDLimit))
+		assert.Len(t, m.index.segments, stats.SegmentCount)
 	})
 }
 
@@ -156,7 +157,7 @@ func TestBoostBoundsSkipOldSegmentsUntilAnEdit(t *testing.T) {
 	require.NoError(t, err)
 	defer reader.Close()
 	findBest := func() (id uint32, testedCount int) {
-		scope := Scope{f.table.runSlice, func(rows []uint32) []uint32 { testedCount += len(rows); return rows }}
+		scope := Scope{f.table.runSlice, filterFunc(func(rows []uint32) []uint32 { testedCount += len(rows); return rows })}
 		collector := &testCollector{table: f.table, limit: 1}
 		require.NoError(t, reader.Search(scope, newValueBooster(f.table, request{hasBoost: true}.computeFactor), collector))
 		return collector.hits[0].id, testedCount

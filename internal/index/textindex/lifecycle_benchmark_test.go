@@ -60,7 +60,7 @@ func (l *lifecycle) measureChanges(name string, ids []int, generateDocument func
 	fmt.Printf("%-7s us: apply=%.2f merge=%.2f  MB: start=%.1f peak=%.1f end=%.1f\n", name,
 		divideByChanges(applyTime), divideByChanges(mergeTime), float64(startBytes)/1e6, float64(peakBytes)/1e6, float64(budget.Used())/1e6)
 	fmt.Printf("        per listing: bytes=%.1f (segments=%.1f dictionary=%.1f) postings=%.1f  segments=%d terms=%d\n",
-		divideByListings(stats.GetUsedBytes()), divideByListings(stats.SegmentBytes), divideByListings(stats.DictionaryBytes),
+		divideByListings(budget.Used()), divideByListings(stats.SegmentBytes), divideByListings(stats.DictionaryBytes),
 		divideByListings(int64(stats.PostingCount)), stats.SegmentCount, stats.TermCount)
 }
 
@@ -71,7 +71,7 @@ func (l *lifecycle) measureCheckpoint() {
 	writeTime := time.Since(start)
 	l.index.Close()
 	start = time.Now()
-	l.index, err = Load(l.index.config, directory, manifest, *listingCount)
+	l.index, err = loadIndex(l.index.config, directory, manifest)
 	require.NoError(l.t, err)
 	l.t.Cleanup(l.index.Close)
 	fmt.Printf("whole checkpoint, wall time: write=%v load=%v\n", writeTime, time.Since(start))

@@ -9,31 +9,38 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/index/textindex/termdict"
 )
 
-// maxLoadWorkers is enough to keep the dictionary busy, whose inserts are serial.
-const maxLoadWorkers = 4
+// maxLoadWorkers bounds the Go heap of a load. A worker holds up to 8 MiB for a segment of the largest size.
+const maxLoadWorkers = 8
 
-// Load reads a checkpoint into a new index, once the table has its rows, all below rowLimit. A saved document is live
-// if its key has a row. After an error, the caller builds a new index from the records.
-func Load(config Config, directory Directory, manifest []byte, rowLimit int) (*Index, error) {
-	x, err := New(config)
+// loader is the state of one LoadCheckpoint.
+type loader struct {
+	*Index
+	directory Directory
+	terms     *termdict.Loader
+}
+
+// LoadCheckpoint fills a new index, once the table has its rows and GrowRows has covered them. A saved document is
+// live if its key has a row. After an error, the caller closes the index and builds another from the records.
+func (x *Index) LoadCheckpoint(directory Directory, manifest []byte) error {
+	terms, err := x.dictionary.NewLoader()
 	if err != nil {
-		return nil, err
+		return err
 	}
+	defer terms.Close()
 	entries, err := x.readCatalog(directory, string(manifest))
 	if err == nil {
-		err = x.ResizeRows(rowLimit)
+		err = (&loader{x, directory, terms}).loadSegments(entries)
 	}
 	if err == nil {
-		err = x.loadSegments(directory, entries)
+		err = terms.Finish()
 	}
 	if err != nil {
-		x.Close()
-		return nil, fmt.Errorf("load text checkpoint: %w", err)
+		return fmt.Errorf("load text checkpoint: %w", err)
 	}
-	x.dictionary.FinishLoad()
-	return x, nil
+	return nil
 }
 
 func (x *Index) readCatalog(directory Directory, name string) (entries []catalogEntry, err error) {
@@ -56,7 +63,7 @@ func (x *Index) readCatalog(directory Directory, name string) (entries []catalog
 }
 
 // loadSegments reads the files in parallel, and attaches them in their order.
-func (x *Index) loadSegments(directory Directory, entries []catalogEntry) error {
+func (x *loader) loadSegments(entries []catalogEntry) error {
 	group, ctx := errgroup.WithContext(context.Background())
 	group.SetLimit(min(maxLoadWorkers, runtime.GOMAXPROCS(0)))
 	lastDone := make(chan struct{})
@@ -69,7 +76,7 @@ func (x *Index) loadSegments(directory Directory, entries []catalogEntry) error 
 		group.Go(func() error {
 			defer close(done)
 			var documents segmentDocuments
-			loaded, err := x.readSegmentFile(directory, entry.file.name, &documents)
+			loaded, err := x.readSegmentFile(entry.file.name, &documents)
 			if err == nil {
 				x.config.Table.FindRows(documents.keys, documents.rows)
 			}

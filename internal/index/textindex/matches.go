@@ -3,7 +3,6 @@ package textindex
 import (
 	"slices"
 	"sync"
-	"unsafe"
 
 	"github.com/lagbound/lagbound/internal/index/textindex/postings"
 )
@@ -41,16 +40,6 @@ func (r *Reader) releaseMatchSets() {
 	r.matchSets = r.matchSets[:0]
 }
 
-// EstimateReaderBytes returns the most memory that a reader allocates at present. Only CountMatches and FilterRows
-// keep match sets. It needs no lock.
-func (x *Index) EstimateReaderBytes(keepsMatchSets bool) int64 {
-	const bufferBytes = postings.MaxEvaluatorBytes + 8*maxPlannedEntries + 5*postings.MaxDocuments
-	if !keepsMatchSets {
-		return bufferBytes
-	}
-	return bufferBytes + int64(x.openSegmentCount.Load())*int64(unsafe.Sizeof(bitmapWords{}))
-}
-
 // resetMatchSet returns the empty set for current.
 func (r *Reader) resetMatchSet(current *segment) *matchSet {
 	r.matchSets = append(r.matchSets, make([]matchSet, len(r.index.slots)-len(r.matchSets))...)
@@ -72,10 +61,10 @@ func (r *Reader) findMatches(current plannedSegment) *matchSet {
 func (r *Reader) listRows(set *matchSet, scope Scope) []uint32 {
 	r.rows = set.segment.AppendLiveRows(r.rows[:0], set.getBitmap())
 	r.sliceWork += workPerRow * len(r.rows)
-	if scope.FilterRows == nil || len(r.rows) == 0 {
+	if !scope.isFiltered() || len(r.rows) == 0 {
 		return r.rows
 	}
-	return scope.FilterRows(r.rows)
+	return scope.Filter.Filter(r.rows)
 }
 
 // VisitMatches passes each row that matches throughout the call to visit at least once, under the lock. A caller that
@@ -99,7 +88,7 @@ func (r *Reader) CountMatches(scope Scope) (count int, err error) {
 	defer r.releaseMatchSets()
 	countSegment := func(current plannedSegment) bool {
 		set := r.findMatches(current)
-		if scope.FilterRows != nil {
+		if scope.isFiltered() {
 			r.restrictToScope(set, scope)
 		}
 		set.countLiveMatches()

@@ -6,8 +6,8 @@ import (
 	"github.com/lagbound/lagbound/internal/index/textindex/postings"
 )
 
-// postingsPerMergeStep takes about 0.2 ms.
-const postingsPerMergeStep = 1 << 16
+// PostingsPerMergeStep is the work of one RunMergeStep, which takes about 0.5 ms.
+const PostingsPerMergeStep = 1 << 16
 
 // merge is a replacement of adjacent segments that is in progress.
 type merge struct {
@@ -92,6 +92,7 @@ func (x *Index) replaceSegments(sources []*segment, merged *segment) {
 	x.segments = slices.Delete(x.segments, start, start+len(sources))
 	for _, source := range sources {
 		merged.livePostingCount += source.livePostingCount
+		x.stored.addCounts(-len(source.GetRows()), -source.postingCount)
 		x.slots[source.slot], source.slot = nil, 0
 	}
 	if merged.GetLiveCount() == 0 {

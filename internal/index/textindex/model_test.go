@@ -161,9 +161,9 @@ func (r request) computeFactor(value int64) float64 {
 func (r request) getScope(table *testTable) Scope {
 	scope := Scope{RunSlice: table.runSlice}
 	if r.isFiltered {
-		scope.FilterRows = func(rows []uint32) []uint32 {
+		scope.Filter = filterFunc(func(rows []uint32) []uint32 {
 			return slices.DeleteFunc(rows, func(row uint32) bool { return r.isRejected(table.values[row]) })
-		}
+		})
 	}
 	return scope
 }

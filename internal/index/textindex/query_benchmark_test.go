@@ -88,7 +88,7 @@ func (l *lifecycle) newRecencyBooster() Booster {
 
 func (l *lifecycle) measureQueries(records []dataRecord) {
 	queries, plain := l.resolveQueries(records), Scope{RunSlice: l.table.runSlice}
-	filtered := Scope{l.table.runSlice, func(rows []uint32) []uint32 {
+	filtered := Scope{l.table.runSlice, filterFunc(func(rows []uint32) []uint32 {
 		count := 0
 		for _, row := range rows {
 			if rows[count] = row; l.table.values[row]%5 == 0 {
@@ -96,7 +96,7 @@ func (l *lifecycle) measureQueries(records []dataRecord) {
 			}
 		}
 		return rows[:count]
-	}}
+	})}
 	newSearch := func(scope Scope, booster Booster) func(*Reader) error {
 		return func(r *Reader) error { return r.Search(scope, booster, &testCollector{table: l.table, limit: 20}) }
 	}

@@ -37,22 +37,18 @@ func (x *Index) computeFingerprint(document Document) fingerprint {
 	return fingerprint(hash.Sum(buffer[:0]))
 }
 
-// ResizeRows makes the rows below rowLimit usable, or returns memory.ErrExhausted. It releases the memory of the
-// others, which must have no document. It requires the exclusive lock.
-func (x *Index) ResizeRows(rowLimit int) error {
-	x.rows.Shrink(rowLimit)
-	return x.rows.Grow(rowLimit)
-}
+// GrowRows makes the rows below rowLimit usable, or returns memory.ErrExhausted. It requires the exclusive lock.
+func (x *Index) GrowRows(rowLimit int) error { return x.rows.Grow(rowLimit) }
 
-// MoveRows moves the document of each source to its destination, which has none. It requires the exclusive lock.
-func (x *Index) MoveRows(sources, destinations []uint32) {
-	for i, source := range sources {
-		entry := x.rows.Items[source]
-		x.rows.Items[source] = rowEntry{}
-		x.rows.Items[destinations[i]] = entry
-		if entry.slot != 0 {
-			x.slots[entry.slot].SetRow(int(entry.document), destinations[i])
-		}
+// ShrinkRows releases the rows from rowLimit on, which have no document. It requires the exclusive lock.
+func (x *Index) ShrinkRows(rowLimit int) { x.rows.Shrink(rowLimit) }
+
+// MoveRow moves the document of source, if any, to destination, which has none. It requires the exclusive lock.
+func (x *Index) MoveRow(source, destination uint32) {
+	entry := x.rows.Items[source]
+	x.rows.Items[source], x.rows.Items[destination] = rowEntry{}, entry
+	if entry.slot != 0 {
+		x.slots[entry.slot].SetRow(int(entry.document), destination)
 	}
 }
 
@@ -62,8 +58,9 @@ func (x *Index) RemoveDocument(row uint32) {
 		owner := x.slots[entry.slot]
 		owner.SetRow(int(entry.document), NoRow)
 		owner.livePostingCount -= int(entry.postingCount)
+		x.live.addCounts(-1, -int(entry.postingCount))
 		*entry = rowEntry{}
-		x.changeCount++
+		x.changeCount.Add(1)
 	}
 }
 
@@ -73,14 +70,15 @@ func (x *Index) replaceDocument(row uint32, owner *segment, document int, summar
 	x.rows.Items[row] = rowEntry{owner.slot, uint16(document), summary}
 	owner.SetRow(document, row)
 	owner.livePostingCount += int(summary.postingCount)
-	x.changeCount++
+	x.live.addCounts(1, int(summary.postingCount))
+	x.changeCount.Add(1)
 }
 
 // HasDocument reports whether row has exactly this text. It requires the shared lock.
 func (x *Index) HasDocument(row uint32, document Document) bool {
 	entry := &x.rows.Items[row]
-	if entry.slot == 0 {
-		return document.isEmpty()
+	if entry.slot == 0 || document.isEmpty() {
+		return entry.slot == 0 && document.isEmpty()
 	}
 	return entry.fingerprint == x.computeFingerprint(document)
 }

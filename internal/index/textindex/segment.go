@@ -74,6 +74,8 @@ func (x *Index) assignSlot(added *segment) {
 		slot, x.slots = len(x.slots), append(x.slots, nil)
 	}
 	added.slot, x.slots[slot] = uint16(slot), added
+	x.stored.addCounts(len(added.GetRows()), added.postingCount)
+	x.maxSegmentDocuments.Store(max(x.maxSegmentDocuments.Load(), int32(len(added.GetRows()))))
 	x.raiseVersion(added)
 }
 

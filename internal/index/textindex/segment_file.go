@@ -71,7 +71,8 @@ func (x *Index) writeSegmentFile(directory Directory, name string, source *segme
 }
 
 // readSegmentFile adds the segment's terms to the dictionary, and fills documents except for their rows.
-func (x *Index) readSegmentFile(directory Directory, name string, documents *segmentDocuments) (*segment, error) {
+func (x *loader) readSegmentFile(name string, documents *segmentDocuments) (*segment, error) {
+	directory := x.directory
 	var lists *postings.Segment
 	var trailer []byte
 	err := safefile.Read(directory.FS, directory.joinPath(name), segmentFormat, func(reader io.Reader) (err error) {
@@ -93,7 +94,7 @@ func (x *Index) readSegmentFile(directory Directory, name string, documents *seg
 	return nil, err
 }
 
-func (x *Index) loadTrailer(trailer []byte, name string, lists *postings.Segment, documents *segmentDocuments,
+func (x *loader) loadTrailer(trailer []byte, name string, lists *postings.Segment, documents *segmentDocuments,
 ) (postingCount int, err error) {
 	decoder := wire.NewDecoder(trailer)
 	if savedName := string(decoder.ReadBytes()); savedName != name {
@@ -115,7 +116,7 @@ func (x *Index) loadTrailer(trailer []byte, name string, lists *postings.Segment
 			terms = append(terms, decoder.ReadBytes())
 		}
 		if err == nil && decoder.Err() == nil {
-			err = x.dictionary.LoadTerms(func(i int) []byte { return terms[i] }, ids)
+			err = x.terms.AddTerms(terms, ids)
 		}
 	})
 	if err == nil {

@@ -100,7 +100,7 @@ func (x *Index) countFrequencies(ctx context.Context, frequencies []uint32) (doc
 	err = x.walkSegments(func(current *segment) {
 		live = append(live[:0], current.GetLiveBitmap()...)
 		documentCount += current.GetLiveCount()
-		states[x.version+x.changeCount] = true
+		states[x.version+x.changeCount.Load()] = true
 	}, func(current *segment) error {
 		for entry := range current.IterateEntries() {
 			if id := entry.GetTermID(); int(id) < len(frequencies) {

@@ -96,6 +96,7 @@ func TestASCIIPathEqualsUnicodePath(t *testing.T) {
 		expected := string(newTestAnalyzer(t, "").NewTokenizer().normalizer.foldUnicode([]byte(text)))
 		require.Equal(t, expected, tokenizer.FoldText(text), "text=%q", text)
 		require.Equal(t, strings.TrimSpace(formatTerms(tokenizer, text)+" я"), formatTerms(tokenizer, text+" я"))
+		require.Equal(t, formatTerms(tokenizer, strings.ReplaceAll(text+" ", " ", "\t")), formatTerms(tokenizer, text))
 	}
 }
 

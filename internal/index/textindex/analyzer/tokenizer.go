@@ -108,27 +108,36 @@ func (t *Tokenizer) splitUnspacedRun(run []byte) {
 	}
 }
 
+// splitSpacedRun needs UAX #29 only for the parts between spaces that are not just ASCII letters and digits.
 func (t *Tokenizer) splitSpacedRun(run []byte) {
-	t.handleSeparator(' ')
-	for segments := words.FromBytes(run); segments.Next(); {
-		switch segment := segments.Value(); {
-		case len(segment) == 1 && segment[0] == ' ':
-			t.handleSeparator(' ')
-		case isAlphanumericASCII(segment):
-			t.emitWord(segment)
-		default:
-			t.splitSegment(segment)
+	for len(run) > 0 {
+		end := 0
+		for end < len(run) && isAlphanumericASCII[run[end]] {
+			end++
 		}
+		if end < len(run) && run[end] != ' ' {
+			part, _, _ := bytes.Cut(run, []byte{' '})
+			t.splitPart(part)
+			end = len(part)
+		} else if end > 0 {
+			t.emitToken(run[:end], Primary)
+		}
+		run = run[min(end+1, len(run)):]
 	}
 }
 
-func isAlphanumericASCII(segment []byte) bool {
-	for _, character := range segment {
-		if character-'a' > 'z'-'a' && character-'0' > 9 {
-			return false
-		}
+var isAlphanumericASCII = func() (table [256]bool) {
+	for character := range rune(utf8.RuneSelf) {
+		table[character] = IsWordCharacter(character)
 	}
-	return true
+	return table
+}()
+
+func (t *Tokenizer) splitPart(part []byte) {
+	t.handleSeparator(' ')
+	for segments := words.FromBytes(part); segments.Next(); {
+		t.splitSegment(segments.Value())
+	}
 }
 
 // splitSegment handles the punctuation that UAX #29 leaves inside a word: "size:m", "levi's" and "10,5".

@@ -1,8 +1,6 @@
 package postings
 
 import (
-	"slices"
-
 	"github.com/lagbound/lagbound/internal/base/invariant"
 )
 
@@ -54,7 +52,7 @@ func newBuilder(pool *Pool, shape Shape, mayUseSpare bool) (*Builder, error) {
 
 // AppendList adds a term's ascending documents and their positive impacts. Calls must ascend by ComputeTermKey.
 func (b *Builder) AppendList(termID uint32, documents []uint16, impacts []uint8) {
-	entry := Entry{key: ComputeTermKey(termID), low: documents[0], high: singletonFlag, maxImpact: slices.Max(impacts)}
+	entry := Entry{key: ComputeTermKey(termID), low: documents[0], high: singletonFlag, maxImpact: findMaxImpact(impacts)}
 	if offset := b.layout.listBytes; len(documents) > 1 {
 		entry.low, entry.high = uint16(offset/2), uint8(offset/2>>16)
 		b.layout.listBytes += encodeList(b.lists[offset:], documents, impacts, countBitmapWords(b.layout.documentCount))
@@ -64,6 +62,17 @@ func (b *Builder) AppendList(termID uint32, documents []uint16, impacts []uint8)
 	}
 	b.entries[b.layout.listCount] = entry
 	b.layout.listCount++
+}
+
+// findMaxImpact is faster than slices.Max, because its branch is rarely taken and leaves no chain of dependencies.
+func findMaxImpact(impacts []uint8) (maxImpact uint8) {
+	for i := 0; i < len(impacts); {
+		maxImpact = impacts[i]
+		for i < len(impacts) && impacts[i] <= maxImpact {
+			i++
+		}
+	}
+	return maxImpact
 }
 
 // Finish releases the unused memory, and returns a segment in which no document is live.

@@ -44,34 +44,38 @@ func (c *candidateSet) assignDocuments(documents []int32) {
 // selectPostings replaces the set by the postings of source that have at least minImpact, which is below 256.
 func (c *candidateSet) selectPostings(source *list, minImpact, weight int) {
 	c.resizeTo(len(source.impacts))
-	if source.documents != nil || minImpact <= 1 {
-		documents := source.expandDocuments(&c.buffer)
-		c.truncateTo(kernels.selectPostings(documents, source.impacts, minImpact, weight, c.documents, c.scores))
-		return
+	if source.documents == nil && minImpact > 1 {
+		count := kernels.selectPostings(getPostingIndexes(), source.impacts, minImpact, weight, c.documents, c.scores)
+		// Resolving one index costs about as much as decoding 8 postings.
+		if 8*count < len(source.impacts) {
+			c.truncateTo(count)
+			c.resolveIndexes(source)
+			return
+		}
 	}
-	c.truncateTo(kernels.selectPostings(getPostingIndexes(), source.impacts, minImpact, weight, c.documents, c.scores))
-	c.resolveIndexes(source)
+	documents := source.expandDocuments(&c.buffer)
+	c.truncateTo(kernels.selectPostings(documents, source.impacts, minImpact, weight, c.documents, c.scores))
 }
 
-// resolveIndexes replaces the indexes of postings in documents by their documents, and decodes no more than it needs.
+// resolveIndexes replaces the indexes of postings in documents by their documents, and decodes no others.
 func (c *candidateSet) resolveIndexes(source *list) {
-	// Finding one document in a bitmap costs about as much as expanding 8 words.
-	const wordsPerSearch = 8
-	switch {
-	case len(c.documents) == 0:
-	case source.lowBytes != nil:
-		positions := resizeBuffer(&c.buffer, len(source.impacts))
-		kernels.expandBitmap(positions, source.highBits)
-		for i, index := range c.documents {
-			c.documents[i] = (int32(positions[index])-index)<<8 | int32(source.lowBytes[index])
-		}
-	case wordsPerSearch*len(c.documents) < len(source.bitmap):
+	// With fewer indexes than cache lines of a bitmap, its ranks save reading most of it.
+	if cacheLineBytes*len(c.documents) <= 8*len(source.bitmap) {
 		resolveBitmapIndexes(c.documents, source)
-	default:
-		documents := source.expandDocuments(&c.buffer)
-		for i, index := range c.documents {
-			c.documents[i] = int32(documents[index])
+		return
+	}
+	positions := resizeBuffer(&c.buffer, len(c.documents))
+	if source.bitmap != nil {
+		kernels.findSetBits(c.documents, source.bitmap, positions)
+		for i, position := range positions {
+			c.documents[i] = int32(position)
 		}
+		return
+	}
+	kernels.findSetBits(c.documents, source.highBits, positions)
+	documents, lowBytes := c.documents[:len(positions)], source.lowBytes
+	for i, index := range documents {
+		documents[i] = (int32(positions[i])-index)<<8 | int32(lowBytes[index])
 	}
 }
 

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// MaxEvaluatorBytes bounds the buffers of an Evaluator: 28 bytes per document, and a quarter for their growth.
-	MaxEvaluatorBytes = 35 * MaxDocuments
+	// EvaluatorBytesPerDocument bounds the buffers of an Evaluator, including a quarter for their growth.
+	EvaluatorBytesPerDocument = 35
 
 	// PrefetchLists reads the start of a few lists. The processor's own prefetcher continues from there.
 	prefetchedListCount = 4

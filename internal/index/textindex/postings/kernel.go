@@ -17,6 +17,8 @@ type kernelSet struct {
 	selectPostings    func(documents []uint16, impacts []uint8, minImpact, weight int, candidates, scores []int32) int
 	lookUpArray       func(candidates []int32, documents []uint16, impacts []uint8, output []uint16)
 	lookUpBitmap      func(candidates []int32, bitmap []uint64, ranks []uint16, impacts []uint8, output []uint16)
+	lookUpEliasFano   func(candidates []int32, source list, output []uint16, buffer *[]uint16)
+	findSetBits       func(indexes []int32, bitmap []uint64, positions []uint16)
 	addImpacts        func(candidates, scores []int32, impacts []uint16, weight, minScore, absentScore int) int
 	expandBitmap      func(documents []uint16, bitmap []uint64)
 	joinLowBytes      func(positions []uint16, lowBytes []uint8)
@@ -29,6 +31,8 @@ var portableKernels = kernelSet{
 	selectPostings:    selectPostingsPortable,
 	lookUpArray:       lookUpArrayPortable,
 	lookUpBitmap:      lookUpBitmapPortable,
+	lookUpEliasFano:   lookUpEliasFanoPortable,
+	findSetBits:       findSetBitsPortable,
 	addImpacts:        addImpactsPortable,
 	expandBitmap:      expandBitmapPortable,
 	joinLowBytes:      joinLowBytesPortable,
@@ -94,6 +98,27 @@ func lookUpBitmapPortable(candidates []int32, bitmap []uint64, ranks []uint16, i
 		if word := bitmap[candidate>>6] << (63 - candidate&63); int64(word) < 0 {
 			output[i] = uint16(impacts[int(ranks[candidate>>6])+bits.OnesCount64(word)-1])
 		}
+	}
+}
+
+func lookUpEliasFanoPortable(candidates []int32, source list, output []uint16, buffer *[]uint16) {
+	expandBitmapPortable(resizeBuffer(buffer, len(source.impacts)), source.highBits)
+	joinLowBytesPortable(*buffer, source.lowBytes)
+	lookUpArrayPortable(candidates, *buffer, source.impacts, output)
+}
+
+// findSetBitsPortable stores the position of the set bit that has each of the ascending indexes among all set bits.
+func findSetBitsPortable(indexes []int32, bitmap []uint64, positions []uint16) {
+	wordIndex, rank := 0, 0
+	for i, index := range indexes {
+		for ; rank+bits.OnesCount64(bitmap[wordIndex]) <= int(index); wordIndex++ {
+			rank += bits.OnesCount64(bitmap[wordIndex])
+		}
+		word := bitmap[wordIndex]
+		for range int(index) - rank {
+			word &= word - 1
+		}
+		positions[i] = uint16(64*wordIndex + bits.TrailingZeros64(word))
 	}
 }
 

@@ -18,6 +18,8 @@ var instructionSets = []instructionSet{
 	{"AVX-512", hasAVX512, kernelSet{
 		selectPostings:    selectPostingsAVX512,
 		lookUpArray:       lookUpArrayAVX512,
+		lookUpEliasFano:   lookUpEliasFanoAVX512,
+		findSetBits:       findSetBitsAVX2,
 		lookUpBitmap:      lookUpBitmapAVX512,
 		addImpacts:        addImpactsAVX512,
 		expandBitmap:      expandBitmapAVX512,
@@ -29,6 +31,8 @@ var instructionSets = []instructionSet{
 	{"AVX2", hasAVX2, kernelSet{
 		selectPostings:    selectPostingsAVX2,
 		lookUpArray:       lookUpArrayAVX2,
+		lookUpEliasFano:   lookUpEliasFanoAVX2,
+		findSetBits:       findSetBitsAVX2,
 		lookUpBitmap:      lookUpBitmapAVX2,
 		addImpacts:        addImpactsAVX2,
 		expandBitmap:      expandBitmapAVX2,
@@ -55,15 +59,27 @@ var setBitIndexes = func() (table [256][8]uint8) {
 	return table
 }()
 
-// lookUpArrayAVX512 searches for 32 candidates at once, unless they are so sparse that most registers of documents
-// would hold none of them.
-func lookUpArrayAVX512(candidates []int32, documents []uint16, impacts []uint8, output []uint16) {
-	if 16*len(candidates) < len(documents) {
-		lookUpArrayAVX2(candidates, documents, impacts, output)
-	} else {
-		searchArrayAVX512(candidates, documents, impacts, output)
+// lookUpEliasFanoAVX512 decodes the list and searches it for 32 candidates at once, unless they are so sparse that most
+// registers of documents would hold none of them.
+func lookUpEliasFanoAVX512(candidates []int32, source list, output []uint16, buffer *[]uint16) {
+	if 16*len(candidates) < len(source.impacts) {
+		lookUpEliasFanoAVX2(candidates, source, output, buffer)
+		return
 	}
+	expandBitmapAVX512(resizeBuffer(buffer, len(source.impacts)), source.highBits)
+	joinLowBytesAVX512(*buffer, source.lowBytes)
+	lookUpArrayAVX512(candidates, *buffer, source.impacts, output)
 }
+
+func lookUpEliasFanoAVX2(candidates []int32, source list, output []uint16, _ *[]uint16) {
+	searchEliasFanoAVX2(candidates, source.lowBytes, source.highBits, source.impacts, output)
+}
+
+//go:noescape
+func searchEliasFanoAVX2(candidates []int32, lowBytes []uint8, highBits []uint64, impacts []uint8, output []uint16)
+
+//go:noescape
+func findSetBitsAVX2(indexes []int32, bitmap []uint64, positions []uint16)
 
 //go:noescape
 func prefetchRange(address unsafe.Pointer, size int)
@@ -72,7 +88,7 @@ func prefetchRange(address unsafe.Pointer, size int)
 func selectPostingsAVX512(documents []uint16, impacts []uint8, minImpact, weight int, candidates, scores []int32) int
 
 //go:noescape
-func searchArrayAVX512(candidates []int32, documents []uint16, impacts []uint8, output []uint16)
+func lookUpArrayAVX512(candidates []int32, documents []uint16, impacts []uint8, output []uint16)
 
 //go:noescape
 func lookUpBitmapAVX512(candidates []int32, bitmap []uint64, ranks []uint16, impacts []uint8, output []uint16)

@@ -119,6 +119,114 @@ advance:
 	SUBQ $32, CX
 	JMP  load
 
+// The postings with the high byte h are the run of set bits after the h-th clear one, counted from a clear bit that is
+// imagined at position -1. R13 is the inverted current word, and R12 is its position plus 1. R14 counts the clear bits
+// before that word, and R15 also those in it.
+TEXT ·searchEliasFanoAVX2(SB), NOSPLIT, $0-120
+	MOVQ candidates_base+0(FP), R8
+	MOVQ candidates_len+8(FP), R10
+	MOVQ lowBytes_base+24(FP), SI
+	MOVQ highBits_base+48(FP), R11
+	MOVQ impacts_base+72(FP), DI
+	MOVQ output_base+96(FP), R9
+	MOVQ $-63, R12
+	MOVQ $0x8000000000000000, R13
+	XORL R14, R14
+	MOVL $1, R15
+loop:
+	MOVBLZX 1(R8), DX
+findWord:
+	CMPL DX, R15
+	JAE  nextWord
+	MOVL DX, AX
+	SUBL R14, AX
+	XORL CX, CX
+	BTSQ AX, CX
+	PDEPQ R13, CX, CX
+	TZCNTQ CX, CX
+	ADDQ R12, CX // The position of the run.
+readRun:
+	MOVL CX, AX
+	SHRL $3, AX
+	MOVL CX, BX
+	ANDL $7, BX
+	SHRXQ BX, (R11)(AX*1), AX
+	SUBL DX, CX // The index of its first posting.
+	MOVL AX, BX
+	INCL BX
+	JZ   longRun
+compare:
+	ANDNL AX, BX, AX
+	VPBROADCASTB (R8), Y0
+	VPCMPEQB (SI)(CX*1), Y0, Y0
+	VPMOVMSKB Y0, BX
+	TZCNTL BX, DX
+	ADDQ DI, CX
+	ADDQ CX, DX
+	ANDL AX, BX
+	CMOVQEQ R8, DX
+	MOVBLZX (DX), DX
+	CMOVLEQ BX, DX
+	MOVW DX, (R9)
+	ADDQ $4, R8
+	ADDQ $2, R9
+	DECQ R10
+	JNZ  loop
+	VZEROUPPER
+	RET
+nextWord:
+	ADDQ $64, R12
+	MOVL R12, AX
+	SHRL $3, AX
+	MOVQ (R11)(AX*1), R13
+	NOTQ R13
+	MOVL R15, R14
+	POPCNTQ R13, AX
+	ADDL AX, R15
+	JMP  findWord
+longRun:
+	MOVBLZX 31(SI)(CX*1), BX
+	CMPB BX, (R8)
+	LEAL 1(AX), BX
+	JAE  compare
+	LEAL 32(CX)(DX*1), CX
+	JMP  readRun
+
+// R13 is the current word, and R12 its position. R14 counts the set bits before it, and R15 also those in it.
+TEXT ·findSetBitsAVX2(SB), NOSPLIT, $0-72
+	MOVQ indexes_base+0(FP), R8
+	MOVQ indexes_len+8(FP), R10
+	MOVQ bitmap_base+24(FP), SI
+	MOVQ positions_base+48(FP), R9
+	XORL R11, R11
+	MOVQ $-64, R12
+	XORL R15, R15
+loop:
+	MOVL (R8)(R11*4), AX
+	CMPL AX, R15
+	JB   findBit
+nextWord:
+	MOVQ (SI), R13
+	ADDQ $8, SI
+	ADDQ $64, R12
+	MOVL R15, R14
+	POPCNTQ R13, CX
+	ADDL CX, R15
+	CMPL AX, R15
+	JAE  nextWord
+findBit:
+	SUBL R14, AX
+	XORL CX, CX
+	BTSQ AX, CX
+	PDEPQ R13, CX, CX
+	TZCNTQ CX, CX
+	ADDL R12, CX
+	MOVW CX, (R9)(R11*2)
+	INCQ R11
+	CMPQ R11, R10
+	JL   loop
+	RET
+
 // Scalar, because the gathers of processors without AVX-512 are no faster. It has no branch that depends on the data,
 // so its cache misses overlap.
 TEXT ·lookUpBitmapAVX2(SB), NOSPLIT, $0-120

@@ -160,7 +160,7 @@ loop:
 
 // A binary search for the 32 candidates in Z0, among the 64 documents in Z1 and Z2 whose impacts are in Z3.
 // R11 is the last of those candidates, and R12 the last of those documents.
-TEXT ·searchArrayAVX512(SB), NOSPLIT, $0-96
+TEXT ·lookUpArrayAVX512(SB), NOSPLIT, $0-96
 	MOVQ candidates_base+0(FP), R8
 	MOVQ candidates_len+8(FP), R10
 	MOVQ documents_base+24(FP), SI

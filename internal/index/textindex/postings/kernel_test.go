@@ -72,6 +72,19 @@ func runKernels(set kernelSet, seed uint64) map[string][]int {
 	set.lookUpBitmap(probes, bitmap, ranks, impacts, found)
 	outputs["lookUpBitmap"] = convertIntegers(found)
 
+	encoded := list{impacts: impacts, lowBytes: generateValues[uint8](random, len(documents), 0, 255)}
+	highWordCount := countHighWords(len(documents), len(bitmap))
+	encoded.highBits = append(make([]uint64, highWordCount), random.Uint64())[:highWordCount]
+	encodeEliasFano(encoded.lowBytes, encoded.highBits, documents)
+	found = generateValues[uint16](random, len(probes), 1, 255)
+	set.lookUpEliasFano(probes, encoded, found, new([]uint16))
+	outputs["lookUpEliasFano"] = convertIntegers(found)
+
+	indexes := generateDocuments[int32](random, len(documents))
+	positions := generateValues[uint16](random, len(indexes), 0, 255)
+	set.findSetBits(indexes, bitmap, positions)
+	outputs["findSetBits"] = convertIntegers(positions)
+
 	scores := generateValues[int32](random, len(probes), 0, 1000)
 	parameters := [][3]int{{weight, random.IntN(2000), 0}, {weight, 0, rejectedScore}, {rejectedScore, 0, 0}}[seed%3]
 	count := set.addImpacts(probes, scores, found, parameters[0], parameters[1], parameters[2])

@@ -132,10 +132,13 @@ func (l *list) expandDocuments(buffer *[]uint16) []uint16 {
 
 // lookUpImpacts stores the impact of each of the ascending candidates in output, or 0 if the list lacks it.
 func (l *list) lookUpImpacts(candidates []int32, output []uint16, buffer *[]uint16) {
-	if l.bitmap != nil {
+	switch {
+	case l.bitmap != nil:
 		kernels.lookUpBitmap(candidates, l.bitmap, l.ranks, l.impacts, output)
-	} else {
-		kernels.lookUpArray(candidates, l.expandDocuments(buffer), l.impacts, output)
+	case l.lowBytes != nil:
+		kernels.lookUpEliasFano(candidates, *l, output, buffer)
+	default:
+		kernels.lookUpArray(candidates, l.documents, l.impacts, output)
 	}
 }
 

@@ -23,11 +23,11 @@ func NewPool(budget *memory.Budget, spareBytes int64) (*Pool, error) {
 	return &Pool{budget: budget, spareBytes: spareBytes, reservedBytes: spareBytes}, nil
 }
 
-// GetReservedBytes returns what the pool holds in its budget.
-func (p *Pool) GetReservedBytes() int64 {
+// GetUsedBytes returns the size of the segments, including those that are being built.
+func (p *Pool) GetUsedBytes() int64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.reservedBytes
+	return p.usedBytes
 }
 
 // Close releases the spare bytes. Each segment releases its own.

@@ -96,5 +96,5 @@ func TestOnlyAMergeUsesTheSpareBytes(t *testing.T) {
 	_, err = NewMerger(pool, []*Segment{source}, measureShape(model))
 	require.ErrorIs(t, err, memory.ErrExhausted)
 	merger.Abort()
-	assert.Equal(t, 1<<20+source.GetChargedBytes(), pool.GetReservedBytes())
+	assert.Equal(t, 1<<20+source.GetChargedBytes(), pool.budget.Used()-otherBytes)
 }

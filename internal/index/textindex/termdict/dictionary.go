@@ -36,6 +36,8 @@ type Dictionary struct {
 	ids       memory.Allocator
 	cache     idCache
 	termCount int
+	// loadedSum keeps the compiler from removing loads that only fill the CPU cache.
+	loadedSum uint32
 	// suspendedTermCount counts the terms that have suspensionReference.
 	suspensionCount, suspendedTermCount int
 }
@@ -76,26 +78,55 @@ func (d *Dictionary) GetIDLimit() int {
 }
 
 // runLocked calls step for each index below count, until it fails. It returns the number of successful calls.
-func (d *Dictionary) runLocked(count int, step func(index int) error) (doneCount int, err error) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for index := range count {
-		if err := step(index); err != nil {
-			return index, err
-		}
-		if (index+1)%termsPerLock == 0 {
-			d.mutex.Unlock()
-			d.mutex.Lock() //nolint:staticcheck // The readers that were waiting have run.
+// It first calls load for a group of indexes, which reads what step will need, so that their cache misses overlap.
+func (d *Dictionary) runLocked(count int, load func(start, end int), step func(index int) error) (doneCount int, err error) {
+	runGroup := func(end int) {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		for load(doneCount, end); doneCount < end; doneCount++ {
+			if err = step(doneCount); err != nil {
+				return
+			}
 		}
 	}
-	return count, nil
+	for doneCount < count && err == nil {
+		runGroup(min(count, doneCount+termsPerLock))
+	}
+	return doneCount, err
+}
+
+// changeStates calls change for each of ids.
+func (d *Dictionary) changeStates(ids []uint32, change func(id uint32)) {
+	loadStates := func(start, end int) {
+		var sum uint32
+		for _, id := range ids[start:end] {
+			sum += d.terms.Items[id].referenceCount
+		}
+		d.loadedSum = sum
+	}
+	_, _ = d.runLocked(len(ids), loadStates, func(i int) error {
+		change(ids[i])
+		return nil
+	})
 }
 
 // AcquireTerms takes a reference to getTerm(i) for each element of ids, and stores its ID there. It adds the absent
 // terms. After memory.ErrExhausted it has taken none.
 func (d *Dictionary) AcquireTerms(getTerm func(index int) []byte, ids []uint32) error {
-	acquiredCount, err := d.runLocked(len(ids), func(i int) (err error) {
-		ids[i], err = d.acquireTerm(getTerm(i))
+	var entries [termsPerLock]*cacheEntry
+	var keys [termsPerLock]cacheKey
+	loadEntries := func(start, end int) {
+		for i := range end - start {
+			entries[i], keys[i] = d.cache.locateEntry(getTerm(start + i))
+		}
+		var sum uint32
+		for _, entry := range entries[:end-start] {
+			sum += d.terms.Items[entry.id].referenceCount
+		}
+		d.loadedSum = sum
+	}
+	acquiredCount, err := d.runLocked(len(ids), loadEntries, func(i int) (err error) {
+		ids[i], err = d.acquireTerm(getTerm(i), entries[i%termsPerLock], keys[i%termsPerLock])
 		return err
 	})
 	if err != nil {
@@ -104,8 +135,7 @@ func (d *Dictionary) AcquireTerms(getTerm func(index int) []byte, ids []uint32) 
 	return err
 }
 
-func (d *Dictionary) acquireTerm(term []byte) (id uint32, err error) {
-	cached, key := d.cache.locateEntry(term)
+func (d *Dictionary) acquireTerm(term []byte, cached *cacheEntry, key cacheKey) (id uint32, err error) {
 	if cached.key == key && key != (cacheKey{}) {
 		d.terms.Items[cached.id].referenceCount++
 		return cached.id, nil
@@ -126,18 +156,12 @@ func (d *Dictionary) acquireTerm(term []byte) (id uint32, err error) {
 
 // RetainIDs takes another reference to each of the terms.
 func (d *Dictionary) RetainIDs(ids []uint32) {
-	_, _ = d.runLocked(len(ids), func(i int) error {
-		d.getState(ids[i]).referenceCount++
-		return nil
-	})
+	d.changeStates(ids, func(id uint32) { d.getState(id).referenceCount++ })
 }
 
 // ReleaseIDs drops a reference to each of the terms, and removes those that have no other. It needs no memory.
 func (d *Dictionary) ReleaseIDs(ids []uint32) {
-	_, _ = d.runLocked(len(ids), func(i int) error {
-		d.releaseReference(ids[i], 1)
-		return nil
-	})
+	d.changeStates(ids, func(id uint32) { d.releaseReference(id, 1) })
 }
 
 func (d *Dictionary) getState(id uint32) *termState {
@@ -182,7 +206,7 @@ func (d *Dictionary) resumeRemovals() {
 		idLimit = d.ids.GetLimit()
 	}
 	d.mutex.Unlock()
-	_, _ = d.runLocked(idLimit, func(id int) error {
+	_, _ = d.runLocked(idLimit, func(int, int) {}, func(id int) error {
 		if id < d.ids.GetLimit() && d.terms.Items[id].referenceCount >= suspensionReference {
 			d.suspendedTermCount--
 			d.releaseReference(uint32(id), suspensionReference)

@@ -125,20 +125,39 @@ func TestSuspensionKeepsTermsAndIDs(t *testing.T) {
 	requireTerms(t, map[string]uint32{"b": 1, "c": 2, "d": 3, "e": 0, "f": 4}, dictionary)
 }
 
-func TestLoadKeepsIDs(t *testing.T) {
+func newTestLoader(t *testing.T) (*Loader, *Dictionary) {
 	dictionary, _ := newTestDictionary(t, 1<<20)
-	loadTerm := func(term string, id uint32) error {
-		return dictionary.LoadTerms(func(int) []byte { return []byte(term) }, []uint32{id})
+	loader, err := dictionary.NewLoader()
+	require.NoError(t, err)
+	t.Cleanup(loader.Close)
+	return loader, dictionary
+}
+
+func TestLoadKeepsIDs(t *testing.T) {
+	loader, dictionary := newTestLoader(t)
+	random, expected := rand.New(rand.NewPCG(3, 3)), map[string]uint32{}
+	var repeatedIDs []uint32
+	for range 5000 {
+		term := generateTerm(random)
+		if id, isRepeated := expected[term]; isRepeated {
+			repeatedIDs = append(repeatedIDs, id)
+		} else {
+			expected[term] = uint32(2 * len(expected))
+		}
+		require.NoError(t, loader.AddTerms([][]byte{[]byte(term)}, []uint32{expected[term]}))
 	}
-	require.NoError(t, loadTerm("b", 3))
-	require.NoError(t, loadTerm("a", 1))
-	require.NoError(t, loadTerm("b", 3))
-	require.ErrorIs(t, loadTerm("b", 2), safefile.ErrMixedFiles)
-	require.ErrorIs(t, loadTerm("c", 1<<30), memory.ErrExhausted)
-	dictionary.FinishLoad()
-	dictionary.ReleaseIDs([]uint32{3})
-	_, _ = acquireTerms(dictionary, "x", "y", "z")
-	requireTerms(t, map[string]uint32{"a": 1, "b": 3, "x": 0, "y": 2, "z": 4}, dictionary)
+	require.NoError(t, loader.Finish())
+	dictionary.ReleaseIDs(repeatedIDs)
+	_, _ = acquireTerms(dictionary, "x!", "y!")
+	expected["x!"], expected["y!"] = 1, 3
+	requireTerms(t, expected, dictionary)
+}
+
+func TestLoadRefusesInvalidIDs(t *testing.T) {
+	loader, _ := newTestLoader(t)
+	require.ErrorIs(t, loader.AddTerms([][]byte{{'a'}}, []uint32{1 << 30}), memory.ErrExhausted)
+	require.NoError(t, loader.AddTerms([][]byte{{'b'}, {'b'}}, []uint32{1, 2}))
+	require.ErrorIs(t, loader.Finish(), safefile.ErrMixedFiles)
 }
 
 func TestVisitSeesEveryUnchangedTermDuringWrites(t *testing.T) {
