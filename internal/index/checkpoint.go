@@ -182,10 +182,13 @@ func (x *Index) ListLogs() []*itemlog.Log {
 
 // RemoveObsoleteFiles removes the files of interrupted and superseded checkpoints, and of dropped components.
 // It must not overlap a method of a Checkpoint.
-func (x *Index) RemoveObsoleteFiles(directory itemlog.Directory) error {
+func (x *Index) RemoveObsoleteFiles(directory itemlog.Directory) (err error) {
 	var names []string
 	for _, m := range x.listMembers() {
 		names = append(names, getDirectoryName(m.ID))
+		if owner, hasFiles := m.Component.(component.FileOwner); hasFiles {
+			err = errors.Join(err, owner.RemoveObsoleteFiles(directory))
+		}
 	}
-	return directory.RemoveUnlistedExcept(names, x.ListLogs())
+	return errors.Join(err, directory.RemoveUnlistedExcept(names, x.ListLogs()))
 }

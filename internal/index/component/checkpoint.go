@@ -24,6 +24,13 @@ type CheckpointWriter struct {
 	RunBesideWriter func(copySlice func() error) error
 }
 
+// FileOwner is a Component that has files in Environment.DirectoryName.
+type FileOwner interface {
+	// RemoveObsoleteFiles removes the files that no manifest which may be durable needs. It runs like
+	// Component.ListLogs, so that Checkpoint.Commit does not make the writer wait for the disk.
+	RemoveObsoleteFiles(directory itemlog.Directory) error
+}
+
 // RowStateHolder is a Component that saves a number with each row, such as the row's entry. The index writes it
 // together with the row's key, so the two are from the same moment. The state of a row without a value is 0.
 // A component that changes a state outside an Update adds the row to rowtable.Table.ChangedRows.

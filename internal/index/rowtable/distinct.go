@@ -21,8 +21,12 @@ func (r *Reader) CollectDistinctRows(plan CollectionPlan, consume RowConsumer) e
 		// A scan repeats no row, so it need not remember them.
 		return r.ScanRows(func(rows []uint32) { consume(r.skippedRows.filterNewRows(rows)) })
 	}
-	return r.CollectRows(plan, func(rows []uint32) { consume(r.skippedRows.addNewRows(rows)) })
+	return r.CollectRows(plan, func(rows []uint32) { consume(r.SelectNewRows(rows)) })
 }
+
+// SelectNewRows lets a read that began with BeginDistinct enumerate its rows by other means, perhaps repeatedly. It
+// compacts rows to those that CollectDistinctRows would pass on, and runs within a slice.
+func (r *Reader) SelectNewRows(rows []uint32) []uint32 { return r.skippedRows.addNewRows(rows) }
 
 // EstimateRowSetBytes runs under the lock.
 func (t *Table) EstimateRowSetBytes() int { return t.Columns.GetRowLimit() / 8 }

@@ -140,7 +140,7 @@ func TestLoadRefusesDamageAndReleasesItsMemory(t *testing.T) {
 			return err
 		}
 		assert.ErrorContains(t, tryLoad(64<<20, [2]float64{8, 40}), "mean_length=8")
-		assert.ErrorIs(t, tryLoad(1300<<10, listingLengths), memory.ErrExhausted)
+		assert.ErrorIs(t, tryLoad(1200<<10, listingLengths), memory.ErrExhausted)
 		var otherContent []byte
 		for _, name := range listFiles(t, directory) {
 			content := readFile(t, directory, name)

@@ -126,11 +126,15 @@ func (c *testCollector) GetMinScore() float64 {
 }
 
 func (c *testCollector) OfferRows(rows []uint32, scores []float64) {
+	ids := rows
 	for i, row := range rows {
-		if scores[i] < c.GetMinScore() {
+		ids[i] = c.table.ids[row]
+	}
+	for i, id := range ids {
+		offered := hit{id, scores[i]}
+		if offered.score < c.GetMinScore() || offered.score == c.GetMinScore() && id > c.hits[c.limit-1].id {
 			continue
 		}
-		offered := hit{c.table.ids[row], scores[i]}
 		isSameRecord := func(other hit) bool { return other.id == offered.id }
 		index, _ := slices.BinarySearchFunc(c.hits, offered, compareHits)
 		if index < c.limit && !slices.ContainsFunc(c.hits[:index], isSameRecord) {

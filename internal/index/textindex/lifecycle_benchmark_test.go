@@ -58,7 +58,8 @@ func (l *lifecycle) measureChanges(name string, ids []int, generateDocument func
 	divideByChanges := func(total time.Duration) float64 { return 1e6 * total.Seconds() / float64(len(ids)) }
 	divideByListings := func(total int64) float64 { return float64(total) / float64(stats.DocumentCount) }
 	fmt.Printf("%-7s us: apply=%.2f merge=%.2f  MB: start=%.1f peak=%.1f end=%.1f\n", name,
-		divideByChanges(applyTime), divideByChanges(mergeTime), float64(startBytes)/1e6, float64(peakBytes)/1e6, float64(budget.Used())/1e6)
+		divideByChanges(applyTime), divideByChanges(mergeTime),
+		float64(startBytes)/1e6, float64(peakBytes)/1e6, float64(budget.Used())/1e6)
 	fmt.Printf("        per listing: bytes=%.1f (segments=%.1f dictionary=%.1f) postings=%.1f  segments=%d terms=%d\n",
 		divideByListings(budget.Used()), divideByListings(stats.SegmentBytes), divideByListings(stats.DictionaryBytes),
 		divideByListings(int64(stats.PostingCount)), stats.SegmentCount, stats.TermCount)

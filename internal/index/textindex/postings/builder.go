@@ -23,7 +23,7 @@ func (s Shape) getMaxLayout() layout {
 
 // Builder writes a segment directly into its final mapping.
 type Builder struct {
-	region region
+	region *region
 	layout layout
 	lists  []byte
 	// entries is behind the largest possible lists, until Finish moves it behind the actual ones.

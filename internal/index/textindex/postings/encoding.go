@@ -41,17 +41,18 @@ func ReadSegment(pool *Pool, reader io.Reader) (*Segment, error) {
 	return segment, nil
 }
 
-// CountInvalidLists returns the number of lists that break an assumption of the kernels. It may overlap SetRow.
-func (s *Segment) CountInvalidLists() (invalidCount int) {
-	var buffer []uint16
-	for entry := range s.IterateEntries() {
-		documents, impacts := s.ReadPostings(entry, &buffer)
-		isValid := s.FindEntry(entry.GetTermID()) == entry && int(documents[len(documents)-1]) < len(s.rows) &&
-			slices.Min(impacts) > 0 && slices.Max(impacts) == entry.maxImpact
-		for i := 1; i < len(documents); i++ {
-			isValid = isValid && documents[i-1] < documents[i]
-		}
-		invalidCount += toInt(!isValid)
+// ReadValidDocuments returns the documents of the list at index of the directory, as ReadPostings does, or nil if the
+// list breaks an assumption of the kernels.
+func (s *Segment) ReadValidDocuments(index int, buffer *[]uint16) (termID uint32, documents []uint16) {
+	entry := &s.entries[index]
+	documents, impacts := s.ReadPostings(entry, buffer)
+	isValid := s.FindEntry(entry.GetTermID()) == entry && int(documents[len(documents)-1]) < len(s.rows) &&
+		slices.Min(impacts) > 0 && slices.Max(impacts) == entry.maxImpact
+	for i := 1; i < len(documents); i++ {
+		isValid = isValid && documents[i-1] < documents[i]
 	}
-	return invalidCount
+	if !isValid {
+		documents = nil
+	}
+	return entry.GetTermID(), documents
 }

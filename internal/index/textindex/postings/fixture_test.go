@@ -86,8 +86,16 @@ func buildSegment(t *testing.T, pool *Pool, model []modelDocument, firstRow int)
 	return segment
 }
 
+func countInvalidLists(segment *Segment) (count int) {
+	for index := range segment.GetListCount() {
+		_, documents := segment.ReadValidDocuments(index, new([]uint16))
+		count += toInt(documents == nil)
+	}
+	return count
+}
+
 func requireContent(t *testing.T, expected []modelDocument, segment *Segment) {
-	require.Zero(t, segment.CountInvalidLists())
+	require.Zero(t, countInvalidLists(segment))
 	actual := make([]modelDocument, len(segment.GetRows()))
 	var buffer []uint16
 	for entry := range segment.IterateEntries() {

@@ -43,11 +43,14 @@ var instructionSets = []instructionSet{
 	}},
 }
 
+//nolint:unused // The assembly reads it.
 var laneIndexes = [32]uint16{
 	0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31,
 }
 
 // setBitIndexes has the indexes of the set bits of each byte. AVX2 lacks a compress instruction, and permutes by these.
+//
+//nolint:unused // The assembly reads it.
 var setBitIndexes = func() (table [256][8]uint8) {
 	for mask := range table {
 		count := 0

@@ -1,6 +1,7 @@
 package postings
 
 import (
+	"os"
 	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
@@ -67,31 +68,41 @@ func (p *Pool) releaseBytes(size int64) {
 
 // region is zeroed off-heap memory that is charged to a pool.
 type region struct {
-	pool  *Pool
-	array *memory.Array[byte]
+	pool         *Pool
+	array        *memory.Array[byte]
+	chargedBytes int64
 }
 
-func (p *Pool) mapRegion(size int, mayUseSpare bool) (region, error) {
-	chargedBytes := memory.EstimateArrayBytes(int64(size))
+// estimateRegionBytes charges a small region only for the pages that it can touch, because most batches are small.
+func estimateRegionBytes(size int) int64 {
+	const maxSmallBytes = 1 << 20
+	if pageBytes := os.Getpagesize(); size <= maxSmallBytes {
+		return int64((size + pageBytes - 1) / pageBytes * pageBytes)
+	}
+	return memory.EstimateArrayBytes(int64(size))
+}
+
+func (p *Pool) mapRegion(size int, mayUseSpare bool) (*region, error) {
+	chargedBytes := estimateRegionBytes(size)
 	if err := p.reserveBytes(chargedBytes, mayUseSpare); err != nil {
-		return region{}, err
+		return nil, err
 	}
 	array, err := memory.NewScratchArray[byte](size)
 	if err != nil {
 		p.releaseBytes(chargedBytes)
-		return region{}, err
+		return nil, err
 	}
-	return region{p, array}, nil
+	return &region{p, array, chargedBytes}, nil
 }
 
-func (r region) shrinkTo(size int) {
-	previousBytes := r.array.ChargedBytes()
+func (r *region) shrinkTo(size int) {
 	r.array.Shrink(size)
-	r.pool.releaseBytes(previousBytes - r.array.ChargedBytes())
+	releasedBytes := max(0, r.chargedBytes-r.array.ChargedBytes())
+	r.chargedBytes -= releasedBytes
+	r.pool.releaseBytes(releasedBytes)
 }
 
-func (r region) close() {
-	chargedBytes := r.array.ChargedBytes()
+func (r *region) close() {
 	r.array.Close()
-	r.pool.releaseBytes(chargedBytes)
+	r.pool.releaseBytes(r.chargedBytes)
 }

@@ -80,11 +80,11 @@ type Segment struct {
 	live      Bitmap
 	liveCount int
 	layout    layout
-	region    region
+	region    *region
 }
 
 // newSegment returns a view of region in which no document is live.
-func newSegment(region region, layout layout) *Segment {
+func newSegment(region *region, layout layout) *Segment {
 	data := region.array.Items
 	segment := &Segment{
 		buckets:     viewAs[uint32](data, layout.getBucketsOffset(), 1<<layout.getBucketBits()),
@@ -107,9 +107,6 @@ func (s *Segment) Close() {
 	s.region.close()
 	*s = Segment{}
 }
-
-// GetChargedBytes returns what the segment takes in its pool.
-func (s *Segment) GetChargedBytes() int64 { return s.region.array.ChargedBytes() }
 
 // GetListCount returns the number of distinct terms.
 func (s *Segment) GetListCount() int { return s.layout.listCount }

@@ -40,7 +40,7 @@ func TestInvalidListsAreCounted(t *testing.T) {
 	segment := buildSegment(t, newTestPool(t, 1<<30, 0), []modelDocument{{1, 2}, {3, 4}}, 0)
 	segment.FindEntry(0).maxImpact--
 	slices.Reverse(segment.decodeList(segment.FindEntry(1)).documents)
-	assert.Equal(t, 2, segment.CountInvalidLists())
+	assert.Equal(t, 2, countInvalidLists(segment))
 }
 
 func TestMergeAppliesConcurrentDeletesAndMoves(t *testing.T) {
@@ -96,5 +96,5 @@ func TestOnlyAMergeUsesTheSpareBytes(t *testing.T) {
 	_, err = NewMerger(pool, []*Segment{source}, measureShape(model))
 	require.ErrorIs(t, err, memory.ErrExhausted)
 	merger.Abort()
-	assert.Equal(t, 1<<20+source.GetChargedBytes(), pool.budget.Used()-otherBytes)
+	assert.Equal(t, 1<<20+source.region.chargedBytes, pool.budget.Used()-otherBytes)
 }

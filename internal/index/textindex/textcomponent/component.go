@@ -1,0 +1,140 @@
+// Package textcomponent makes a textindex.Index a component of the node's index, and plans its reads.
+package textcomponent
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/component"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
+	"github.com/lagbound/lagbound/internal/index/textindex"
+	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
+	"github.com/lagbound/lagbound/internal/index/textindex/bm25"
+)
+
+// Field is one of the text fields that a component indexes.
+type Field struct {
+	ID         record.FieldID
+	Parameters bm25.Field
+}
+
+// Kind is the component.Kind of a text index. Its part is a record.Fields that holds each text as a Keyword.
+type Kind struct {
+	Analyzer *analyzer.Analyzer
+	Fields   []Field
+}
+
+// ListParameters returns the argument of bm25.NewBatch for the documents of AppendTexts.
+func (k Kind) ListParameters() (parameters []bm25.Field) {
+	for _, field := range k.Fields {
+		parameters = append(parameters, field.Parameters)
+	}
+	return parameters
+}
+
+// AppendTexts appends the part's text for each of Fields, or nil. It ignores other fields, which belong to a component
+// that will replace this one, or has been replaced by it.
+func (k Kind) AppendTexts(texts [][]byte, part record.Fields) [][]byte {
+	start := len(texts)
+	texts = append(texts, make([][]byte, len(k.Fields))...)
+	for id, value := range part.All() {
+		if index := slices.IndexFunc(k.Fields, func(field Field) bool { return field.ID == id }); index >= 0 {
+			texts[start+index] = value.Keyword
+		}
+	}
+	return texts
+}
+
+// Open returns a *Component.
+func (k Kind) Open(environment component.Environment) (component.Component, error) {
+	index, err := textindex.New(textindex.Config{
+		Analyzer: k.Analyzer, Fields: k.ListParameters(), Table: table{environment.Rows},
+		Budget: environment.Budget, MaxRows: environment.MaxRows,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Component{kind: k, environment: environment, index: index}, nil
+}
+
+// table is a textindex.Table.
+type table struct{ *rowtable.Table }
+
+func (t table) FindRows(keys []record.Key, rows []uint32) { t.Columns.FindRows(keys, rows) }
+
+func (t table) GetKeys(rows []uint32, keys []record.Key) {
+	for i, row := range rows {
+		keys[i] = t.Columns.GetKey(row)
+	}
+}
+
+func (t table) ComputeRange(field record.FieldID, rows []uint32) (values textindex.ValueRange) {
+	values.Min, values.Max = t.Columns.ComputeIntegerRange(field, rows)
+	return values
+}
+
+// Component is a component.Component.
+type Component struct {
+	kind        Kind
+	environment component.Environment
+	index       *textindex.Index
+	// hasMergeWork is false once a step of a merge has found nothing to do.
+	hasMergeWork  atomic.Bool
+	loadedSection string
+
+	// mutex guards isClosed and isWriting. A checkpoint writes files directly from the index's memory, so if Close
+	// overlaps it, the checkpoint closes the index.
+	mutex               sync.Mutex
+	isClosed, isWriting bool
+}
+
+// GetIndex returns the index, for its terms and statistics, and for the readers that filter other kinds of reads.
+func (c *Component) GetIndex() *textindex.Index { return c.index }
+
+// GrowRows implements component.Component.
+func (c *Component) GrowRows(rowLimit int) error { return c.index.GrowRows(rowLimit) }
+
+// MoveRows implements component.Component.
+func (c *Component) MoveRows(moves []rowtable.Move, rowLimit int) {
+	for _, move := range moves {
+		c.index.MoveRow(move.From, move.To)
+	}
+	c.index.ShrinkRows(rowLimit)
+}
+
+// SetWorkerPool implements component.Component. Each update takes the present pool from the table.
+func (c *Component) SetWorkerPool(*concurrent.WorkerPool) {}
+
+// LimitWorkRates implements component.Component. No kind of admission.Work depends on the text yet.
+func (c *Component) LimitWorkRates(rates admission.WorkRates) admission.WorkRates { return rates }
+
+// CompareRows implements component.Structure.
+func (c *Component) CompareRows(comparisons []component.Comparison) error {
+	var texts [][]byte
+	for i := range comparisons {
+		comparison := &comparisons[i]
+		texts = c.kind.AppendTexts(texts[:0], comparison.Part)
+		comparison.IsDifferent = comparison.IsDifferent || !c.index.HasDocument(comparison.Row, texts)
+	}
+	return nil
+}
+
+// CheckStructure implements component.Structure.
+func (c *Component) CheckStructure(yield func()) component.Violations {
+	// The check ends early only if the table is closed, which its caller learns from the table.
+	corruptCount, _ := c.index.CheckStructure(yield)
+	return component.Violations{CorruptCount: corruptCount}
+}
+
+// Close implements component.Component.
+func (c *Component) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed = true; !c.isWriting {
+		c.index.Close()
+	}
+}

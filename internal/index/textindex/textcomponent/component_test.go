@@ -1,0 +1,115 @@
+package textcomponent
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/component"
+	"github.com/lagbound/lagbound/internal/index/componenttest"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
+	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
+	"github.com/lagbound/lagbound/internal/index/textindex/bm25"
+	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
+)
+
+const priceField, titleField, unindexedField, descriptionField record.FieldID = 0, 2, 3, 5
+
+func newKind(t *testing.T) Kind {
+	english, err := analyzer.New("en@1")
+	require.NoError(t, err)
+	title, err := bm25.NewField(3, 4)
+	require.NoError(t, err)
+	description, err := bm25.NewField(1, 10)
+	require.NoError(t, err)
+	return Kind{english, []Field{{titleField, title}, {descriptionField, description}}}
+}
+
+func generateWord(random *rand.Rand, maxBits int) string {
+	return fmt.Sprint("w", random.IntN(1<<random.IntN(maxBits)))
+}
+
+func generatePart(random *rand.Rand) []byte {
+	if random.IntN(8) == 0 {
+		random = rand.New(rand.NewPCG(random.Uint64N(3), 2))
+	}
+	var part record.Fields
+	for _, field := range []record.FieldID{titleField, unindexedField, descriptionField}[:1+random.IntN(3)] {
+		text := ""
+		for range 1 + random.IntN(4*int(field)) {
+			text += generateWord(random, 18) + " "
+		}
+		part = part.Append(field, record.NewKeyword(text))
+	}
+	return part
+}
+
+func generateQuery(random *rand.Rand) textquery.Query {
+	query := textquery.Query{RequiresAll: random.IntN(2) == 0}
+	for range 1 + random.IntN(3) {
+		query.Clauses = append(query.Clauses, textquery.Clause{{{Text: generateWord(random, 6), Weight: 1 + random.IntN(99)}}})
+	}
+	return query
+}
+
+// scoreParts ranks parts as a coordinator would, without the index.
+func scoreParts(kind Kind, query textquery.Query, parts map[record.Key][]byte) (hits []Hit) {
+	batch := bm25.NewBatch(kind.Analyzer, kind.ListParameters())
+	for key, part := range parts {
+		batch.Reset()
+		batch.AddDocument(kind.AppendTexts(nil, part))
+		if score := query.ComputeScore(batch.GetImpact); score > 0 {
+			hits = append(hits, Hit{key, float64(score)})
+		}
+	}
+	slices.SortFunc(hits, CompareHits)
+	return hits
+}
+
+// requireAnswers checks two pages, the count and the distinct rows.
+func requireAnswers(t *testing.T, c *Component, request SearchRequest, expected []Hit) {
+	hits, err := c.Search(t.Context(), request)
+	require.NoError(t, err)
+	if len(hits) == request.Limit {
+		request.After = &hits[len(hits)-1]
+		secondPage, err := c.Search(t.Context(), request)
+		require.NoError(t, err)
+		hits = append(hits, secondPage...)
+	}
+	require.Equal(t, expected[:min(len(expected), 2*request.Limit)], hits)
+
+	count, err := c.Count(t.Context(), request.Request)
+	require.NoError(t, err)
+	require.Len(t, expected, count)
+
+	rows, err := c.environment.Rows.OpenReader(t.Context(), &request.Scope, 0)
+	require.NoError(t, err)
+	defer rows.Close()
+	require.NoError(t, rows.BeginDistinct(request.Scope, func() error { return nil }))
+	visitCounts := map[record.Key]int{}
+	require.NoError(t, c.CollectDistinctRows(rows, request.Query, func(matches []uint32) {
+		for _, row := range matches {
+			visitCounts[c.environment.Rows.Columns.GetKey(row)]++
+		}
+	}))
+	require.Len(t, visitCounts, len(expected))
+	require.False(t, slices.ContainsFunc(expected, func(hit Hit) bool { return visitCounts[hit.Key] != 1 }))
+}
+
+func TestComponent(t *testing.T) {
+	kind := newKind(t)
+	componenttest.Run(t, componenttest.Subject{
+		Kind: kind, GenerateValue: generatePart,
+		CheckReads: func(t *testing.T, c component.Component, scope rowtable.Scope, parts map[record.Key][]byte) {
+			random := rand.New(rand.NewPCG(uint64(len(parts)), 1))
+			for _, limit := range []int{3, 100} {
+				request := SearchRequest{Request: Request{scope, generateQuery(random)}, Limit: limit}
+				requireAnswers(t, c.(*Component), request, scoreParts(kind, request.Query, parts))
+			}
+		},
+	})
+}

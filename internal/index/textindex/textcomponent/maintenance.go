@@ -1,0 +1,97 @@
+package textcomponent
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/capacity"
+	"github.com/lagbound/lagbound/internal/index/component"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
+	"github.com/lagbound/lagbound/internal/index/textindex"
+)
+
+// urgentGarbagePercent replaces textindex.MaxGarbagePercent while a write waits for memory.
+const urgentGarbagePercent = 1
+
+// runMergeSteps runs at least one step, and more until there is no work or shouldStop reports true.
+func (c *Component) runMergeSteps(maxGarbagePercent int, shouldStop func() bool) (mayHaveWork bool, err error) {
+	for {
+		mayHaveWork, err = c.index.RunMergeStep(maxGarbagePercent)
+		if c.hasMergeWork.Store(mayHaveWork); !mayHaveWork || err != nil || shouldStop() {
+			return mayHaveWork, err
+		}
+	}
+}
+
+// Sweep implements component.Component.
+func (c *Component) Sweep(maxDuration time.Duration, shouldStop func() bool) (isDone bool) {
+	start := time.Now()
+	mayHaveWork, err := c.runMergeSteps(textindex.MaxGarbagePercent, func() bool {
+		return time.Since(start) >= maxDuration || shouldStop()
+	})
+	return !mayHaveWork && err == nil || errors.Is(err, rowtable.ErrClosed)
+}
+
+// RunTask implements component.Structure.
+func (c *Component) RunTask(task component.Task, isUrgent bool) (hasWorked bool, err error) {
+	if task != component.CompactValues {
+		return false, nil
+	}
+	maxGarbagePercent := textindex.MaxGarbagePercent
+	if isUrgent {
+		maxGarbagePercent = urgentGarbagePercent
+	}
+	hasWorked, err = c.runMergeSteps(maxGarbagePercent, func() bool { return true })
+	return hasWorked, ignoreExhaustion(err)
+}
+
+// ignoreExhaustion is for a merge that waits for a checkpoint to release a segment. A later call repeats it.
+func ignoreExhaustion(err error) error {
+	if errors.Is(err, memory.ErrExhausted) {
+		return nil
+	}
+	return err
+}
+
+// GetStats implements component.Component. Its tombstones are the deleted documents beyond those that may remain.
+func (c *Component) GetStats(*capacity.Model) component.Stats {
+	stats, result := c.index.GetStats(), component.Stats{SpareSlotCount: math.MaxInt32, SweepInProgress: c.hasMergeWork.Load()}
+	if percent := stats.GetGarbagePercent(); percent > textindex.MaxGarbagePercent {
+		result.TombstoneCount = int(math.Ceil(float64(stats.DeletedDocumentCount) * (1 - textindex.MaxGarbagePercent/percent)))
+	}
+	return result
+}
+
+// valueSizes divides the memory of the segments and the dictionary.
+type valueSizes struct{ liveBytes, garbageBytes int64 }
+
+func (c *Component) measureValues() valueSizes {
+	stats := c.index.GetStats()
+	totalBytes := stats.SegmentBytes + stats.DictionaryBytes
+	garbageBytes := int64(float64(totalBytes) * stats.GetGarbagePercent() / 100)
+	return valueSizes{totalBytes - garbageBytes, garbageBytes}
+}
+
+// computeFootprint sets aside the memory of the garbage that edits may still add before any of it is reclaimed.
+func (v valueSizes) computeFootprint(budgetBytes int64) capacity.Footprint {
+	excessBytes := v.garbageBytes - v.liveBytes*textindex.MaxGarbagePercent/(100-textindex.MaxGarbagePercent)
+	return capacity.Footprint{
+		EstimateArrayBytes: func(rowLimit, _ int) int64 {
+			return textindex.EstimateFixedBytes(budgetBytes, rowLimit) + max(0, -excessBytes)
+		},
+		ValueBytes: v.liveBytes + v.garbageBytes, FreeValueBytes: max(0, excessBytes), LiveValueBytes: v.liveBytes,
+	}
+}
+
+// GetFootprint implements component.Structure.
+func (c *Component) GetFootprint() capacity.Footprint {
+	return c.measureValues().computeFootprint(c.environment.Budget.Limit())
+}
+
+// EstimateFootprint implements component.Structure.
+func (c *Component) EstimateFootprint(peer component.Peer) capacity.Footprint {
+	scaled := valueSizes{liveBytes: int64(float64(c.measureValues().liveBytes) * peer.RowRatio)}
+	return scaled.computeFootprint(peer.Budget.Limit())
+}

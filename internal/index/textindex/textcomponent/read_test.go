@@ -1,0 +1,90 @@
+package textcomponent
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/fieldindex"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
+	"github.com/lagbound/lagbound/internal/index/textindex"
+	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
+)
+
+var frequentTermQuery = textquery.Query{Clauses: []textquery.Clause{{{{Text: "w0", Weight: 1}}}}}
+
+func computePriceFactor(price int64) float64 { return 1 + float64(max(0, price))/100 }
+
+type priceBooster struct{ columns *fieldindex.Table }
+
+func (priceBooster) GetFields() []record.FieldID { return []record.FieldID{priceField} }
+
+func (priceBooster) ComputeMaxFactor(ranges []textindex.ValueRange) float64 {
+	return computePriceFactor(ranges[0].Max)
+}
+
+func (b priceBooster) ComputeFactors(rows []uint32, factors []float64) {
+	for i, row := range rows {
+		factors[i] = computePriceFactor(b.columns.AppendFields(nil, row).Get(priceField).Int64)
+	}
+}
+
+func newScope(keyRange record.Range, priceLimit int64) rowtable.Scope {
+	condition := record.Condition{Field: priceField, Upper: record.Bound{Value: record.NewInt64(priceLimit)}}
+	return rowtable.Scope{Ranges: []record.Range{keyRange}, Filter: record.Filter{condition}}
+}
+
+func TestBoostedReadsAreExactAfterPriceEdits(t *testing.T) {
+	f := newFixture(t)
+	f.putRecords(0, 3000, 0, true)
+	for round := range 60 {
+		first := f.random.IntN(2900)
+		f.putRecords(first, first+20, 1000*round, round%4 == 0)
+		scope := newScope(record.FullRange.Divide(1 + round%2)[0], []int64{10, 60, 1 << 30}[round%3])
+		request := SearchRequest{Request{scope, generateQuery(f.random)}, 2, nil, priceBooster{f.text.environment.Rows.Columns}}
+		parts := maps.Clone(f.parts)
+		maps.DeleteFunc(parts, func(key record.Key, _ []byte) bool {
+			return !scope.Ranges[0].Contains(key.Hash()) || !scope.Filter.Matches(key, f.fields[key])
+		})
+		expected := scoreParts(f.text.kind, request.Query, parts)
+		for i, hit := range expected {
+			expected[i].Score *= computePriceFactor(f.fields[hit.Key].Get(priceField).Int64)
+		}
+		slices.SortFunc(expected, CompareHits)
+		requireAnswers(t, f.text, request, expected)
+	}
+}
+
+func TestOnlyASelectiveFilterLeads(t *testing.T) {
+	f := newFixture(t)
+	f.putRecords(0, 5000, 0, true)
+	for priceLimit, expected := range map[int64]bool{30: true, 4000: false} {
+		scope := newScope(record.FullRange, priceLimit)
+		rows, err := f.text.environment.Rows.OpenReader(t.Context(), &scope, 0)
+		require.NoError(t, err)
+		assert.NoError(t, rows.Begin(scope, func() error { return nil }))
+		assert.NoError(t, f.text.runRead(rows, frequentTermQuery, 20, func(r *read) error {
+			assert.Equal(t, expected, r.filterPlan != nil, "priceLimit=%d", priceLimit)
+			return nil
+		}))
+		rows.Close()
+	}
+}
+
+func TestInvalidAndCanceledReadsFail(t *testing.T) {
+	f, request := newFixture(t), Request{newScope(record.FullRange, 10), frequentTermQuery}
+	_, err := f.text.Search(t.Context(), SearchRequest{Request: request})
+	assert.ErrorContains(t, err, "limit")
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = f.text.Count(canceled, request)
+	assert.ErrorIs(t, err, context.Canceled)
+	request.Query.Clauses = []textquery.Clause{{}}
+	_, err = f.text.Count(t.Context(), request)
+	assert.ErrorContains(t, err, "no alternative")
+}
