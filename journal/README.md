@@ -26,6 +26,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Failed syncs](failed-syncs.md)
 - [Finding replicas that differ](replica-digests.md)
 - [Recovering from a lost majority](lost-majority.md)
+- [Planning a recovery by key range](recovery-by-key-range.md)
 - [Lost nodes and recovered copies](lost-nodes-and-copies.md)
 - [Keeping expiry from deleting the wrong records](expiry-safety.md)
 - [One time source for expiry](expiry-time-source.md)

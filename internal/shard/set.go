@@ -197,6 +197,15 @@ func (s *Set) insertReplica(replica *Replica) *Replica {
 
 // destroyReplica deletes a replica and its records durably.
 func (s *Set) destroyReplica(replica *Replica) error {
+	if _, err := s.replaceReplica(replica, nil); err != nil {
+		return err
+	}
+	s.config.Logger.Info("removed a replica", "shard", replica.id)
+	return nil
+}
+
+// replaceReplica durably replaces a stopped replica by those of states, and deletes its records outside their ranges.
+func (s *Set) replaceReplica(replica *Replica, states []*store.ShardState) (added []*Replica, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// Readers must learn that the replica is gone before its records are.
@@ -207,16 +216,28 @@ func (s *Set) destroyReplica(replica *Replica) error {
 	replica.feed.Reset(replica.GetState())
 	replica.checksums.expire(time.Time{})
 	if err := replica.feed.DiscardCheckpointIfDiverged(); err != nil {
-		return err
+		return nil, err
 	}
 
 	batch := s.config.Store.NewBatch()
-	batch.DeleteRecords(replica.GetState().Range)
+	keptRanges := record.Complement([]record.Range{replica.GetState().Range})
 	batch.DeleteState(replica.id)
+	for _, state := range states {
+		batch.SetState(state)
+		keptRanges = append(keptRanges, state.Range)
+	}
+	for _, keyRange := range record.Complement(keptRanges) {
+		batch.DeleteRecords(keyRange)
+	}
 	if err := batch.Commit(); err != nil {
-		return fmt.Errorf("delete the replica of shard %d: %w", replica.id, err)
+		return nil, fmt.Errorf("delete the replica of shard %d: %w", replica.id, err)
 	}
 	replica.feed.Detach()
-	s.config.Logger.Info("removed a replica", "shard", replica.id)
-	return s.config.Store.Flush()
+	if err := s.config.Store.Flush(); err != nil {
+		return nil, err
+	}
+	for _, state := range states {
+		added = append(added, s.addReplica(state, s.config.Builder.Attach(state)))
+	}
+	return added, nil
 }

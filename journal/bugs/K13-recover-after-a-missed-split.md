@@ -10,15 +10,13 @@
 **Fix.** It recovers the parent with its whole range, and then repeats each missed split with the child's ID from the metadata. The children inherit the
 gaps in the versions and the change log. An interrupted command resumes from the ranges. That exposed [H90](H90-routes-keep-a-lost-term.md).
 
-It still refuses in three cases:
+Release 0.5.0 still refused in three cases:
 
 - A replica of a descendant survives too, so two shards would own its keys until the split. Naming its node as lost gives it up.
 - The parent's survivor runs 0.4.0, which would destroy a new child that the metadata places elsewhere.
 - The missed split is one of a child that the survivor has yet to create from its log.
 
-`test/knownbugs/scripts/k13_recover_refuses_missed_split.py` shows the first case, as an expected failure. The other two were not run on processes.
+Release 0.6.0 [plans by key range](../recovery-by-key-range.md) instead, and runs beside no node of 0.4.0.
 
-**Tests.** `TestRecoveryRepeatsASplitThatTheSurvivorMissed` failed before the fix. `TestRecoveryRepeatsMissedSplitsFromTheWidestRange` covers the plan.
+**Tests.** `TestRecoveryRepeatsASplitThatTheSurvivorMissed` failed before the fix.
 In three runs on processes, a survivor had missed three splits and its own removal. All 3,000 records returned, new versions exceeded the lost ones, and `verify` passed.
-
-**Cost.** The command lists only the parent, with the records of all its descendants.

@@ -89,7 +89,7 @@ func TestRecoveryDuringASplit(t *testing.T) {
 
 // The joined node's metadata has the split, and the only surviving replica has the whole range.
 func TestRecoveryRepeatsASplitThatTheSurvivorMissed(t *testing.T) {
-	for i, failpoint := range []string{"", "split/before-propose"} {
+	for i, failpoint := range []string{"", "recover/before-extraction", "recover/after-extraction", "recover/after-force"} {
 		t.Run("crash at "+cmp.Or(failpoint, "no failpoint"), func(t *testing.T) {
 			c, nodes := startScenario(t, clusterConfig{seed: uint64(7130 + i), shardCount: 1})
 			survivor, lost := nodes[0], nodes[1:]

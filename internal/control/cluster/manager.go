@@ -78,6 +78,8 @@ type Config struct {
 	// the nodes that init assigned, and never again once all calls have succeeded.
 	// GetState returns nil until then, and the node must refuse snapshots.
 	BootstrapShard func(id uint64, keyRange record.Range, initial membership.AppliedState) error
+	// ExtractShards divides a local replica during a recovery.
+	ExtractShards func(*peerpb.ExtractShardsRequest) error
 	// OnFailure is called at most once, and must not wait for Close. The error
 	// matches ErrRetired, ErrDecommissioned or ErrJoinRefused. Any other error is an I/O error or a callback's.
 	OnFailure func(error)

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -48,7 +47,7 @@ func (m *Manager) Recover(ctx context.Context, request *lagboundv1.RecoverReques
 		return nil, err
 	}
 	isResumed := plan.isResumed || slices.ContainsFunc(r.lost, plan.state.isBeingRecovered)
-	if len(plan.shardIDs) == 0 && !plan.isMetadataLost && !isResumed {
+	if len(plan.shardIDs)+len(plan.extractions) == 0 && !plan.isMetadataLost && !isResumed {
 		if request.AcceptDataLoss && plan.state.hasFinishedRecovery(r.lost) {
 			return &lagboundv1.RecoverResponse{Recovered: true}, nil
 		}
@@ -59,6 +58,7 @@ func (m *Manager) Recover(ctx context.Context, request *lagboundv1.RecoverReques
 	response := &lagboundv1.RecoverResponse{Recovered: request.AcceptDataLoss}
 	if !request.AcceptDataLoss {
 		plan.describeIn(response)
+		plan.describeExtractions(response)
 		return response, nil
 	}
 	if err := r.recoverGroups(ctx, response); err != nil {
@@ -144,25 +144,25 @@ func (r *recovery) recoverGroups(ctx context.Context, response *lagboundv1.Recov
 	}
 	header := statemachine.Header{Version: uint8(r.state.GetClusterVersion())}
 	command := statemachine.EncodeEntry(header, []statemachine.Command{&statemachine.Recovery{}})
-	splitDeadline := time.Now().Add(forceTimeout)
 	// A recovered log may hold a split, whose new shard needs another round.
 	for forcedIDs := []uint64(nil); ; {
 		plan, err := r.inspectSurvivors(ctx)
 		if err != nil {
 			return err
 		}
+		if len(plan.extractions) > 0 {
+			if err := r.recordBeginning(ctx, plan); err != nil {
+				return err
+			}
+			if err := r.extractShards(ctx, plan); err != nil {
+				return err
+			}
+			continue
+		}
 		// A forced copy counts as lost until its next copy check.
 		plan.shardIDs = slices.DeleteFunc(plan.shardIDs, func(id uint64) bool { return slices.Contains(forcedIDs, id) })
 		forcedIDs = append(forcedIDs, plan.shardIDs...)
 		plan.describeIn(response)
-		if len(plan.shardIDs) == 0 && len(plan.missedSplits) > 0 {
-			// The next inspection shows whether a failed request has taken effect.
-			err := r.repeatSplits(ctx, plan)
-			if err != nil && (time.Now().After(splitDeadline) || !waitForEvent(ctx, nil, exchangeRetryInterval)) {
-				return fmt.Errorf("repeat a split that the survivors missed: %w", err)
-			}
-			continue
-		}
 		if len(plan.shardIDs) == 0 {
 			failpoint.Reach("recover/before-metadata")
 			return r.updateMetadata(ctx, plan, response)

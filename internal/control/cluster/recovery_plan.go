@@ -29,8 +29,8 @@ type recoveryPlan struct {
 	shardIDs       []uint64
 	isMetadataLost bool
 	// isResumed means that an interrupted recovery has banned the same nodes.
-	isResumed    bool
-	missedSplits []missedSplit
+	isResumed   bool
+	extractions []extraction
 }
 
 func newRecoveryPlan(
@@ -67,7 +67,7 @@ func newRecoveryPlan(
 			plan.shardIDs = append(plan.shardIDs, id)
 		}
 	}
-	plan.missedSplits = plan.findMissedSplits()
+	plan.extractions = plan.planExtractions()
 	return plan, cmp.Or(plan.checkCoverage(), plan.checkLogSources())
 }
 
@@ -185,7 +185,7 @@ func (p *recoveryPlan) checkCoverage() error {
 		return apierror.New(apierror.InvalidArgument, "no replica of the metadata group survives; %s", advice)
 	}
 	for _, shard := range p.state.Shards {
-		if p.isInMissedSplit(shard) {
+		if p.isExtracted(shard) {
 			continue
 		}
 		if len(p.replicas[shard.ID]) == 0 && !p.isCreatedBySplit(shard) {

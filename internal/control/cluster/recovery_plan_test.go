@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,7 +20,7 @@ func newSurvivingReplica(id uint64, keyRange record.Range, pendingShardIDs ...ui
 	for node := uint64(1); node <= 5; node++ {
 		info.Members = append(info.Members, &peerpb.Member{Node: node, ReplicaId: node})
 	}
-	return &peerpb.SurvivingReplica{Shard: info, PendingShardIds: pendingShardIDs}
+	return &peerpb.SurvivingReplica{Shard: info, AppliedRange: info.Range, PendingShardIds: pendingShardIDs}
 }
 
 // planRecovery gives node i+1 the replicas in replicasByNode[i]. The other nodes are lost.
@@ -59,29 +60,52 @@ func TestRecoveryRequiresOneShardForEveryKey(t *testing.T) {
 	require.ErrorContains(t, checkPlan(whole, unsplit), "no replica of the metadata group")
 	require.ErrorContains(t, checkPlan(whole, metadata), "no replica of shard 1")
 	require.ErrorContains(t, checkPlan(whole, metadata, splitting), "a split of shard 1 was lost")
-	require.ErrorContains(t, checkPlan(split, metadata, unsplit, newSurvivingReplica(2, halves[1])),
-		"a split of shard 1 was lost")
 }
 
-func TestRecoveryRepeatsMissedSplitsFromTheWidestRange(t *testing.T) {
+func describePlannedExtractions(plan *recoveryPlan) (descriptions []string) {
+	for _, planned := range plan.extractions {
+		keptIDs := []uint64{}
+		if !planned.discardsParent {
+			keptIDs = append(keptIDs, planned.parent.ID)
+		}
+		for _, child := range planned.children {
+			keptIDs = append(keptIDs, child.ID)
+		}
+		descriptions = append(descriptions, fmt.Sprintf("node %d: %d to %v", uint64(planned.source.node), planned.parent.ID, keptIDs))
+	}
+	return descriptions
+}
+
+func TestRecoveryTakesEachKeyRangeFromItsMostRecentSurvivor(t *testing.T) {
 	lower, upper := record.FullRange.Divide(2)[0], record.FullRange.Divide(2)[1]
 	quarters := append(lower.Divide(2), upper.Divide(2)...)
 	shards := []Shard{
 		{ID: 1, Range: quarters[0]}, {ID: 3, Range: quarters[1]}, {ID: 2, Range: quarters[2]}, {ID: 4, Range: quarters[3]},
 	}
 	metadata, unsplit := newSurvivingReplica(0, record.Range{}), newSurvivingReplica(1, record.FullRange)
-	plan, err := planRecovery(t, shards, []*peerpb.SurvivingReplica{metadata, unsplit})
-	require.NoError(t, err)
-	require.Equal(t, []missedSplit{{1, 2, record.FullRange}}, plan.missedSplits)
+	laterParent, splitting := newSurvivingReplica(1, lower), newSurvivingReplica(1, lower, 2)
+	laterParent.LastIndex, splitting.AppliedRange = 90, unsplit.AppliedRange
+	for name, test := range map[string]struct {
+		first, second *peerpb.SurvivingReplica
+		expected      []string
+	}{
+		"no other survivor": {unsplit, metadata, []string{"node 1: 1 to [1 3 2 4]"}},
+		"grandchild":        {unsplit, newSurvivingReplica(4, quarters[3]), []string{"node 1: 1 to [1 3 2]"}},
+		"unsplit child":     {unsplit, newSurvivingReplica(2, upper), []string{"node 1: 1 to [1 3]", "node 2: 2 to [2 4]"}},
+		"later parent":      {unsplit, laterParent, []string{"node 1: 1 to [2 4]", "node 2: 1 to [1 3]"}},
+		"equal parent":      {unsplit, unsplit, []string{"node 2: 1 to []", "node 1: 1 to [1 3 2 4]"}},
+		"unapplied split":   {splitting, metadata, []string{"node 1: 1 to [1 3 4]"}},
+	} {
+		plan, err := planRecovery(t, shards,
+			[]*peerpb.SurvivingReplica{metadata, test.first}, []*peerpb.SurvivingReplica{test.second})
+		require.NoError(t, err, name)
+		require.Equal(t, test.expected, describePlannedExtractions(plan), name)
+	}
 
-	plan, err = planRecovery(t, shards,
-		[]*peerpb.SurvivingReplica{metadata, newSurvivingReplica(1, lower), newSurvivingReplica(2, upper)})
-	require.NoError(t, err)
-	require.Equal(t, []missedSplit{{1, 3, lower}, {2, 4, upper}}, plan.missedSplits)
-
-	_, err = planRecovery(t, shards,
-		[]*peerpb.SurvivingReplica{metadata, unsplit}, []*peerpb.SurvivingReplica{newSurvivingReplica(4, quarters[3])})
-	require.ErrorContains(t, err, "a split of shard 1 was lost")
+	diverged := newSurvivingReplica(4, quarters[3])
+	diverged.LogOnly = true
+	_, err := planRecovery(t, shards, []*peerpb.SurvivingReplica{metadata, unsplit}, []*peerpb.SurvivingReplica{diverged})
+	require.ErrorContains(t, err, "no replica of shard 4", "its log does not continue the ancestor's records")
 }
 
 // An interrupted recovery has made node 1 the parent's only voter. It has not banned a node that was lost since.
@@ -92,7 +116,7 @@ func TestRecoveryRepeatsTheMissedSplitOfARecoveredParent(t *testing.T) {
 		[]*peerpb.SurvivingReplica{newSurvivingReplica(0, record.Range{}), recovered})
 	require.NoError(t, err)
 	require.Empty(t, plan.shardIDs)
-	require.Equal(t, []missedSplit{{1, 2, record.FullRange}}, plan.missedSplits)
+	require.Equal(t, []string{"node 1: 1 to [1 2]"}, describePlannedExtractions(plan))
 }
 
 // Node 1 was down while the shard moved from nodes 1 to 3, which all survive, to the lost nodes 4 to 6.

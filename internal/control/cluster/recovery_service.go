@@ -97,7 +97,7 @@ func (m *Manager) inspectShard(response *peerpb.InspectSurvivorResponse, reporte
 	})
 	if survivor != nil {
 		survivor.Shard.Range, survivor.PendingShardIds = peerpb.NewRange(keyRange), pendingIDs
-		survivor.RecordCount = reported.RecordCount
+		survivor.RecordCount, survivor.AppliedRange = reported.RecordCount, reported.GetShard().GetRange()
 		response.Replicas = append(response.Replicas, survivor)
 	}
 	return err

@@ -3,68 +3,161 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-// missedSplit is a split that the metadata records, and that no surviving log holds. The parent's replicas
-// still have the child's earlier records. The parent is recovered first, so that the child inherits its gaps in
-// the versions and the change log, and is then split again.
-type missedSplit struct {
-	parentID, childID uint64
-	// keyRange is the range of the parent's surviving log. It can span further splits.
-	keyRange record.Range
+// extraction divides a replica that has missed splits, before any of its keys have a leader. Forcing it whole
+// would give two shards the keys of each descendant that has a survivor.
+type extraction struct {
+	source survivingReplica
+	parent Shard
+	// children have no surviving replica of their own.
+	children []Shard
+	// discardsParent means that another replica continues the parent.
+	discardsParent bool
 }
 
-// findMissedSplits omits a parent whose range overlaps that of another surviving replica, because
-// two shards would accept writes for the same keys between the parent's recovery and its split.
-func (p *recoveryPlan) findMissedSplits() (splits []missedSplit) {
-	for _, parent := range p.state.Shards {
-		// A parent has a majority if an interrupted recovery has continued it, possibly with fewer lost nodes.
-		replicas := p.replicas[parent.ID]
-		if len(replicas) == 0 || !slices.Contains(p.shardIDs, parent.ID) && !hasUsableMajority(replicas) {
+func (r survivingReplica) getAppliedRange() record.Range { return r.GetAppliedRange().ToRange() }
+
+// planExtractions returns those of one group from its oldest replica to its most recent one. In that
+// order, an interruption leaves no replica that could catch up by the log and keep a wider range.
+func (p *recoveryPlan) planExtractions() (extractions []extraction) {
+	children := map[survivingReplica][]Shard{}
+	for _, shard := range p.state.Shards {
+		if len(p.replicas[shard.ID]) > 0 || p.isCreatedBySplit(shard) || p.hasReplicaStartingIn(shard.Range) {
 			continue
 		}
-		keyRange := p.logSources[parent.ID].Shard.GetRange().ToRange()
-		if keyRange.Last <= parent.Range.Last || p.hasOtherReplicaIn(keyRange, parent.ID) {
-			continue
-		}
-		childFirst := keyRange.Divide(2)[1].First
-		if child := findElement(p.state.Shards, func(shard *Shard) bool { return shard.Range.First == childFirst }); child != nil {
-			splits = append(splits, missedSplit{parentID: parent.ID, childID: child.ID, keyRange: keyRange})
+		if source, exists := p.findAncestorReplica(shard); exists {
+			children[source] = append(children[source], shard)
 		}
 	}
-	return splits
+	for _, parent := range p.state.Shards {
+		hasMissedSplit := p.hasMissedSplit(parent)
+		for i, source := range slices.Backward(p.replicas[parent.ID]) {
+			if hasMissedSplit || len(children[source]) > 0 {
+				extractions = append(extractions, extraction{source, parent, children[source], i > 0})
+			}
+		}
+	}
+	return extractions
 }
 
-// hasOtherReplicaIn reports whether a replica survives of a shard other than parentID that starts in keyRange.
-func (p *recoveryPlan) hasOtherReplicaIn(keyRange record.Range, parentID uint64) bool {
+// canCommitLog reports whether no other surviving log can replace the most recent one of group id.
+// A sole voter with missed splits remains from an interrupted recovery of release 0.5.0.
+func (p *recoveryPlan) canCommitLog(id uint64) bool {
+	replicas := p.replicas[id]
+	return slices.Contains(p.shardIDs, id) ||
+		len(replicas) > 0 && slices.Equal(listVoters(replicas), []transport.NodeID{replicas[0].node})
+}
+
+// hasMissedSplit reports whether shard must continue from a log that has a wider range than the metadata.
+func (p *recoveryPlan) hasMissedSplit(shard Shard) bool {
+	return p.canCommitLog(shard.ID) && p.logSources[shard.ID].Shard.GetRange().GetLast() > shard.Range.Last &&
+		!p.hasReplicaStartingIn(record.Range{First: shard.Range.First + 1, Last: shard.Range.Last})
+}
+
+// hasReplicaStartingIn also finds a diverged replica, and the child of a split that the metadata has yet to record.
+func (p *recoveryPlan) hasReplicaStartingIn(keyRange record.Range) bool {
 	for id, source := range p.logSources {
-		if id != parentID && id != uint64(MetadataGroup) && keyRange.Contains(source.Shard.GetRange().GetFirst()) {
+		if id != uint64(MetadataGroup) && keyRange.Contains(source.Shard.GetRange().GetFirst()) {
 			return true
 		}
 	}
 	return false
 }
 
-// isInMissedSplit reports whether shard is the parent of one of missedSplits, or descends from it.
-func (p *recoveryPlan) isInMissedSplit(shard Shard) bool {
-	return slices.ContainsFunc(p.missedSplits, func(split missedSplit) bool { return split.keyRange.Contains(shard.Range.First) })
+// findAncestorReplica returns the most recent replica that has the keys of shard. A narrower range is more recent.
+func (p *recoveryPlan) findAncestorReplica(shard Shard) (best survivingReplica, exists bool) {
+	for _, id := range slices.Sorted(maps.Keys(p.replicas)) {
+		for i, replica := range p.replicas[id] {
+			keyRange := replica.getAppliedRange()
+			if keyRange.Covers(shard.Range) && (i > 0 || p.canCommitLog(id)) &&
+				(!exists || !keyRange.Covers(best.getAppliedRange())) {
+				best, exists = replica, true
+			}
+		}
+	}
+	return best, exists
 }
 
-// repeatSplits requests each of plan.missedSplits once. It fails for a parent that has yet to elect a leader.
-func (r *recovery) repeatSplits(ctx context.Context, plan *recoveryPlan) error {
-	repeat := func(ctx context.Context, split missedSplit) (*peerpb.SplitResponse, error) {
-		leader := transport.NodeID(findNewestInfo(plan.replicas[split.parentID]).GetLeader())
-		if !slices.Contains(r.survivors, leader) {
-			return nil, fmt.Errorf("shard %d has no leader", split.parentID)
+// isExtracted reports whether one of extractions gives shard the range that the metadata records.
+func (p *recoveryPlan) isExtracted(shard Shard) bool {
+	return p.hasMissedSplit(shard) || slices.ContainsFunc(p.extractions, func(planned extraction) bool {
+		return slices.ContainsFunc(planned.children, func(child Shard) bool { return child.ID == shard.ID })
+	})
+}
+
+// describeExtractions follows describeIn in a dry run. It estimates each record count from the shard's range.
+func (p *recoveryPlan) describeExtractions(response *lagboundv1.RecoverResponse) {
+	for _, planned := range p.extractions {
+		source := planned.source
+		estimateCount := func(shard Shard) uint64 {
+			return uint64(float64(source.RecordCount) * shard.Range.Fraction() / source.getAppliedRange().Fraction())
 		}
-		request := &peerpb.SplitRequest{Range: peerpb.NewRange(split.keyRange), NewShardId: split.childID}
-		return r.manager.requestSplit(ctx, leader, request)
+		for _, described := range response.Shards {
+			if described.Id == planned.parent.ID && !planned.discardsParent {
+				described.RecordCount = estimateCount(planned.parent)
+			}
+		}
+		for _, child := range planned.children {
+			response.Shards = append(response.Shards, &lagboundv1.RecoveredShard{
+				Id: child.ID, SourceNode: p.getNodeName(source),
+				RecordCount: estimateCount(child), LeaderlessMs: source.LeaderlessMs,
+			})
+		}
 	}
-	_, err := callInParallel(ctx, inspectionTimeout, plan.missedSplits, repeat)
-	return err
+}
+
+// extractShards leaves each resulting shard without a majority, so that the next inspection plans its recovery.
+func (r *recovery) extractShards(ctx context.Context, plan *recoveryPlan) error {
+	// No process has any of these IDs.
+	lost := slices.Concat(r.lost, plan.state.LostNodes, []transport.NodeID{computeVacantID(0)})
+	describe := func(shard Shard) *peerpb.ShardInfo {
+		return &peerpb.ShardInfo{Id: shard.ID, Range: peerpb.NewRange(shard.Range)}
+	}
+	for _, planned := range plan.extractions {
+		request := &peerpb.ExtractShardsRequest{
+			Parent: describe(planned.parent), DiscardsParent: planned.discardsParent, LostNode: uint64(lost[0]),
+		}
+		for _, child := range planned.children {
+			request.Children = append(request.Children, describe(child))
+		}
+		if logSource := plan.logSources[planned.parent.ID]; !planned.discardsParent && logSource != planned.source {
+			request.LogSource, request.LastIndex = uint64(logSource.node), logSource.LastIndex
+		}
+		callContext, cancel := context.WithTimeout(ctx, forceTimeout)
+		_, err := r.getClient(planned.source.node).ExtractShards(callContext, request)
+		cancel()
+		if err != nil {
+			return fmt.Errorf("divide the replica of shard %d on %s: %w", planned.parent.ID, plan.getNodeName(planned.source), err)
+		}
+	}
+	return nil
+}
+
+func (s *recoveryService) ExtractShards(
+	ctx context.Context, request *peerpb.ExtractShardsRequest,
+) (*peerpb.ExtractShardsResponse, error) {
+	return serveIfRunning(ctx, s.manager, request, s.manager.serveExtractShards)
+}
+
+func (m *Manager) serveExtractShards(
+	ctx context.Context, request *peerpb.ExtractShardsRequest,
+) (*peerpb.ExtractShardsResponse, error) {
+	id := request.GetParent().GetId()
+	group, err := m.findGroup(id)
+	if err == nil && request.LogSource != 0 {
+		source := &peerpb.ForceMembershipRequest{Group: id, LogSource: request.LogSource, LastIndex: request.LastIndex}
+		err = m.copyLog(ctx, group, source)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &peerpb.ExtractShardsResponse{}, m.config.ExtractShards(request)
 }

@@ -32,6 +32,7 @@ type applier struct {
 type applierWork struct {
 	entries         []*raftpb.Entry
 	install         *installRequest
+	detach          *detachRequest
 	isTruncationDue bool
 }
 
@@ -60,16 +61,32 @@ func (a *applier) run(ctx context.Context, gate <-chan struct{}) {
 			a.group.reportFailure(a.destroyReplica())
 			return
 		}
-		a.group.reportFailure(a.performWork(a.takeWork()))
+		work := a.takeWork()
+		if work.detach != nil {
+			work.refuseInstall()
+			err := a.detachGroup(work.detach.replace)
+			a.group.reportFailure(err)
+			work.detach.result <- err
+			return
+		}
+		a.group.reportFailure(a.performWork(work))
 		<-a.wakeup
 	}
 }
 
 func (a *applier) stop() {
 	a.group.step(replica.Stop{})
-	if install := a.takeWork().install; install != nil {
-		install.staged.Discard()
-		install.result <- replica.ErrStopped
+	work := a.takeWork()
+	work.refuseInstall()
+	if work.detach != nil {
+		work.detach.result <- replica.ErrStopped
+	}
+}
+
+func (w applierWork) refuseInstall() {
+	if w.install != nil {
+		w.install.staged.Discard()
+		w.install.result <- replica.ErrStopped
 	}
 }
 

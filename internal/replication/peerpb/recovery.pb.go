@@ -174,8 +174,10 @@ type SurvivingReplica struct {
 	CommitIndex uint64 `protobuf:"varint,10,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// Covers the last applied entry and all after it.
 	LastIndexByTerm map[uint64]uint64 `protobuf:"bytes,11,rep,name=last_index_by_term,json=lastIndexByTerm,proto3" json:"last_index_by_term,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The range before the unapplied splits.
+	AppliedRange  *Range `protobuf:"bytes,20,opt,name=applied_range,json=appliedRange,proto3" json:"applied_range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurvivingReplica) Reset() {
@@ -281,6 +283,13 @@ func (x *SurvivingReplica) GetCommitIndex() uint64 {
 func (x *SurvivingReplica) GetLastIndexByTerm() map[uint64]uint64 {
 	if x != nil {
 		return x.LastIndexByTerm
+	}
+	return nil
+}
+
+func (x *SurvivingReplica) GetAppliedRange() *Range {
+	if x != nil {
+		return x.AppliedRange
 	}
 	return nil
 }
@@ -586,6 +595,131 @@ func (*ForceMembershipResponse) Descriptor() ([]byte, []int) {
 	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{8}
 }
 
+// The replica's records outside parent and children are deleted. A ShardInfo has only its ID and range here.
+type ExtractShardsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Parent *ShardInfo             `protobuf:"bytes,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	// Whether the parent's replica is destroyed too.
+	DiscardsParent bool `protobuf:"varint,2,opt,name=discards_parent,json=discardsParent,proto3" json:"discards_parent,omitempty"`
+	// A child is skipped if a split in the log has moved its keys to another replica.
+	Children []*ShardInfo `protobuf:"bytes,3,rep,name=children,proto3" json:"children,omitempty"`
+	// The second voter of each child, which therefore has no majority until ForceMembership.
+	LostNode uint64 `protobuf:"fixed64,4,opt,name=lost_node,json=lostNode,proto3" json:"lost_node,omitempty"`
+	// The node whose log is copied first, up to last_index, or 0.
+	LogSource     uint64 `protobuf:"fixed64,5,opt,name=log_source,json=logSource,proto3" json:"log_source,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtractShardsRequest) Reset() {
+	*x = ExtractShardsRequest{}
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtractShardsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtractShardsRequest) ProtoMessage() {}
+
+func (x *ExtractShardsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtractShardsRequest.ProtoReflect.Descriptor instead.
+func (*ExtractShardsRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ExtractShardsRequest) GetParent() *ShardInfo {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
+func (x *ExtractShardsRequest) GetDiscardsParent() bool {
+	if x != nil {
+		return x.DiscardsParent
+	}
+	return false
+}
+
+func (x *ExtractShardsRequest) GetChildren() []*ShardInfo {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
+func (x *ExtractShardsRequest) GetLostNode() uint64 {
+	if x != nil {
+		return x.LostNode
+	}
+	return 0
+}
+
+func (x *ExtractShardsRequest) GetLogSource() uint64 {
+	if x != nil {
+		return x.LogSource
+	}
+	return 0
+}
+
+func (x *ExtractShardsRequest) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+type ExtractShardsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtractShardsResponse) Reset() {
+	*x = ExtractShardsResponse{}
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtractShardsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtractShardsResponse) ProtoMessage() {}
+
+func (x *ExtractShardsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtractShardsResponse.ProtoReflect.Descriptor instead.
+func (*ExtractShardsResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{10}
+}
+
 var File_lagbound_peer_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_lagbound_peer_v1_recovery_proto_rawDesc = "" +
@@ -605,7 +739,7 @@ const file_lagbound_peer_v1_recovery_proto_rawDesc = "" +
 	"\flists_fields\x18\v \x01(\bR\vlistsFields\x1aC\n" +
 	"\x15LoggedFieldTypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc0\x04\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xfe\x04\n" +
 	"\x10SurvivingReplica\x121\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1b.lagbound.peer.v1.ShardInfoR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -620,7 +754,8 @@ const file_lagbound_peer_v1_recovery_proto_rawDesc = "" +
 	"firstIndex\x12!\n" +
 	"\fcommit_index\x18\n" +
 	" \x01(\x04R\vcommitIndex\x12d\n" +
-	"\x12last_index_by_term\x18\v \x03(\v27.lagbound.peer.v1.SurvivingReplica.LastIndexByTermEntryR\x0flastIndexByTerm\x1aB\n" +
+	"\x12last_index_by_term\x18\v \x03(\v27.lagbound.peer.v1.SurvivingReplica.LastIndexByTermEntryR\x0flastIndexByTerm\x12<\n" +
+	"\rapplied_range\x18\x14 \x01(\v2\x17.lagbound.peer.v1.RangeR\fappliedRange\x1aB\n" +
 	"\x14LastIndexByTermEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
@@ -644,12 +779,23 @@ const file_lagbound_peer_v1_recovery_proto_rawDesc = "" +
 	"\acommand\x18\x05 \x01(\fR\acommand\x12\x1d\n" +
 	"\n" +
 	"log_source\x18\x06 \x01(\x06R\tlogSource\"\x19\n" +
-	"\x17ForceMembershipResponse2\xfd\x02\n" +
+	"\x17ForceMembershipResponse\"\x88\x02\n" +
+	"\x14ExtractShardsRequest\x123\n" +
+	"\x06parent\x18\x01 \x01(\v2\x1b.lagbound.peer.v1.ShardInfoR\x06parent\x12'\n" +
+	"\x0fdiscards_parent\x18\x02 \x01(\bR\x0ediscardsParent\x127\n" +
+	"\bchildren\x18\x03 \x03(\v2\x1b.lagbound.peer.v1.ShardInfoR\bchildren\x12\x1b\n" +
+	"\tlost_node\x18\x04 \x01(\x06R\blostNode\x12\x1d\n" +
+	"\n" +
+	"log_source\x18\x05 \x01(\x06R\tlogSource\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x06 \x01(\x04R\tlastIndex\"\x17\n" +
+	"\x15ExtractShardsResponse2\xdf\x03\n" +
 	"\bRecovery\x12f\n" +
 	"\x0fInspectSurvivor\x12(.lagbound.peer.v1.InspectSurvivorRequest\x1a).lagbound.peer.v1.InspectSurvivorResponse\x12Q\n" +
 	"\bBanNodes\x12!.lagbound.peer.v1.BanNodesRequest\x1a\".lagbound.peer.v1.BanNodesResponse\x12N\n" +
 	"\aReadLog\x12 .lagbound.peer.v1.ReadLogRequest\x1a!.lagbound.peer.v1.ReadLogResponse\x12f\n" +
-	"\x0fForceMembership\x12(.lagbound.peer.v1.ForceMembershipRequest\x1a).lagbound.peer.v1.ForceMembershipResponseB:Z8github.com/lagbound/lagbound/internal/replication/peerpbb\x06proto3"
+	"\x0fForceMembership\x12(.lagbound.peer.v1.ForceMembershipRequest\x1a).lagbound.peer.v1.ForceMembershipResponse\x12`\n" +
+	"\rExtractShards\x12&.lagbound.peer.v1.ExtractShardsRequest\x1a'.lagbound.peer.v1.ExtractShardsResponseB:Z8github.com/lagbound/lagbound/internal/replication/peerpbb\x06proto3"
 
 var (
 	file_lagbound_peer_v1_recovery_proto_rawDescOnce sync.Once
@@ -663,7 +809,7 @@ func file_lagbound_peer_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_lagbound_peer_v1_recovery_proto_rawDescData
 }
 
-var file_lagbound_peer_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_lagbound_peer_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_lagbound_peer_v1_recovery_proto_goTypes = []any{
 	(*InspectSurvivorRequest)(nil),  // 0: lagbound.peer.v1.InspectSurvivorRequest
 	(*InspectSurvivorResponse)(nil), // 1: lagbound.peer.v1.InspectSurvivorResponse
@@ -674,28 +820,36 @@ var file_lagbound_peer_v1_recovery_proto_goTypes = []any{
 	(*ReadLogResponse)(nil),         // 6: lagbound.peer.v1.ReadLogResponse
 	(*ForceMembershipRequest)(nil),  // 7: lagbound.peer.v1.ForceMembershipRequest
 	(*ForceMembershipResponse)(nil), // 8: lagbound.peer.v1.ForceMembershipResponse
-	nil,                             // 9: lagbound.peer.v1.InspectSurvivorResponse.LoggedFieldTypesEntry
-	nil,                             // 10: lagbound.peer.v1.SurvivingReplica.LastIndexByTermEntry
-	(*ShardInfo)(nil),               // 11: lagbound.peer.v1.ShardInfo
+	(*ExtractShardsRequest)(nil),    // 9: lagbound.peer.v1.ExtractShardsRequest
+	(*ExtractShardsResponse)(nil),   // 10: lagbound.peer.v1.ExtractShardsResponse
+	nil,                             // 11: lagbound.peer.v1.InspectSurvivorResponse.LoggedFieldTypesEntry
+	nil,                             // 12: lagbound.peer.v1.SurvivingReplica.LastIndexByTermEntry
+	(*ShardInfo)(nil),               // 13: lagbound.peer.v1.ShardInfo
+	(*Range)(nil),                   // 14: lagbound.peer.v1.Range
 }
 var file_lagbound_peer_v1_recovery_proto_depIdxs = []int32{
 	2,  // 0: lagbound.peer.v1.InspectSurvivorResponse.replicas:type_name -> lagbound.peer.v1.SurvivingReplica
-	9,  // 1: lagbound.peer.v1.InspectSurvivorResponse.logged_field_types:type_name -> lagbound.peer.v1.InspectSurvivorResponse.LoggedFieldTypesEntry
-	11, // 2: lagbound.peer.v1.SurvivingReplica.shard:type_name -> lagbound.peer.v1.ShardInfo
-	10, // 3: lagbound.peer.v1.SurvivingReplica.last_index_by_term:type_name -> lagbound.peer.v1.SurvivingReplica.LastIndexByTermEntry
-	0,  // 4: lagbound.peer.v1.Recovery.InspectSurvivor:input_type -> lagbound.peer.v1.InspectSurvivorRequest
-	3,  // 5: lagbound.peer.v1.Recovery.BanNodes:input_type -> lagbound.peer.v1.BanNodesRequest
-	5,  // 6: lagbound.peer.v1.Recovery.ReadLog:input_type -> lagbound.peer.v1.ReadLogRequest
-	7,  // 7: lagbound.peer.v1.Recovery.ForceMembership:input_type -> lagbound.peer.v1.ForceMembershipRequest
-	1,  // 8: lagbound.peer.v1.Recovery.InspectSurvivor:output_type -> lagbound.peer.v1.InspectSurvivorResponse
-	4,  // 9: lagbound.peer.v1.Recovery.BanNodes:output_type -> lagbound.peer.v1.BanNodesResponse
-	6,  // 10: lagbound.peer.v1.Recovery.ReadLog:output_type -> lagbound.peer.v1.ReadLogResponse
-	8,  // 11: lagbound.peer.v1.Recovery.ForceMembership:output_type -> lagbound.peer.v1.ForceMembershipResponse
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 1: lagbound.peer.v1.InspectSurvivorResponse.logged_field_types:type_name -> lagbound.peer.v1.InspectSurvivorResponse.LoggedFieldTypesEntry
+	13, // 2: lagbound.peer.v1.SurvivingReplica.shard:type_name -> lagbound.peer.v1.ShardInfo
+	12, // 3: lagbound.peer.v1.SurvivingReplica.last_index_by_term:type_name -> lagbound.peer.v1.SurvivingReplica.LastIndexByTermEntry
+	14, // 4: lagbound.peer.v1.SurvivingReplica.applied_range:type_name -> lagbound.peer.v1.Range
+	13, // 5: lagbound.peer.v1.ExtractShardsRequest.parent:type_name -> lagbound.peer.v1.ShardInfo
+	13, // 6: lagbound.peer.v1.ExtractShardsRequest.children:type_name -> lagbound.peer.v1.ShardInfo
+	0,  // 7: lagbound.peer.v1.Recovery.InspectSurvivor:input_type -> lagbound.peer.v1.InspectSurvivorRequest
+	3,  // 8: lagbound.peer.v1.Recovery.BanNodes:input_type -> lagbound.peer.v1.BanNodesRequest
+	5,  // 9: lagbound.peer.v1.Recovery.ReadLog:input_type -> lagbound.peer.v1.ReadLogRequest
+	7,  // 10: lagbound.peer.v1.Recovery.ForceMembership:input_type -> lagbound.peer.v1.ForceMembershipRequest
+	9,  // 11: lagbound.peer.v1.Recovery.ExtractShards:input_type -> lagbound.peer.v1.ExtractShardsRequest
+	1,  // 12: lagbound.peer.v1.Recovery.InspectSurvivor:output_type -> lagbound.peer.v1.InspectSurvivorResponse
+	4,  // 13: lagbound.peer.v1.Recovery.BanNodes:output_type -> lagbound.peer.v1.BanNodesResponse
+	6,  // 14: lagbound.peer.v1.Recovery.ReadLog:output_type -> lagbound.peer.v1.ReadLogResponse
+	8,  // 15: lagbound.peer.v1.Recovery.ForceMembership:output_type -> lagbound.peer.v1.ForceMembershipResponse
+	10, // 16: lagbound.peer.v1.Recovery.ExtractShards:output_type -> lagbound.peer.v1.ExtractShardsResponse
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_peer_v1_recovery_proto_init() }
@@ -711,7 +865,7 @@ func file_lagbound_peer_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_peer_v1_recovery_proto_rawDesc), len(file_lagbound_peer_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Recovery_BanNodes_FullMethodName        = "/lagbound.peer.v1.Recovery/BanNodes"
 	Recovery_ReadLog_FullMethodName         = "/lagbound.peer.v1.Recovery/ReadLog"
 	Recovery_ForceMembership_FullMethodName = "/lagbound.peer.v1.Recovery/ForceMembership"
+	Recovery_ExtractShards_FullMethodName   = "/lagbound.peer.v1.Recovery/ExtractShards"
 )
 
 // RecoveryClient is the client API for Recovery service.
@@ -39,6 +40,8 @@ type RecoveryClient interface {
 	ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ReadLogResponse, error)
 	// ForceMembership commits the log of the node's replica without a majority, and returns once it is applied.
 	ForceMembership(ctx context.Context, in *ForceMembershipRequest, opts ...grpc.CallOption) (*ForceMembershipResponse, error)
+	// ExtractShards applies the whole log of a replica that has missed splits, and divides it. It gets no leader.
+	ExtractShards(ctx context.Context, in *ExtractShardsRequest, opts ...grpc.CallOption) (*ExtractShardsResponse, error)
 }
 
 type recoveryClient struct {
@@ -89,6 +92,16 @@ func (c *recoveryClient) ForceMembership(ctx context.Context, in *ForceMembershi
 	return out, nil
 }
 
+func (c *recoveryClient) ExtractShards(ctx context.Context, in *ExtractShardsRequest, opts ...grpc.CallOption) (*ExtractShardsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExtractShardsResponse)
+	err := c.cc.Invoke(ctx, Recovery_ExtractShards_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RecoveryServer is the server API for Recovery service.
 // All implementations must embed UnimplementedRecoveryServer
 // for forward compatibility.
@@ -103,6 +116,8 @@ type RecoveryServer interface {
 	ReadLog(context.Context, *ReadLogRequest) (*ReadLogResponse, error)
 	// ForceMembership commits the log of the node's replica without a majority, and returns once it is applied.
 	ForceMembership(context.Context, *ForceMembershipRequest) (*ForceMembershipResponse, error)
+	// ExtractShards applies the whole log of a replica that has missed splits, and divides it. It gets no leader.
+	ExtractShards(context.Context, *ExtractShardsRequest) (*ExtractShardsResponse, error)
 	mustEmbedUnimplementedRecoveryServer()
 }
 
@@ -124,6 +139,9 @@ func (UnimplementedRecoveryServer) ReadLog(context.Context, *ReadLogRequest) (*R
 }
 func (UnimplementedRecoveryServer) ForceMembership(context.Context, *ForceMembershipRequest) (*ForceMembershipResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ForceMembership not implemented")
+}
+func (UnimplementedRecoveryServer) ExtractShards(context.Context, *ExtractShardsRequest) (*ExtractShardsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExtractShards not implemented")
 }
 func (UnimplementedRecoveryServer) mustEmbedUnimplementedRecoveryServer() {}
 func (UnimplementedRecoveryServer) testEmbeddedByValue()                  {}
@@ -218,6 +236,24 @@ func _Recovery_ForceMembership_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Recovery_ExtractShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExtractShardsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecoveryServer).ExtractShards(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recovery_ExtractShards_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecoveryServer).ExtractShards(ctx, req.(*ExtractShardsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Recovery_ServiceDesc is the grpc.ServiceDesc for Recovery service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -240,6 +276,10 @@ var Recovery_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ForceMembership",
 			Handler:    _Recovery_ForceMembership_Handler,
+		},
+		{
+			MethodName: "ExtractShards",
+			Handler:    _Recovery_ExtractShards_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

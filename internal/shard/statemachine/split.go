@@ -51,22 +51,14 @@ func (s *Split) applyTo(t *transaction) (Result, error) {
 		return Result{OutOfRange: true}, nil
 	}
 	halves := s.Range.Divide(2)
-	child := parent.Clone()
+	child := NewChild(parent, s.NewShardID, halves[1], s.Raft)
 	var err error
 	if child.RecordCount, err = t.getView().CountRecords(halves[1]); err != nil {
 		return Result{}, err
 	}
-	// The new group has its own log indexes and terms.
-	child.ID, child.Range, child.Raft, child.AppliedIndex, child.ClockTerm = s.NewShardID, halves[1], s.Raft, 0, 0
-	child.Ancestors = append(child.Ancestors, store.Ancestor{ShardID: parent.ID, LastSequence: parent.Sequence})
-	child.Splits = nil
+	*parent = *NarrowParent(parent, halves[0].Last)
 	parent.Splits = append(parent.Splits, store.SplitEntry{Index: parent.AppliedIndex, Term: t.entryTerm})
-	for i := range child.Purges {
-		child.Purges[i].DeletedCount = 0
-	}
-	openGeneration(child)
-	openGeneration(parent)
-	parent.Range, parent.RecordCount = halves[0], parent.RecordCount-child.RecordCount
+	parent.RecordCount -= child.RecordCount
 	if invariant.Expensive && invariant.Cluster != nil {
 		invariant.Cluster.RecordSplit(parent.ID, parent.AppliedIndex, t.entryTerm, child.ID)
 	}
@@ -79,4 +71,28 @@ func (s *Split) applyTo(t *transaction) (Result, error) {
 		t.config.OnAbandon(parent.Range)
 	}
 	return Result{}, nil
+}
+
+// NewChild returns the state of a shard that takes keyRange from parent. The caller sets its RecordCount.
+func NewChild(parent *store.ShardState, id uint64, keyRange record.Range, raftState []byte) *store.ShardState {
+	child := parent.Clone()
+	// The new group has its own log indexes and terms.
+	child.ID, child.Range, child.Raft, child.AppliedIndex, child.ClockTerm = id, keyRange, raftState, 0, 0
+	child.Ancestors = append(child.Ancestors, store.Ancestor{ShardID: parent.ID, LastSequence: parent.Sequence})
+	child.Splits = nil
+	for i := range child.Purges {
+		child.Purges[i].DeletedCount = 0
+	}
+	openGeneration(child)
+	return child
+}
+
+// NarrowParent returns the state of parent without the keys above lastHash. The caller sets its RecordCount.
+func NarrowParent(parent *store.ShardState, lastHash uint64) *store.ShardState {
+	narrowed := parent.Clone()
+	if lastHash != parent.Range.Last {
+		narrowed.Range.Last = lastHash
+		openGeneration(narrowed)
+	}
+	return narrowed
 }
