@@ -3,17 +3,17 @@ package operations
 import (
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
 
 func TestValuesWithOneFixedHashAreSeparateGroups(t *testing.T) {
 	t.Parallel()
 	sellers := []string{"seller-aaaaaaaaa", "s0207961zkbTuFrB"}
-	require.Equal(t, record.NewGroup(record.NewKeyword(sellers[0]), 0), record.NewGroup(record.NewKeyword(sellers[1]), 0))
+	require.Equal(t, xxhash.Sum64String(sellers[0]), xxhash.Sum64String(sellers[1]))
 	c := startCluster(t, localcluster.Config{NodeCount: 1})
 	for _, seller := range sellers {
 		c.putRecords(seller, 2)

@@ -3,8 +3,6 @@ package record
 import (
 	"crypto/sha256"
 	"encoding/binary"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // Group is a hash that identifies the records with one value of a field. Nodes exchange it, and search cursors hold it.
@@ -22,9 +20,6 @@ func NewGroup(value Value, seed uint64) Group {
 	if value.Type == Int64 {
 		data = binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(value.Int64))
 	}
-	if seed == 0 {
-		return max(1, Group(xxhash.Sum64(data)))
-	}
 	digest := sha256.Sum256(append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+MaxKeywordBytes), seed), data...))
 	return max(1, Group(binary.BigEndian.Uint64(digest[:])))
 }
@@ -34,7 +29,6 @@ type Grouping struct {
 	Field FieldID
 	Limit int
 	// Seed is random for each search, so that nobody can choose two values with one Group.
-	// 0 selects the fixed hash of release 0.4.0.
 	Seed uint64
 }
 

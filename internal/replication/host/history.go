@@ -19,8 +19,6 @@ import (
 type peerHistory struct {
 	wal.History
 	voters []transport.NodeID
-	// isUnsupported means that the node runs a release up to 0.4.0, which reports nothing.
-	isUnsupported bool
 }
 
 type historyService struct {
@@ -57,8 +55,8 @@ func (h *Host) fetchHistory(ctx context.Context, node transport.NodeID, id membe
 	defer cancel()
 	client := peerpb.NewHistoryClient(h.config.Transport.GetConnection(node))
 	response, err := client.GetHistory(ctx, &peerpb.GetHistoryRequest{Group: uint64(id)})
-	fetched := peerHistory{isUnsupported: status.Code(err) == codes.Unimplemented}
-	if err != nil && !fetched.isUnsupported {
+	var fetched peerHistory
+	if err != nil {
 		return fetched, fmt.Errorf("fetch the history of group %d from node %s: %w", id, node, err)
 	}
 	for _, term := range slices.Sorted(maps.Keys(response.GetLastIndexByTerm())) {

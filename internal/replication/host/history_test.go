@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 // continueWithoutWitness runs nodes 2 and 3 without the value "majority", which only the stopped node 1 has.
@@ -105,58 +103,7 @@ func TestRecoveryKeepsAReplicaWhoseRemovalIsPending(t *testing.T) {
 	require.False(t, g.tryRemoval(t.Context()), "the replica is a voter again")
 }
 
-// startOutdatedPeer runs a node without the History service, like those of release 0.4.0, until stop is called.
-func (c *cluster) startOutdatedPeer(node nodeID) (stop func()) {
-	listener, dial, err := c.network()
-	require.NoError(c.t, err)
-	peer := transport.New(transport.Config{NodeID: node, Listener: listener})
-	go peer.Serve() //nolint:errcheck // A failure makes the test time out.
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.processes[node] = &process{dial: dial}
-	return func() {
-		peer.Close()
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		delete(c.processes, node)
-	}
-}
-
-func (c *cluster) waitForOutdatedPeer(g *Group, node nodeID) {
-	c.waitUntil("the outdated peer answers", func() bool {
-		fetched, err := g.host.fetchHistory(c.t.Context(), node, testGroup)
-		return err == nil && fetched.isUnsupported
-	})
-}
-
-func TestOutdatedPeerCompletesARemovalOnlyWithoutARecovery(t *testing.T) {
-	for name, isRecovered := range map[string]bool{"recovered": true, "removed": false} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 1, 2, 3, 4)
-			c.requireAgreement([]nodeID{1, 2, 3, 4})
-			c.crash(4)
-			c.moveGroup(threeNodes, nil)
-			c.crash(threeNodes...)
-			c.start(4)
-			defer c.startOutdatedPeer(5)()
-			g := c.getGroup(4)
-			c.waitForOutdatedPeer(g, 5)
-			require.NoError(t, g.host.RemoveGroup(testGroup, 5))
-			if !isRecovered {
-				g.SetObservedVoters(100, []nodeID{5})
-				g.beginRemoval(5)
-				c.waitUntilDestroyed(4)
-				return
-			}
-			_, err := g.ForceMembership(c.scanLastEntry(4), []nodeID{4}, []byte("forced"))
-			require.NoError(t, err)
-			g.beginRemoval(5)
-			require.False(t, g.tryRemoval(t.Context()))
-		})
-	}
-}
-
-func TestOutdatedPeersCompleteARemovalOnlyAsAMajorityOfTheObservedVoters(t *testing.T) {
+func TestObservedVotersAloneDoNotCompleteARemoval(t *testing.T) {
 	c := startCluster(t, 1, 2, 3, 4)
 	c.requireAgreement([]nodeID{1, 2, 3, 4})
 	c.crash(1, 2, 3, 4)
@@ -171,14 +118,4 @@ func TestOutdatedPeersCompleteARemovalOnlyAsAMajorityOfTheObservedVoters(t *test
 	g.SetTarget([]nodeID{4}, nil, 0)
 	g.SetObservedVoters(100, []nodeID{1})
 	require.False(t, g.tryRemoval(t.Context()), "the replica is the only member and the only target")
-
-	defer c.startOutdatedPeer(5)()
-	c.waitForOutdatedPeer(g, 5)
-	for _, voters := range [][]nodeID{threeNodes, {1, 2, 5}, {4, 5}} {
-		g.SetObservedVoters(100, voters)
-		g.beginRemoval(5)
-		require.False(t, g.tryRemoval(t.Context()), "observed voters %v", voters)
-	}
-	g.SetObservedVoters(101, []nodeID{5})
-	c.waitUntilDestroyed(4)
 }

@@ -54,12 +54,6 @@ func (g *Group) listRemovalPeers() (nodes []transport.NodeID, isStopped bool) {
 	return slices.DeleteFunc(slices.Clone(g.removal.peers), isLocal), g.stopErr != nil
 }
 
-func (g *Group) getObservedVoters() []transport.NodeID {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.removal.observedVoters
-}
-
 // tryRemoval reports whether the replica has stopped.
 func (g *Group) tryRemoval(ctx context.Context) bool {
 	nodes, isStopped := g.listRemovalPeers()
@@ -100,7 +94,7 @@ func (g *Group) isHeldByMajority(ctx context.Context, nodes []transport.NodeID) 
 		g.beginRemoval(next.voters...)
 		// A recovery from a log that lacks the removal makes the replica a voter again.
 		isVoter := slices.Contains(next.voters, g.host.config.Transport.NodeID())
-		if next.isUnsupported || !isVoter && next.GetLast().Index >= own.GetLast().Index {
+		if !isVoter && next.GetLast().Index >= own.GetLast().Index {
 			holders[next.node] = next.peerHistory
 		}
 		for _, holder := range holders {
@@ -109,11 +103,7 @@ func (g *Group) isHeldByMajority(ctx context.Context, nodes []transport.NodeID) 
 			}
 		}
 	}
-	// During an upgrade, the group may have only nodes that report neither histories nor voters.
-	// Metadata that predates a recovery is harmless, because a majority of its voters is lost.
-	voters := g.getObservedVoters()
-	return !slices.Contains(voters, g.host.config.Transport.NodeID()) && containsMajority(holders, voters) &&
-		!slices.ContainsFunc(nodes, func(node transport.NodeID) bool { return holders[node].History != nil })
+	return false
 }
 
 func containsMajority(holders map[transport.NodeID]peerHistory, voters []transport.NodeID) bool {

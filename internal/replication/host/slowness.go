@@ -19,7 +19,7 @@ import (
 const (
 	// probeTicks makes probes share the frames of heartbeats.
 	probeTicks = 2 * replica.HeartbeatTicks
-	// A probe is the context of a replica.KindNoReplica for probeGroup, which release 0.3.0 ignores.
+	// A probe is the context of a replica.KindNoReplica for probeGroup.
 	probeGroup membership.GroupID = 1<<64 - 1
 )
 

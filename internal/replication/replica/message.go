@@ -35,7 +35,7 @@ const (
 	FlagUnreachable
 	// FlagRecipientUnreachable means that the sender's calls to the recipient go unanswered.
 	FlagRecipientUnreachable
-	// FlagSlow means Environment.IsSlow without a backlog. A voter adds FlagApplyBehind, which release 0.3.0 obeys too.
+	// FlagSlow means Environment.IsSlow without a backlog. A voter adds FlagApplyBehind.
 	FlagSlow
 	// FlagLacksDiskSpace means Environment.LacksDiskSpace.
 	FlagLacksDiskSpace

@@ -73,7 +73,7 @@ func (r *Replica) getFlags() (flags Flags) {
 		flags |= FlagApplyBehind
 	} else if r.environment.IsSlow {
 		flags |= FlagSlow
-		// A leader of release 0.3.0 would never promote a learner with FlagApplyBehind.
+		// FlagApplyBehind keeps the leadership away from a voter.
 		if !r.applied.FindReplica(r.id).Learner {
 			flags |= FlagApplyBehind
 		}

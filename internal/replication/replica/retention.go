@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"math"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
@@ -44,10 +42,7 @@ func (r *Replica) addRetention(heartbeat *raftpb.Message) {
 }
 
 func (r *Replica) readRetention(heartbeat *raftpb.Message) {
-	r.unneededIndex = math.MaxUint64
-	if heartbeat.GetIndex() != 0 { // Releases up to 0.3.0 send 0.
-		r.unneededIndex = heartbeat.GetIndex() - 1
-	}
+	r.unneededIndex = heartbeat.GetIndex() - 1
 }
 
 // limitTruncation returns the last entry to discard.
