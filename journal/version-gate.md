@@ -53,6 +53,7 @@ derives it from the four texts, which stay frozen for 0.5.0's clients.
 ## Cost
 
 A rolling upgrade from 0.3.0 or 0.4.0 takes two passes. A node that was started on this release by mistake can go on with 0.5.0, but not with its old release.
+Until the finalization, no local stamp confirms a start, because 0.5.0 does not update it. A long postponement therefore lowers availability.
 A node that is down blocks the finalization until it returns or is removed. Search cursors of 0.4.0 are refused.
 
 ## Replaced fault tests

@@ -46,6 +46,9 @@ func (c *Coordinator) Decommission(ctx context.Context, message *lagboundv1.Deco
 func (c *Coordinator) FinalizeUpgrade(
 	ctx context.Context, _ *lagboundv1.FinalizeUpgradeRequest,
 ) (*lagboundv1.FinalizeUpgradeResponse, error) {
+	if _, err := c.getTable(); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
 	if err := c.cluster.FinalizeUpgrade(ctx); err != nil {

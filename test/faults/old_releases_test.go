@@ -48,6 +48,7 @@ func TestOldReleaseNeverRunsBesideTheCurrentOne(t *testing.T) {
 
 		last.kill()
 		c.nodes[1].restartWith(currentBinary)
+		c.resumeDuringUpgrade(last)
 		c.writeNumberedRecords("new-majority", c.getNodes(last))
 		last.requireRefusedAtStart("its cluster allows no earlier one")
 		last.restartKeepingData(currentBinary)
