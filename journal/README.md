@@ -100,6 +100,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Upserts](upserts.md)
 - [Lists and new filters at the interfaces](list-interfaces.md)
 - [Backup and restore](backup.md)
+- [Two backups to one S3 location](backup-exclusion.md)
 - [Change feed](change-feed.md)
 - [Online index changes](schema-changes.md)
 - [Credentials](security.md)

@@ -18,13 +18,14 @@ type backupFlags struct {
 }
 
 // newConfig returns a configuration without a client.
-func (f *backupFlags) newConfig(location string) (backup.Config, error) {
+func (f *backupFlags) newConfig(location string, isSingleWriter bool) (backup.Config, error) {
 	if err := checkConcurrency(f.Concurrency); err != nil {
 		return backup.Config{}, err
 	}
 	storage, err := backup.OpenStorage(location, backup.S3Config{
 		Endpoint: f.S3Endpoint, Region: f.S3Region, AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"),
 		SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
+		IsSingleWriter: isSingleWriter,
 	})
 	return backup.Config{Storage: storage, Concurrency: f.Concurrency}, err
 }
@@ -43,11 +44,14 @@ func warnOfUnconfirmedMetadata(streams *streams, manifest *backup.Manifest) {
 
 type backupCommand struct {
 	Location string `arg:"" help:"A directory, or s3://BUCKET/PREFIX with credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
+	// SingleWriter allows a service without conditional writes. It is off because simultaneous backups could then
+	// replace each other. Turn it on if each backup has its own location (journal/backup-exclusion.md).
+	SingleWriter bool `help:"Promise that no other backup writes to this location, for S3 without conditional writes."`
 	backupFlags
 }
 
 func (c *backupCommand) Run(ctx context.Context, streams *streams) error {
-	config, err := c.newConfig(c.Location)
+	config, err := c.newConfig(c.Location, c.SingleWriter)
 	if err != nil {
 		return err
 	}

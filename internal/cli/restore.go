@@ -32,7 +32,7 @@ func (c *restoreCommand) Run(ctx context.Context, streams *streams) error {
 	case c.Location == "":
 		return newInvalidArgument("the location is missing, expected a backup's directory, its s3:// URL, or --abort")
 	}
-	config, err := c.newConfig(c.Location)
+	config, err := c.newConfig(c.Location, false)
 	if err != nil {
 		return err
 	}

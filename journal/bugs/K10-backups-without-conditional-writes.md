@@ -23,3 +23,5 @@ It needs reads that reflect completed writes, and the `backup` command of 0.4.0 
 orders of requests, delayed writes and killed clients. No real service without conditional writes was tested.
 
 **Cost.** Two more requests and one small object per backup on S3. Without conditional writes, six further requests and three objects, one of which is a copy of the manifest.
+
+A [required condition or flag](../backup-exclusion.md) has since replaced this fix.

@@ -50,6 +50,9 @@ func Create(ctx context.Context, config Config) (*Manifest, error) {
 	if err := checkNoManifest(ctx, config.Storage); err != nil {
 		return nil, err
 	}
+	if err := config.Storage.CheckExclusiveCreate(ctx); err != nil {
+		return nil, err
+	}
 	status, isConfirmed, err := config.fetchFirstStatus(ctx)
 	if err != nil {
 		return nil, err

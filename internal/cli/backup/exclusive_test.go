@@ -71,26 +71,14 @@ func requireStoredBackup(t *testing.T, config Config, expected *Manifest) {
 }
 
 func TestCompleteBackupIsNotReplacedByAConcurrentOne(t *testing.T) {
-	ignoreCondition := func(_ http.ResponseWriter, storeObject func()) bool {
-		storeObject()
-		return true
-	}
-	rejectCondition := func(writer http.ResponseWriter, _ func()) bool {
-		http.Error(writer, "<Error><Code>NotImplemented</Code></Error>", http.StatusNotImplemented)
-		return true
-	}
 	for name, test := range map[string]struct {
 		storage Storage
 		// One backup runs entirely after the other has found no manifest this many times.
 		checkCount int
 	}{
-		"directory, during the copy":                       {directoryStorage{vfs.Default, t.TempDir()}, 1},
-		"directory, after the last check":                  {directoryStorage{vfs.Default, t.TempDir()}, 2},
-		"S3, after the last check":                         {openMockBucket(t, nil), 2},
-		"S3 that ignores conditions":                       {openMockBucket(t, ignoreCondition), 1},
-		"S3 that rejects conditions":                       {openMockBucket(t, rejectCondition), 1},
-		"S3 that ignores conditions, after the last check": {openMockBucket(t, ignoreCondition), 2},
-		"S3 that rejects conditions, after the last check": {openMockBucket(t, rejectCondition), 2},
+		"directory, during the copy":      {directoryStorage{vfs.Default, t.TempDir()}, 1},
+		"directory, after the last check": {directoryStorage{vfs.Default, t.TempDir()}, 2},
+		"S3, after the last check":        {openMockBucket(t, nil), 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := newStorageConfig(t, test.storage)
@@ -105,6 +93,32 @@ func TestCompleteBackupIsNotReplacedByAConcurrentOne(t *testing.T) {
 			require.ErrorContains(t, err, "holds a backup already")
 			requireStoredBackup(t, config, completed)
 		})
+	}
+}
+
+func TestS3WithoutConditionalWritesNeedsASingleWriter(t *testing.T) {
+	ignoreCondition := func(_ http.ResponseWriter, storeObject func()) bool {
+		storeObject()
+		return true
+	}
+	rejectCondition := func(writer http.ResponseWriter, _ func()) bool {
+		http.Error(writer, "<Error><Code>NotImplemented</Code></Error>", http.StatusNotImplemented)
+		return true
+	}
+	for _, onCondition := range []func(http.ResponseWriter, func()) bool{ignoreCondition, rejectCondition} {
+		config := newStorageConfig(t, openMockBucket(t, onCondition))
+		// The refusal precedes the copy, so it needs no client.
+		_, err := Create(t.Context(), Config{Storage: config.Storage})
+		require.ErrorContains(t, err, "--single-writer")
+
+		config.Storage.(*s3Storage).config.IsSingleWriter = true
+		var completed *Manifest
+		_, err = Create(t.Context(), newStorageConfig(t, delayedStorage{config.Storage, sync.OnceFunc(func() {
+			completed, err = Create(t.Context(), config)
+			require.NoError(t, err)
+		})}))
+		require.ErrorContains(t, err, "holds a backup already")
+		requireStoredBackup(t, config, completed)
 	}
 }
 

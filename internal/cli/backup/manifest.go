@@ -143,7 +143,7 @@ func writeManifest(ctx context.Context, storage Storage, manifest *Manifest) (er
 	if err != nil {
 		return err
 	}
-	// On an S3 service without conditional writes, CreateObject does not notice a manifest of release 0.4.0.
+	// With S3Config.IsSingleWriter, CreateObject does not notice an existing manifest.
 	if err := checkNoManifest(ctx, storage); err != nil {
 		return err
 	}

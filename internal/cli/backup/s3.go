@@ -36,6 +36,8 @@ type S3Config struct {
 	Endpoint                                   string
 	Region                                     string
 	AccessKeyID, SecretAccessKey, SessionToken string
+	// IsSingleWriter is the user's promise that no other backup writes to the location.
+	IsSingleWriter bool
 }
 
 // s3Storage needs only PutObject and GetObject, because parts are small. It uses
@@ -92,21 +94,32 @@ func (s *s3Storage) WriteObject(ctx context.Context, name string, data []byte) e
 	return err
 }
 
-func (s *s3Storage) CreateObject(ctx context.Context, name string, data []byte) error {
-	// A second write of one object shows whether the service enforces If-None-Match.
-	probeName := name + ".probe"
-	err := s.writeIfAbsent(ctx, probeName, placeholder)
+// CheckExclusiveCreate writes one object twice, which shows whether the service enforces If-None-Match.
+func (s *s3Storage) CheckExclusiveCreate(ctx context.Context) error {
+	if s.config.IsSingleWriter {
+		return nil
+	}
+	writeProbe := func() error { return s.writeIfAbsent(ctx, manifestName+".probe", []byte("1\n")) }
+	err := writeProbe()
 	if err == nil {
-		err = s.writeIfAbsent(ctx, probeName, placeholder)
+		err = writeProbe()
 	}
 	switch {
 	case errors.Is(err, fs.ErrExist):
-		return s.writeIfAbsent(ctx, name, data)
+		return nil
 	case err == nil || errors.Is(err, errors.ErrUnsupported):
-		return s.createByConsensus(ctx, name, data)
+		return fmt.Errorf("the service of %s does not enforce If-None-Match, so a simultaneous backup could replace "+
+			"this one; pass --single-writer if no other backup writes to this location", s.location)
 	default:
 		return err
 	}
+}
+
+func (s *s3Storage) CreateObject(ctx context.Context, name string, data []byte) error {
+	if s.config.IsSingleWriter {
+		return s.WriteObject(ctx, name, data)
+	}
+	return s.writeIfAbsent(ctx, name, data)
 }
 
 func (s *s3Storage) writeIfAbsent(ctx context.Context, name string, data []byte) error {

@@ -22,6 +22,8 @@ type Storage interface {
 	// CreateObject is WriteObject, but returns an error that matches fs.ErrExist if the object exists.
 	// After an internal retry, that object may be the one that this call has created.
 	CreateObject(ctx context.Context, name string, data []byte) error
+	// CheckExclusiveCreate returns an error if CreateObject could replace another caller's object.
+	CheckExclusiveCreate(ctx context.Context) error
 	// ReadObject returns an error that matches fs.ErrNotExist for a missing object.
 	ReadObject(ctx context.Context, name string) ([]byte, error)
 	// String returns the location.
@@ -55,6 +57,8 @@ func (s directoryStorage) WriteObject(_ context.Context, name string, data []byt
 		return err
 	})
 }
+
+func (directoryStorage) CheckExclusiveCreate(context.Context) error { return nil }
 
 func (s directoryStorage) CreateObject(ctx context.Context, name string, data []byte) error {
 	temporaryName := name + "." + rand.Text()
