@@ -24,13 +24,13 @@ install_conda_packages() {
   source clients/python/environment.sh
 }
 
-# build_release COMMIT builds "$cache_directory/lagbound-COMMIT", unless it exists.
+# build_release COMMIT writes source-COMMIT and lagbound-COMMIT to cache_directory, unless they exist.
 build_release() {
-  [[ ! -x $cache_directory/lagbound-$1 ]] || return 0
-  source_directory=$(mktemp -d)
+  local source_directory=$cache_directory/source-$1 binary=$cache_directory/lagbound-$1
+  [[ ! -x $binary || ! -d $source_directory ]] || return 0
+  mkdir -p "$source_directory"
   git archive "$1" | tar -x -C "$source_directory"
-  go -C "$source_directory" build -buildvcs=false -tags faults -o "$cache_directory/lagbound-$1" ./cmd/lagbound
-  rm -r "$source_directory"
+  go -C "$source_directory" build -buildvcs=false -tags faults -o "$binary" ./cmd/lagbound
 }
 
 installer_pids=()
@@ -41,14 +41,18 @@ start_installer() {
 
 start_installer install_debian_packages
 start_installer install_conda_packages
-# The upgrade tests start from the previous release, and require that the one before it is refused.
-previous_commit=c303037af105a1c9d54b75fb9af1186a6b4a0105 # 0.5.0
-outdated_commit=0eefa7a6545b06b481ad237965569be5553bb800 # 0.4.0
-if git cat-file -e "$outdated_commit^{commit}" 2>/dev/null; then
-  start_installer build_release "$previous_commit"
-  start_installer build_release "$outdated_commit"
-  export LAGBOUND_PREVIOUS_BINARY=$cache_directory/lagbound-$previous_commit
-  export LAGBOUND_PREVIOUS_BINARY_0_4_0=$cache_directory/lagbound-$outdated_commit
+# The upgrade tests run beside the previous release, and open the data of the earlier ones.
+declare -A release_commits=(
+  [LAGBOUND_BINARY_0_3_0]=f2340481f9eff037a781d4d2487bdb387e5dbdcf
+  [LAGBOUND_BINARY_0_4_0]=0eefa7a6545b06b481ad237965569be5553bb800
+  [LAGBOUND_PREVIOUS_BINARY]=c303037af105a1c9d54b75fb9af1186a6b4a0105 # 0.5.0
+)
+if git cat-file -e "${release_commits[LAGBOUND_BINARY_0_3_0]}^{commit}" 2>/dev/null; then
+  for variable in "${!release_commits[@]}"; do
+    start_installer build_release "${release_commits[$variable]}"
+    export "$variable=$cache_directory/lagbound-${release_commits[$variable]}"
+  done
+  export LAGBOUND_PREVIOUS_SOURCE=$cache_directory/source-${release_commits[LAGBOUND_PREVIOUS_BINARY]}
 fi
 for pid in "${installer_pids[@]}"; do
   wait "$pid"
