@@ -20,6 +20,9 @@ func (c *Coordinator) Init(ctx context.Context, message *lagboundv1.InitRequest)
 
 // Resume lets the nodes that wait for a confirmation continue without some absent nodes.
 func (c *Coordinator) Resume(ctx context.Context, message *lagboundv1.ResumeRequest) (*lagboundv1.ResumeResponse, error) {
+	if _, err := c.getTable(); err != nil {
+		return nil, err
+	}
 	response, err := c.cluster.Resume(ctx, message)
 	if err != nil {
 		return nil, apierror.From(err, apierror.Unavailable)
