@@ -31,6 +31,7 @@ def test_tls_and_tokens(binary: str, tmp_path: Path) -> None:
     http_address, grpc_address, peer_address = find_free_addresses(3)
     node = [binary, "node", "--name=n1", f"--data-dir={tmp_path}/n1", f"--join={peer_address}"]
     node += [f"--http-addr={http_address}", f"--grpc-addr={grpc_address}"]
+    node += [f"--run-dir={tmp_path}/run"]
     node += [f"--peer-addr={peer_address}", f"--tokens-file={certs}/tokens", f"--tls-ca={ca_file}"]
     node += [f"--tls-cert={certs}/n1.crt", f"--tls-key={certs}/n1.key"]
     init = [binary, "init", "--replicas=1", f"--endpoints={grpc_address}", f"--tls-ca={ca_file}"]

@@ -32,6 +32,8 @@ class Cluster:
         self.init_flags, self.node_flags = list(init_flags), list(node_flags)
         self.prepare_directory, self.peer_offset = prepare_directory, peer_offset
         self.directory = tempfile.mkdtemp(prefix="lagbound-repro-")
+        # Scripts start further nodes themselves, and earlier releases would refuse the flag.
+        os.environ["LAGBOUND_RUN_DIR"] = f"{self.directory}/run"
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
 
     def get_address(self, index: int, offset: int) -> str:
