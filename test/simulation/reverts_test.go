@@ -30,7 +30,7 @@ func returnEarly(path, signature, results string) []overlay.Patch {
 func listReverts() []revert {
 	const ready, install = "replication/replica/ready.go", "replication/host/snapshot_install.go"
 	const applier = "replication/host/applier.go"
-	return []revert{
+	return append(listConfirmationHazards(), []revert{
 		{"mixed-files", slices.Concat(
 			returnEarly("storage/store/lineage.go", "checkLineage(checkpointStamp lineage.Stamp) error", "nil"),
 			returnEarly("storage/store/lineage.go", "CheckStamp(dependent string, stamp lineage.Stamp) error", "nil"))},
@@ -65,7 +65,7 @@ func listReverts() []revert {
 			// The comparison of histories fences the replica before the transfer, which hides this fault.
 			replaceText("replication/host/snapshot_receive.go",
 				"g.step(replica.CompareHistory{Node: sender, History: header.History})", ""))},
-	}
+	}...)
 }
 
 // TestRevertsApply runs without -reverts, so that an edit of patched source fails at once.

@@ -74,11 +74,13 @@ func (g *Group) listFloorSources() (nodes []transport.NodeID) {
 }
 
 func (g *Group) confirmReplica(floors voteFloors) {
+	highest := floors.getHighest()
+	g.logger.Info("peers have confirmed the replica", "vote_floor_index", highest.Index, "vote_floor_term", highest.Term)
 	defer g.host.flushPeers()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.voteFloors = floors
-	g.stepLocked(replica.Confirm{VoteFloor: floors.getHighest()})
+	g.stepLocked(replica.Confirm{VoteFloor: highest})
 }
 
 func (g *Group) removeVoteFloor(node transport.NodeID) {

@@ -37,7 +37,11 @@ func (l logChecker) Write(record []byte) (int, error) {
 		l.cluster.failf("%s logged %s", l.machine, line)
 	}
 	if _, attributes, isStart := strings.Cut(line, " node_id="); isStart {
-		l.nodeID, _, _ = strings.Cut(attributes, " ")
+		nodeID, _, _ := strings.Cut(attributes, " ")
+		if l.nodeID != "" && l.nodeID != nodeID {
+			l.cluster.replacedNodeIDs = append(l.cluster.replacedNodeIDs, l.nodeID)
+		}
+		l.nodeID = nodeID
 	}
 	if strings.Contains(line, "msg=ready") {
 		l.stamped = l.getStampScope()
@@ -61,7 +65,7 @@ func (l logChecker) isExpected(line string) bool {
 	case isInLine("damaged or out of date"):
 		return l.mayBeDamaged
 	case isInLine("each replica waits until"):
-		return l.stamped != l.getStampScope() || l.mayBeDamaged || l.isLeaving
+		return l.stamped != l.getStampScope() || l.machine == l.cluster.corruptMachine || l.isLeaving
 	default:
 		return !strings.HasPrefix(line, "ERROR") || l.mayBeDamaged || l.isLeaving || l.hasSeenDiskError()
 	}

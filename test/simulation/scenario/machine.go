@@ -33,9 +33,7 @@ type machine struct {
 	host    *network.Host
 	disk    *disk.Disk
 	client  *checker.Client
-	// runDisk holds the run directory, whose content counts until bootCount rises.
-	runDisk   *disk.Disk
-	bootCount int
+	boot    boot
 	// stamped is the scope in which the node was last ready. A start within it must need no peer.
 	stamped stampScope
 	// nodeID is from the log line of the last start.
@@ -66,7 +64,7 @@ type process struct {
 }
 
 func (c *cluster) addMachine() *machine {
-	m := &machine{cluster: c, name: fmt.Sprint("n", len(c.machines)+1), host: c.network.AddHost(), disk: disk.New(), runDisk: disk.New()}
+	m := &machine{cluster: c, name: fmt.Sprint("n", len(c.machines)+1), host: c.network.AddHost(), disk: disk.New(), boot: boot{runDisk: disk.New()}}
 	m.client, m.operator, m.stepDelays = m.connectFrom(c.clientHost), m.connectFrom(c.operatorHost).Service, map[string]time.Duration{}
 	c.machines = append(c.machines, m)
 	return m
@@ -92,7 +90,7 @@ func (m *machine) newConfig() node.Config {
 		HTTPAddress: m.host.FormatAddress(httpPort), GRPCAddress: m.host.FormatAddress(grpcPort),
 		PeerAddress: m.host.FormatAddress(peerPort), ChangeRetention: c.changeRetention, ChangeRetentionBytes: 2 << 30,
 		Logger: m.newLogger(), FS: m.disk, Listen: m.host.Listen, DialPeer: m.host.Dial, SkipsCloseOnRestart: true,
-		RunFS: m.runDisk, RunDirectory: "/run", BootID: fmt.Sprint(m.bootCount),
+		RunFS: m.boot.runDisk, RunDirectory: "/run", BootID: fmt.Sprint(m.boot.id),
 	}
 	for _, member := range c.listMembers() {
 		config.Join = append(config.Join, member.host.FormatAddress(peerPort))
@@ -151,7 +149,7 @@ func (m *machine) cutPower() {
 	m.host.PowerOff()
 	m.kill()
 	m.disk.LosePower()
-	m.bootCount++
+	m.boot.id++
 }
 
 // interceptDiskOperation adds latency, and the disk faults that are in effect.

@@ -2,42 +2,67 @@ package scenario
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/test/driver"
 	"github.com/lagbound/lagbound/test/simulation/disk"
 )
 
 const resumeInterval = time.Second
 
-// stampScope is what must stay the same for a local stamp to confirm a start.
-type stampScope struct {
-	disk      *disk.Disk
-	bootCount int
-	nodeID    string
+// boot is the state of a machine that lasts until it loses power.
+type boot struct {
+	// runDisk keeps its files through a reboot, so that only id outdates them.
+	runDisk *disk.Disk
+	id      int
 }
 
-func (m *machine) getStampScope() stampScope { return stampScope{m.disk, m.bootCount, m.nodeID} }
+// stampScope is what must stay the same for a local stamp to confirm a start.
+type stampScope struct {
+	disk   *disk.Disk
+	boot   boot
+	nodeID string
+}
+
+func (m *machine) getStampScope() stampScope { return stampScope{m.disk, m.boot, m.nodeID} }
+
+// stopNode ends a process or its machine.
+func stopNode(m *machine) (restart func()) { return chooseOne(killNode, killNode, cutPower)(m) }
+
+// moveToOtherMachine restarts the node with its address and disk on a new machine. moveBack needs the node to be down.
+func (m *machine) moveToOtherMachine() (moveBack func()) {
+	m.cluster.logEvent("OPERATION move %s to another machine", m)
+	defer killNode(m)()
+	original := m.boot
+	m.boot = boot{runDisk: disk.New()}
+	return func() { m.boot = original }
+}
 
 // requireProgressWithout is RequireProgress for running while absent stay down. Meanwhile
-// an operator resumes the nodes that reboot, so no disk of running may be out of date.
+// the operator resumes the nodes that reboot, so no disk of running may be out of date.
 func (c *cluster) requireProgressWithout(absent, running []*machine) {
-	request := &lagboundv1.ResumeRequest{}
-	for _, m := range absent {
-		request.Without = append(request.Without, m.name)
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	go func() {
-		for concurrent.Sleep(ctx, resumeInterval) {
-			ctx, cancel := context.WithTimeout(ctx, driver.RequestTimeout)
-			if response, _ := chooseOne(running...).operator.Resume(ctx, request); len(response.GetResumedNodes()) > 0 {
-				c.logEvent("OPERATION resume %v without %v", response.GetResumedNodes(), absent)
-			}
-			cancel()
-		}
-	}()
+	c.absentMachines = absent
 	c.RequireProgress(running)
+	c.absentMachines = nil
+}
+
+// runResumeLoop is an operator who ends the waits for absentMachines, and for the node IDs whose data is gone.
+func (c *cluster) runResumeLoop() {
+	for range time.Tick(resumeInterval) {
+		request := &lagboundv1.ResumeRequest{Without: slices.Clone(c.replacedNodeIDs)}
+		for _, m := range c.absentMachines {
+			request.Without = append(request.Without, m.name)
+		}
+		for _, m := range c.listMembers() {
+			if len(request.Without) > 0 && m.process != nil && m.stamped != m.getStampScope() {
+				go driver.RunWithTimeout(driver.RequestTimeout, func(ctx context.Context) {
+					if response, _ := m.operator.Resume(ctx, request); len(response.GetResumedNodes()) > 0 {
+						c.logEvent("OPERATION resume %v without %v", response.GetResumedNodes(), request.Without)
+					}
+				})
+			}
+		}
+	}
 }

@@ -42,6 +42,9 @@ type cluster struct {
 	thresholdLimits          map[[2]int64]int64
 	// corruptMachine is the machine with a flipped bit, if any.
 	corruptMachine *machine
+	// runResumeLoop waives absentMachines and replacedNodeIDs.
+	absentMachines  []*machine
+	replacedNodeIDs []string
 	// history is that of the run up to rollBackMajority, which sets isOutsideFaultModel.
 	history             checker.History
 	isOutsideFaultModel bool
@@ -122,6 +125,7 @@ func (c *cluster) runScenario(seed uint64) {
 	if c.recordDivisor == 1 {
 		go collectGarbageOften()
 	}
+	go c.runResumeLoop()
 	feed := c.startClients()
 	c.startFaults(c.faultPhaseDuration)
 	c.runOperations()

@@ -77,6 +77,9 @@ func (c *cluster) runOperations() {
 			chooseOne(operations...)(c)
 		}
 		c.waitForTrigger(drawExponential(2 * time.Second))
+		if c.outdatesDisks {
+			c.runOnOutdatedDisk()
+		}
 	}
 	c.waitForActiveFaults()
 }

@@ -29,6 +29,8 @@ type settings struct {
 	hasSmallThresholds    bool
 	// losesMajority adds loseMajority to the operations, and endsWithRollback rollBackMajority to the end.
 	losesMajority, endsWithRollback bool
+	// outdatesDisks adds runOnOutdatedDisk to the operations.
+	outdatesDisks bool
 }
 
 func drawSettings() settings {
@@ -64,6 +66,7 @@ func drawSettings() settings {
 	if s.losesMajority && isChosen(0.3) {
 		s.nodeCount, s.replicaCount = 5, 5 // A group then has two survivors.
 	}
+	s.outdatesDisks = isChosen(0.3)
 	return s
 }
 
