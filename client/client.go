@@ -40,7 +40,7 @@ type Config struct {
 	// TLS secures the connections. Nil selects plaintext.
 	TLS *tls.Config
 	// Timeout limits a call, retries included, whose context has no deadline. For
-	// Verify, Init, Decommission and Recover, which take as long as their work does, it
+	// Verify, Init, Decommission, Recover and Fork, which take as long as their work does, it
 	// limits only the retries after the first failure. 0 selects DefaultTimeout.
 	Timeout time.Duration
 	// ConnectTimeout ends a call's retries early if no node has ever responded to

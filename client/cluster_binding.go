@@ -1,10 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
@@ -16,21 +16,13 @@ import (
 )
 
 // clusterBinding ties a client to the first cluster that a configured endpoint reports,
-// because any address may later belong to another cluster, or to a copy of this one.
+// because any address may later belong to another cluster, or to a fork of this one.
+// It follows that cluster through recoveries, and never back.
 type clusterBinding struct {
 	// configuredAddresses is Config.Endpoints.
 	configuredAddresses []string
 	// clusterID is a value of lagboundv1.ClusterHeader, or nil.
 	clusterID atomic.Pointer[string]
-
-	// hasOtherIDs reports whether otherIDs has an element.
-	hasOtherIDs atomic.Bool
-
-	mutex sync.Mutex
-	// otherIDs holds, by configured address, the last reported ID if it differs from clusterID.
-	otherIDs map[string]string
-	// confirmedIDs holds the elements of otherIDs that were reported at or after its last change.
-	confirmedIDs map[string]string
 }
 
 // GetClusterID returns the value of lagboundv1.ClusterHeader that the client sends, or "" until a node has reported one.
@@ -43,57 +35,19 @@ func (b *clusterBinding) getClusterID() string {
 	return ""
 }
 
-// acceptClusterID reports whether a response from address with actualID is from the client's cluster.
-func (b *clusterBinding) acceptClusterID(address, actualID string) bool {
-	if actualID != "" && actualID == b.getClusterID() {
-		if b.hasOtherIDs.Load() {
-			b.removeOtherID(address)
-		}
-		return true
-	}
-	// Nodes before release 0.5.0 report no ID, so only the configuration can vouch for them.
-	if isConfigured := slices.Contains(b.configuredAddresses, address); !isConfigured || actualID == "" {
+// acceptClusterID reports whether a response from address is from the client's cluster.
+// actualID and successorID are its lagboundv1.ClusterHeader and lagboundv1.SuccessorHeader.
+func (b *clusterBinding) acceptClusterID(address, actualID, successorID string) bool {
+	isConfigured := slices.Contains(b.configuredAddresses, address)
+	// A node outside a cluster reports no ID, so only the configuration can vouch for it.
+	if actualID == "" {
 		return isConfigured
 	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if boundID := b.getClusterID(); boundID != "" && boundID != actualID {
-		if b.otherIDs[address] != actualID {
-			clear(b.confirmedIDs) // The other addresses may have changed owners since their last responses.
-		}
-		b.otherIDs[address], b.confirmedIDs[address] = actualID, actualID
-		b.hasOtherIDs.Store(true)
-		if !b.hasClusterMovedLocked(actualID) {
-			return false
-		}
+	currentID := cmp.Or(successorID, actualID)
+	if bound := b.clusterID.Load(); bound == nil && isConfigured || bound != nil && *bound == actualID && successorID != "" {
+		b.clusterID.CompareAndSwap(bound, new(currentID))
 	}
-	b.clusterID.Store(new(actualID))
-	b.otherIDs, b.confirmedIDs = map[string]string{}, map[string]string{}
-	return true
-}
-
-func (b *clusterBinding) removeOtherID(address string) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	delete(b.otherIDs, address)
-	delete(b.confirmedIDs, address)
-	b.hasOtherIDs.Store(len(b.otherIDs) > 0)
-}
-
-// hasClusterMovedLocked reports whether every configured endpoint is in actualID, another incarnation of the cluster.
-func (b *clusterBinding) hasClusterMovedLocked(actualID string) bool {
-	origin, _, _ := strings.Cut(b.getClusterID(), "-")
-	return strings.HasPrefix(actualID, origin+"-") &&
-		!slices.ContainsFunc(b.configuredAddresses, func(address string) bool { return b.confirmedIDs[address] != actualID })
-}
-
-// explainFailure adds to the error of an unreachable endpoint why the client uses no other.
-func (b *clusterBinding) explainFailure(err error) error {
-	if status.Code(err) != codes.Unavailable || !b.hasOtherIDs.Load() {
-		return err
-	}
-	return status.Errorf(codes.Unavailable, "%s; another endpoint is not in cluster %q: if that has moved, "+
-		"start the node of this endpoint, or create a new client", status.Convert(err).Message(), b.getClusterID())
+	return b.getClusterID() == currentID
 }
 
 // newInterceptor names the cluster in each call to target, and turns a response from elsewhere into a failure.
@@ -110,11 +64,11 @@ func (b *clusterBinding) newInterceptor(target *endpoint) grpc.UnaryClientInterc
 		var refusal *Error
 		if err != nil {
 			if refusal = findServerError(err); refusal == nil {
-				return b.explainFailure(err)
+				return err
 			}
 		}
 		actualID := strings.Join(trailer[lagboundv1.ClusterHeader], ",")
-		if b.acceptClusterID(target.address, actualID) {
+		if b.acceptClusterID(target.address, actualID, strings.Join(trailer[lagboundv1.SuccessorHeader], ",")) {
 			return err
 		}
 		target.markDown()

@@ -44,34 +44,24 @@ func TestRoutedAddressMustStayInTheCluster(t *testing.T) {
 	}
 }
 
-func TestDownEndpointThatBlocksAMoveIsExplained(t *testing.T) {
-	store := newFakeStore()
-	moved, down := (&fakeNode{store: store}).start(t), (&fakeNode{store: store}).start(t)
-	down.server.Stop()
-	client := newTestClient(t, Config{DisableRetries: true, DisableRouting: true}, moved.address, down.address)
-	_, err := client.Verify(t.Context(), &lagboundv1.VerifyRequest{})
-	require.NoError(t, err)
-	client.pool.rotation.Store(1)
-	moved.clusterID.Store(new("a-2"))
-	for _, expected := range []string{`expected "a-1"`, "start the node of this endpoint"} {
-		_, err = client.Verify(t.Context(), &lagboundv1.VerifyRequest{})
-		require.ErrorContains(t, err, expected)
-	}
-}
-
-func TestBindingFollowsOnlyAMoveOfEveryEndpoint(t *testing.T) {
+func TestBindingFollowsOnlySuccessors(t *testing.T) {
 	binding := clusterBinding{configuredAddresses: []string{"first", "second"}}
 	for index, step := range []struct {
-		address, clusterID string
-		isAccepted         bool
+		address, clusterID, successorID string
+		isAccepted                      bool
 	}{
-		{"routed", "b-1", false}, {"first", "a-1", true},
-		{"first", "b-1", false}, {"second", "b-1", false},
-		{"first", "a-2", false}, {"routed", "a-2", false}, {"second", "a-2", false}, {"first", "a-2", true},
-		// A copy holds each endpoint in turn, and never both.
-		{"first", "a-1", false}, {"first", "a-2", true}, {"second", "a-1", false}, {"second", "a-2", true},
-		{"first", "a-1", false}, {"second", "a-1", false}, {"second", "a-1", false}, {"first", "a-2", true},
+		{"routed", "b-1", "", false}, {"first", "a-1", "", true},
+		// Another cluster, and then a fork, has every endpoint.
+		{"first", "b-1", "", false}, {"second", "b-1", "b-2", false},
+		{"first", "a-9", "", false}, {"second", "a-9", "", false}, {"first", "a-9", "", false},
+		// Two requests were in flight during the recovery.
+		{"first", "a-1", "a-2", true}, {"routed", "a-1", "a-2", true}, {"first", "a-2", "", true},
+		// The lost nodes have every endpoint, and are then recovered separately.
+		{"first", "a-1", "", false}, {"second", "a-1", "", false}, {"first", "a-1", "", false},
+		{"first", "a-1", "a-3", false},
+		{"second", "a-2", "a-4", true}, {"second", "a-2", "", false},
 	} {
-		require.Equal(t, step.isAccepted, binding.acceptClusterID(step.address, step.clusterID), "step %d", index)
+		isAccepted := binding.acceptClusterID(step.address, step.clusterID, step.successorID)
+		require.Equal(t, step.isAccepted, isAccepted, "step %d", index)
 	}
 }

@@ -102,6 +102,11 @@ func (c *Client) Decommission(ctx context.Context, request *lagboundv1.Decommiss
 	return call(ctx, c, callPolicy{isLongRunning: true, kind: mutationCall}, lagboundv1.LagboundClient.Decommission, request)
 }
 
+// Fork makes copies of a cluster's nodes, which wait at new peer addresses, an independent cluster.
+func (c *Client) Fork(ctx context.Context, request *lagboundv1.ForkRequest) (*lagboundv1.ForkResponse, error) {
+	return call(ctx, c, callPolicy{isLongRunning: true, kind: mutationCall}, lagboundv1.LagboundClient.Fork, request)
+}
+
 // Recover continues the shards that have lost a majority of their replicas for good. It is
 // a dry run unless request accepts the loss of data.
 func (c *Client) Recover(ctx context.Context, request *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {

@@ -55,6 +55,8 @@ type commands struct {
 	Resume       resumeCommand       `cmd:"" group:"Operate" help:"Let the nodes that wait after a reboot continue without absent nodes."`
 	Decommission decommissionCommand `cmd:"" group:"Operate" help:"Move every replica off a node." set:"timeout=0"`
 	Recover      recoverCommand      `cmd:"" group:"Operate" help:"Continue shards whose majority is lost for good. A dry run by default." set:"timeout=5m"`
+	Fork         forkCommand         `cmd:"" group:"Operate" help:"Make copied nodes at new addresses an independent cluster." set:"timeout=5m"`
+	Reset        resetCommand        `cmd:"" group:"Operate" help:"Set aside the data of a stopped node, so that it can join again."`
 	Version      versionCommand      `cmd:"" group:"Operate" help:"Print the version."`
 }
 

@@ -49,7 +49,7 @@ func (c *devCommand) Run(ctx context.Context, streams *streams) (err error) {
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	}
-	cluster, err := localcluster.Start(localcluster.Config{
+	cluster, err := localcluster.New(localcluster.Config{
 		Binary: binary, Directory: directory, NodeCount: c.Nodes, BasePort: int(c.BasePort), MemoryLimit: int64(c.MemoryLimit),
 	})
 	if err != nil {
@@ -60,6 +60,10 @@ func (c *devCommand) Run(ctx context.Context, streams *streams) (err error) {
 		defer cancel()
 		err = errors.Join(err, cluster.Stop(stopCtx))
 	}()
+	addRestartFlags(cluster)
+	if err := cluster.StartNodes(); err != nil {
+		return err
+	}
 	fmt.Fprintf(streams.stdout, "Starting the nodes in %s\n", directory)
 	if err = c.prepareCluster(ctx, streams, cluster, request); err == nil {
 		err = reportExits(ctx, streams, cluster)

@@ -39,3 +39,20 @@ func (c *devCommand) checkStoredNodes() error {
 	}
 	return nil
 }
+
+// addRestartFlags lets the nodes of a stored cluster run on other ports than before, and without a minority of them.
+func addRestartFlags(cluster *localcluster.Cluster) {
+	for _, member := range cluster.GetNodes() {
+		// The node itself handles a state that is unreadable.
+		state, _ := node.ReadClusterState(member.DataDirectory)
+		if state == nil {
+			continue
+		}
+		if stored := state.FindNodeByName(member.Name); stored != nil && stored.PeerAddress != member.PeerAddress {
+			member.Arguments = append(member.Arguments, "--moved-from="+stored.PeerAddress)
+		}
+		if len(state.Nodes) > len(cluster.GetNodes()) {
+			member.Arguments = append(member.Arguments, "--trust-disk")
+		}
+	}
+}

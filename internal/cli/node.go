@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"os/signal"
 	"syscall"
@@ -26,6 +27,7 @@ type nodeCommand struct {
 	PeerAddr             string        `default:"127.0.0.1:7402" help:"Address for other nodes."`
 	AdvertisePeerAddr    string        `placeholder:"HOST:PORT" help:"Address at which other nodes reach this one (default: --peer-addr)."`
 	Join                 []string      `placeholder:"PEER_ADDR" help:"Peer addresses of some of the nodes, which may include this one."`
+	MovedFrom            string        `placeholder:"PEER_ADDR" help:"The peer address that this node has left for good. Without it, a node at a new peer address waits."`
 	Zone                 string        `help:"Failure domain. A shard's replicas are spread over zones."`
 	ReplaceAfter         time.Duration `default:"15m" help:"How long the changes that a down node misses are kept for it, before its replicas are re-created elsewhere."`
 	PostponeFinalization bool          `help:"Keep a return to the previous release possible until lagbound finalize-upgrade."`
@@ -56,6 +58,9 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 	if c.ChangeRetention < 0 {
 		return newInvalidArgument("--change-retention is %s, expected a duration that is not negative", c.ChangeRetention)
 	}
+	if _, _, err := net.SplitHostPort(c.MovedFrom); c.MovedFrom != "" && err != nil {
+		return newInvalidArgument("--moved-from is %q, expected the former peer address as HOST:PORT", c.MovedFrom)
+	}
 	// Operators send SIGHUP to reload other servers, and systemd does not restart a process that it ends.
 	signal.Ignore(syscall.SIGHUP)
 	logger := c.newLogger(streams.stderr)
@@ -74,7 +79,7 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 		ChangeRetention: c.ChangeRetention, ChangeRetentionBytes: int64(c.ChangeRetentionSize),
 		SnapshotBytesPerSecond: int64(c.SnapshotRate),
 		HTTPAddress:            c.HTTPAddr, GRPCAddress: c.GRPCAddr,
-		PeerAddress: c.PeerAddr, AdvertisePeerAddress: c.AdvertisePeerAddr,
+		PeerAddress: c.PeerAddr, AdvertisePeerAddress: c.AdvertisePeerAddr, MovedFrom: c.MovedFrom,
 		PostponeFinalization: c.PostponeFinalization,
 		Join:                 c.Join, Insecure: c.Insecure, ReplaceAfter: c.ReplaceAfter, ShutdownDelay: c.ShutdownDelay, Version: version, Logger: logger,
 		TLS: certificates.Paths{Authority: c.TLSCA, Certificate: c.TLSCert, Key: c.TLSKey}, TokensPath: c.TokensFile,

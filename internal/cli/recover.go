@@ -13,7 +13,7 @@ import (
 )
 
 type recoverCommand struct {
-	LostNodes      []string `arg:"" help:"The names of all nodes whose disks are lost for good."`
+	LostNodes      []string `arg:"" optional:"" help:"The names of all nodes whose disks were lost since the last recovery."`
 	AcceptDataLoss bool     `help:"Recover, and give up the writes that only those nodes had. Without it, nothing changes."`
 	clientFlags
 }
@@ -24,7 +24,8 @@ func (c *recoverCommand) Run(ctx context.Context, streams *streams) error {
 	if err != nil {
 		return err
 	}
-	return c.printResponse(streams, response, formatRecovery(response, escapeText(strings.Join(c.LostNodes, ", "))))
+	lostNames := cmp.Or(escapeText(strings.Join(c.LostNodes, ", ")), "the lost nodes")
+	return c.printResponse(streams, response, formatRecovery(response, lostNames))
 }
 
 // recoverCluster adds the groups of a dry run to the response. The client retries an interrupted
@@ -79,10 +80,11 @@ func formatRecovery(response *lagboundv1.RecoverResponse, lostNames string) stri
 			escapeText(strings.Join(names, ", ")))
 	}
 	if response.GetRecovered() {
-		fmt.Fprintf(&text, "Recovered. To restore redundancy, start %s on empty directories.\n", lostNames)
+		fmt.Fprintf(&text, "Recovered. To restore redundancy, start %s on empty directories, or after `lagbound reset`, "+
+			"with a survivor in --join.\n", lostNames)
 	} else {
 		fmt.Fprintf(&text,
-			"Dry run: nothing changed. Make sure that %s cannot run, and repeat with --accept-data-loss.\n", lostNames)
+			"Dry run: nothing changed. Power off the machines of %s, and repeat with --accept-data-loss.\n", lostNames)
 	}
 	return text.String()
 }

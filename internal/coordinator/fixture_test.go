@@ -79,6 +79,8 @@ func (fakeCluster) Resume(context.Context, *lagboundv1.ResumeRequest) (*lagbound
 	return &lagboundv1.ResumeResponse{}, nil
 }
 
+func (fakeCluster) Fork(context.Context, []string) error { return nil }
+
 func (fakeCluster) Recover(context.Context, *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
 	return &lagboundv1.RecoverResponse{}, nil
 }

@@ -60,6 +60,18 @@ func (c *Coordinator) FinalizeUpgrade(
 	return &lagboundv1.FinalizeUpgradeResponse{ClusterVersion: version.Current.GetRelease()}, nil
 }
 
+// Fork makes the copies that wait at new peer addresses an independent cluster.
+func (c *Coordinator) Fork(ctx context.Context, message *lagboundv1.ForkRequest) (*lagboundv1.ForkResponse, error) {
+	if c.router.GetTable() == nil {
+		return nil, apierror.New(apierror.Unavailable,
+			"this node is not in an initialized cluster: start it on a copied data directory, and do not run `lagbound init`")
+	}
+	if err := c.cluster.Fork(ctx, message.Without); err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
+	}
+	return &lagboundv1.ForkResponse{}, nil
+}
+
 // Recover continues the shards that have lost their majority.
 func (c *Coordinator) Recover(ctx context.Context, message *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
 	if c.router.GetTable() == nil {

@@ -28,6 +28,8 @@ type Config struct {
 	// AdvertisePeerAddress defaults to PeerAddress.
 	AdvertisePeerAddress string
 	Join                 []string
+	// MovedFrom is the peer address that the node had before, if it has moved.
+	MovedFrom string
 	// TLS secures all three addresses, unless it is zero.
 	TLS certificates.Paths
 	// TokensPath names the file of clients' tokens. Without it every request is allowed.

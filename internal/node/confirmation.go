@@ -102,6 +102,20 @@ func (n *node) startLocalStamp() error {
 	return n.runDirectory.StartTracking()
 }
 
+// handleSuccessor restarts the node without its local stamp at the first contact with each incarnation
+// that has given it up. If the recovery ran on a copy by mistake, the node's own voters confirm it again.
+func (n *node) handleSuccessor(incarnationID uint64) {
+	fact := fmt.Sprintf("successor-%016x", incarnationID)
+	hasMet, err := n.runDirectory.HasFact(fact)
+	if hasMet {
+		return
+	}
+	if err = errors.Join(err, n.runDirectory.RevokeStamp()); err == nil {
+		err = n.runDirectory.RecordFact(fact)
+	}
+	n.fail(errors.Join(fmt.Errorf("a recovery has given this node up, and continues as incarnation %016x", incarnationID), err))
+}
+
 // requiresBranch reports whether the log may be a copy whose leaders have no epochs to tell its history from others.
 func (n *node) requiresBranch() bool {
 	return !n.directory.isNew && !n.versionGate.IsActive(version.Epochs)

@@ -15,8 +15,11 @@ import (
 // The data directory holds a lock file, the data of the node's current identity,
 // and that of earlier identities until the cluster has replaced them.
 const (
+	lockName      = "lock"
 	currentName   = "current"
 	retiredPrefix = "retired-"
+	// resetPrefix marks the data that Reset has set aside, which the node never deletes.
+	resetPrefix = "reset-"
 
 	identityName    = "identity"
 	retirementName  = "retirement"
@@ -48,7 +51,7 @@ func lockDataDirectory(fileSystem vfs.FS, root string) (*dataDirectory, error) {
 	if err := safefile.CreateDirectory(fileSystem, root); err != nil {
 		return nil, fmt.Errorf("--data-dir: %w", err)
 	}
-	lock, err := fileSystem.Lock(fileSystem.PathJoin(root, "lock"))
+	lock, err := fileSystem.Lock(fileSystem.PathJoin(root, lockName))
 	if err != nil {
 		return nil, fmt.Errorf("--data-dir %s is in use by another process, or cannot be locked: %w", root, err)
 	}

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -88,8 +87,7 @@ func (d *dataDirectory) loadIdentity(name string) error {
 func (d *dataDirectory) startIdentity(name string) error {
 	current := d.fs.PathJoin(d.root, currentName)
 	if _, err := d.fs.Stat(current); err == nil {
-		retired := retiredPrefix + time.Now().UTC().Format("20060102T150405.000")
-		if err := d.fs.Rename(current, d.fs.PathJoin(d.root, retired)); err != nil {
+		if _, err := d.renameCurrent(retiredPrefix); err != nil {
 			return err
 		}
 	}
@@ -158,21 +156,34 @@ func (d *dataDirectory) findRetiredNodeID(path string) transport.NodeID {
 	return 0
 }
 
-// wasReplacedIn reports whether the retired data at path is that of a node which has
-// left the cluster with the given state. Any other data may be the last copy of a shard.
+// wasReplacedIn reports whether the retired data at path is that of a node which has left the incarnation
+// with the given state. Any other data may be the last copy of a shard, also if a fork has the same node ID.
 func (d *dataDirectory) wasReplacedIn(state *cluster.State, path string) bool {
-	return state.WasReplaced(d.findRetiredNodeID(path))
+	// Without readable metadata, the data can only be of the first incarnation if there has been no other.
+	incarnationID := state.ClusterID
+	if stored, _ := cluster.ReadStoredState(d.fs, d.fs.PathJoin(path, clusterName)); stored != nil {
+		incarnationID = stored.GetIncarnation().ID
+	}
+	return incarnationID == state.GetIncarnation().ID && state.WasReplaced(d.findRetiredNodeID(path))
 }
 
-// hasRetiredDataOf reports whether the newest retired data is of the cluster with the given state.
-func (d *dataDirectory) hasRetiredDataOf(state *cluster.State) bool {
-	names, err := d.fs.List(d.root)
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, retiredPrefix) })
-	if err != nil || len(names) == 0 {
-		return false
+// readRetiredState returns the metadata in the data that the node has last set aside by itself.
+// It returns nil if that is unreadable, or if Reset has run since.
+func (d *dataDirectory) readRetiredState() *cluster.State {
+	names, _ := d.fs.List(d.root) // Without the state, the node still has its --join.
+	var latestName, latestTime string
+	for _, name := range names {
+		for _, prefix := range []string{retiredPrefix, resetPrefix} {
+			if suffix, hasPrefix := strings.CutPrefix(name, prefix); hasPrefix && suffix > latestTime {
+				latestName, latestTime = name, suffix
+			}
+		}
 	}
-	id := d.findRetiredNodeID(d.fs.PathJoin(d.root, slices.Max(names)))
-	return state.FindNode(id) != nil || state.HasDeparted(id)
+	if !strings.HasPrefix(latestName, retiredPrefix) {
+		return nil
+	}
+	state, _ := cluster.ReadStoredState(d.fs, d.fs.PathJoin(d.root, latestName, clusterName))
+	return state
 }
 
 // hasRetiredStore reports whether an earlier identity still has its store. Unless state is nil, it must have replaced that identity.

@@ -24,7 +24,13 @@ func (n *node) checkReady() error {
 	if state == nil || data == nil {
 		return errNotInitialized
 	}
+	if err := n.cluster.CheckAttached(); err != nil {
+		return err
+	}
 	if err := n.checkStartIsConfirmed(state); err != nil {
+		if successor := n.cluster.DescribeSuccessor(); successor != "" {
+			return fmt.Errorf("%s; if that recovery was a mistake: %w", successor, err)
+		}
 		return err
 	}
 	if n.isAwaitingVote(cluster.MetadataGroup, state.Metadata) {

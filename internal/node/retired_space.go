@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -34,19 +33,6 @@ func (n *node) reclaimRetiredSpace(ctx context.Context) {
 		n.config.Logger.Warn("deleting retired data to make room for the repair, because a majority of each shard has all of it")
 		n.pruneRetired(state, raftName, spillName)
 	}
-}
-
-// wasGivenUp reports whether this node had the given ID, and stored the metadata of a recovery without it.
-func (d *dataDirectory) wasGivenUp(id transport.NodeID) bool {
-	names, _ := d.fs.List(d.root) // The next invitation asks again.
-	return slices.ContainsFunc(names, func(name string) bool {
-		path := d.fs.PathJoin(d.root, name)
-		if !strings.HasPrefix(name, retiredPrefix) || d.findRetiredNodeID(path) != id {
-			return false
-		}
-		stored, _ := cluster.ReadStoredState(d.fs, d.fs.PathJoin(path, clusterName)) // Damaged metadata is no evidence.
-		return stored != nil && slices.Contains(stored.LostNodes, id)
-	})
 }
 
 // fetchReports returns a report, or nil, for each node of state.

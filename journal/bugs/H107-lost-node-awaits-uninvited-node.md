@@ -10,7 +10,9 @@ n1 set its data aside, and both stayed unready. Both joined if n0's `--join` nam
 **Why it stays.** That preference also keeps an emptied original from joining a recovered copy while its own cluster runs. Nothing is lost or answered wrongly.
 A fix let the invitation win if the node had set its data aside for that recovery. It caused [W46](W46-originals-join-recovered-copy.md), and was reverted.
 
-**Test.** `h107_lost_node_awaits_uninvited_node.py` is expected to fail.
-
 **Attempt in commit fb080b87.** A survivor whose directory was not copied also invited the addresses that the emptied node knew, which fixed this case.
 After a move by copying, it equals W46. [That rule](../lost-nodes-and-copies.md) caused five new bugs, and was undone.
+
+**Fix by [declared identity](../declared-identity.md).** Invitations are gone. A lost node returns only through `reset` and its own `--join`, in which a successor takes precedence over lost nodes.
+
+**Test.** `TestLostNodeReturnsThroughItsOwnJoin`.

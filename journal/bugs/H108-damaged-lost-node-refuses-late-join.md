@@ -9,7 +9,9 @@ and stayed unready. It logged that its `--join` names a node outside the invitin
 
 **Why it stays.** That rule keeps a damaged original from joining a recovered copy, which `TestEmptiedOriginalRefusesTheInvitationOfARecoveredCopy` requires. Nothing is lost or answered wrongly.
 
-**Test.** `h108_damaged_lost_node_refuses_late_join.py` is expected to fail.
-
 **Attempt in commit fb080b87.** An emptied node accepted any inviter that sought lost nodes at its address, which fixed this case unless the survivor was copied. It then equals W39.
 But a damaged original joined a replacement in a recovered copy ([W76](W76-emptied-original-joins-replacement-in-copy.md)). [That rule](../lost-nodes-and-copies.md) caused five new bugs, and was undone.
+
+**Fix by [declared identity](../declared-identity.md).** Invitations are gone. A lost node returns only through `reset` and its own `--join`, in which a successor takes precedence over lost nodes.
+
+**Test.** `TestLostNodeReturnsThroughItsOwnJoin`.

@@ -1,4 +1,4 @@
-# H164: a disk that was repaired twice separately fences the healthy majority (open)
+# H164: a disk that was repaired twice separately fences the healthy majority
 
 **Found by** a model tester of the fix of H117. It predates that fix.
 
@@ -8,6 +8,8 @@ Shards were fenced too in two of the runs after that fix, and in none before. Th
 
 **Cause.** Probably the original's higher term. Both histories have committed entries that the other lacks.
 
-**Why it is open.** No fix was tried. Either history may hold acknowledged writes, and the fence is what keeps them, as in L24.
+**Why 0.5.0 left it open.** No fix was tried. Either history may hold acknowledged writes, and the fence is what keeps them, as in L24.
 
-**Test.** `h164_repaired_fork_fences_majority.py`, which is expected to fail.
+**Fix by [declared identity](../declared-identity.md).** Only one of the two directories matches the local stamp. The other needs `recover`, and gets another incarnation.
+
+**Test.** `TestSoleSurvivorAndItsCopyAreRepairedAsTwoIncarnations`.

@@ -32,3 +32,7 @@ silent listener. It now expects a refusal, and the move once that listener has c
 A machine that accepts no connection, such as a paused virtual machine, sends the same packets as one that is turned off: none. A node must
 be able to move away from the second with only its `--name` and `--join`, so a copy also takes over from the first. An empty node with the
 same name would too. No acknowledged write is lost, because the peers still compare the copy with the stamps that they have witnessed.
+
+**Fix by [declared identity](../declared-identity.md).** A copy at a new address takes part only if `--moved-from` declares a move.
+
+**Test.** `TestUndeclaredCopyDoesNotDisplaceItsUnreachableOriginal`.

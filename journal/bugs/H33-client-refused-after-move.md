@@ -1,4 +1,4 @@
-# H33: one down endpoint blocks a running client after a move (open)
+# H33: one down endpoint blocks a running client after a move
 
 **Found by** a model tester of the fixes of identity.
 
@@ -21,6 +21,8 @@ Only an operator's statement that the original has ended could separate them, an
 
 Both clients now name this cause in the error of the endpoint that is down, which used to be only a refused connection.
 
-**Tests.** `test/knownbugs/scripts/h33_client_refused_after_move.py`, as an expected failure. `TestDownEndpointThatBlocksAMoveIsExplained` covers the error.
-
 **Cost.** This is a cost of the fix of L4.
+
+**Fix by [declared identity](../declared-identity.md).** A move keeps the incarnation, so clients have nothing to follow.
+
+**Test.** `TestClientContinuesAfterAMoveOfTheWholeCluster`.

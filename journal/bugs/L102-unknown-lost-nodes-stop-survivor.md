@@ -1,4 +1,4 @@
-# L102: lost nodes that an older disk does not know make the survivor set its data aside (partly open)
+# L102: lost nodes that an older disk does not know make the survivor set its data aside
 
 **Found by** a model tester of the fixes of [L78](L78-restarted-copy-retires-originals.md) and [K12](K12-mixed-files-and-only-voters.md). 0.4.0 has it too.
 
@@ -19,8 +19,12 @@ The tester's script failed in 3 of 3 runs before the fix, and passed 5 of 5 afte
 **Cost.** One call per stream with an unlisted peer, only after a recovery of the metadata. It was not timed.
 A copy that is recovered at its original's address now retires originals that it does not know, as it does those that it knows.
 
-**Open remainder.** The disk may also predate an earlier recovery, so that both sides have as many recoveries, or the lost nodes have more. The survivor then still sets its data aside.
+**Remainder in 0.5.0.** The disk may also predate an earlier recovery, so that both sides have as many recoveries, or the lost nodes have more. The survivor then still sets its data aside.
 `test/knownbugs/scripts/l102_unknown_lost_nodes_stop_survivor.py` showed that in 3 of 3 runs.
 
 Exchange the order of the two recoveries: the copy is recovered and abandoned, the current disk is recovered and repaired, and n0 is later started on the copy by mistake.
 No message passes between the two sides in either order, so the disks and messages differ only in wall-clock times, which may be wrong. Here n0 must set its data aside, and a ban would retire the live cluster.
+
+**Fix by [declared identity](../declared-identity.md).** Each recovery has its own incarnation, so the lost nodes cannot show the survivor to be outdated. They stop for it, because both succeed one predecessor.
+
+**Test.** `TestLostNodesStopForARecoveryOfADiskFromBeforeTheirOwn`.

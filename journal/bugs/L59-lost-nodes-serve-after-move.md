@@ -25,5 +25,9 @@ because lost nodes that have elected a leader run no discovery. An emptied node 
 
 **Cost.** While a member is silent, the leader resolves `--join` and makes up to three calls per poll.
 
-**Open remainder.** The fix made the originals of a recovered copy set their data aside ([L66](L66-recovered-copy-retires-original.md)). Since then, a survivor
+**Remainder in 0.5.0.** The fix made the originals of a recovered copy set their data aside ([L66](L66-recovered-copy-retires-original.md)). Since then, a survivor
 at a new address must name the lost nodes' cluster in its own `--join`. That entry proves that both cases cannot be right. The script is `l59_lost_nodes_ignore_unjoined_survivor.py`.
+
+**Fix by [declared identity](../declared-identity.md).** Lost nodes stop at any contact with a successor, whichever side calls, and after any reboot.
+
+**Test.** `TestLostNodesStopOnMeetingASuccessor`.

@@ -15,6 +15,8 @@ Without the attempt they set their data aside in 3 of 3. That failure is in the 
 **Why no complete fix is possible.** Let the copy be down while the originals acknowledge their last write. No message then passes between the two sides, so that write could equally have preceded the recovery, which is W77.
 The disks, flags and messages of the two histories differ only in wall-clock times, which may be wrong. n1 and n2 must keep their data in one, and set it aside in the other. The data stays in `retired-*`.
 
-**Test.** `test/knownbugs/scripts/l83_repaired_copy_retires_originals.py` is expected to fail.
-
 **Workaround.** Keep the cluster out of a copy's `--join`, as for L75.
+
+**Fix by [declared identity](../declared-identity.md).** No message from another incarnation sets data aside. The originals wait until their own voter, or `resume`, confirms them. A drill uses `fork`, which they ignore.
+
+**Test.** `TestOriginalsKeepTheirWritesOnMeetingARecoveredCopy`.

@@ -14,4 +14,6 @@ By reading, the check of stamps also passes if no survivor answers.
 **Why it stays.** If n0 was moved by copying and n1 and n2 are really lost, all disks, flags and messages are the same, and they must set their data aside.
 Requiring a survivor's answer would let them serve beside the replacements while it is down. The data stays in `retired-*`.
 
-**Test.** `l90_replacement_invitation_retires_originals.py` is expected to fail.
+**Fix by [declared identity](../declared-identity.md).** No message from another incarnation sets data aside. The originals wait until their own voter, or `resume`, confirms them. A drill uses `fork`, which they ignore.
+
+**Test.** `TestOriginalsKeepTheirWritesOnMeetingARecoveredCopy`.

@@ -1,4 +1,4 @@
-# R105: a node with a full disk deletes `retired-*` before its replicas are replaced (open)
+# R105: a node with a full disk deletes `retired-*` before its replicas are replaced
 
 **Found by** a model reviewer of the documents.
 
@@ -8,4 +8,6 @@
 
 **Why both cannot hold.** The replacement needs the space of the retired data. The node first checks that a majority has everything that this data can hold.
 
-**Test.** `r105_retired_data_deleted_before_repair.py`, which is expected to fail.
+**Decision.** The rule stays, and the operations manual states it: a node deletes only what a majority holds.
+
+**Test.** `TestRetiredDataMakesRoomForItsRepair` and `TestRetiredDataNeedsAMajorityThatIsNewerThanItsRetirement`.

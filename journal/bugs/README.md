@@ -92,7 +92,7 @@
 - [L99: one slow clock bypasses the check of a new expiry field](L99-one-slow-clock-bypasses-expiry-check.md)
 - [L100: creation times written during the check confirmed an expiry field](L100-stale-check-time-confirms-creation-times.md)
 - [L101: one slow clock backdated a successful expiry check](L101-one-slow-clock-backdates-expiry-check.md)
-- [L102: lost nodes that an older disk does not know make the survivor set its data aside (partly open)](L102-unknown-lost-nodes-stop-survivor.md)
+- [L102: lost nodes that an older disk does not know make the survivor set its data aside](L102-unknown-lost-nodes-stop-survivor.md)
 - [L124: one fast clock backdated a successful expiry check](L124-one-fast-clock-backdates-expiry-check.md)
 - [L130: `import --resume` repeats a row that was written separately, and undoes an edit](L130-resume-repeats-split-row.md)
 - [L133: one slow clock backdates the checks of a confirmed expiry field](L133-slow-clock-backdates-later-checks.md)
@@ -258,7 +258,7 @@
 - [H30: a shard with a silent majority limited the whole feed to 250 changes a second](H30-silent-shard-throttles-feed.md)
 - [H31: lost nodes whose `--join` named only each other never joined](H31-empty-seeds-never-join.md)
 - [H32: a damaged node whose seed was decommissioned was never repaired](H32-damaged-node-never-joins.md)
-- [H33: one down endpoint blocks a running client after a move (open)](H33-client-refused-after-move.md)
+- [H33: one down endpoint blocks a running client after a move](H33-client-refused-after-move.md)
 - [H34: a node whose former peer port served clients never started](H34-former-peer-port-serves-clients.md)
 - [H35: a cluster with a list refused the `backup` command of 0.4.0](H35-old-backup-refused.md)
 - [H36: a node refused new writes while its accept queue was never empty](H36-busy-accept-queue.md)
@@ -360,7 +360,7 @@
 - [H151: `chmod -R` makes a directory of 0.3.0 count as a copy (open)](H151-chmod-before-upgrade.md)
 - [H159: under `dot`, one longer embedding makes a node without cells scan every record, and refuse searches under load](H159-full-dot-node-scans-every-record.md)
 - [H163: a check at one fast clock prolonged a later suspension](H163-fast-check-time-prolongs-suspension.md)
-- [H164: a disk that was repaired twice separately fences the healthy majority (open)](H164-repaired-fork-fences-majority.md)
+- [H164: a disk that was repaired twice separately fences the healthy majority](H164-repaired-fork-fences-majority.md)
 - [H167: `verify` fails at a healthy node if the first voter has broken links](H167-verify-depends-on-first-voter-links.md)
 - [H175: a slow link to one endpoint fails a write of the Python client](H175-python-stays-on-slow-endpoint.md)
 - [H184: with a short lag bound, a repeated batch never completes (partly open)](H184-repeated-batch-never-completes.md)
@@ -442,7 +442,7 @@
 - [R91: a rejected row makes import reject a valid row with the same id](R91-rejected-row-displaces-valid-row.md)
 - [R92: over TLS, the Python client reports a refused write as an unknown outcome](R92-python-misses-early-refusal-over-tls.md)
 - [R93: a Python client's first write fails after one slow attempt](R93-python-first-write-ends-at-connect-timeout.md)
-- [R105: a node with a full disk deletes `retired-*` before its replicas are replaced (open)](R105-retired-data-deleted-before-repair.md)
+- [R105: a node with a full disk deletes `retired-*` before its replicas are replaced](R105-retired-data-deleted-before-repair.md)
 - [R106: `restore` does not set a schedule that the metadata group did not confirm](R106-restore-refuses-unconfirmed-schedule.md)
 - [R107: `recover` refuses a survivor of 0.4.0 if the metadata has no majority](R107-recover-refuses-old-survivor.md)
 - [R108: after clocks step back, an expiry schedule stays suspended](R108-corrected-clocks-suspend-expiry.md)
@@ -459,7 +459,7 @@
 - [K7: expiry and wrong clocks](K7-expiry-and-clocks.md)
 - [K10: without conditional writes, two backups to one location both succeeded](K10-backups-without-conditional-writes.md)
 - [K12: mixed files of 0.3.0 opened, and a shard's only voter was set aside](K12-mixed-files-and-only-voters.md)
-- [K13: lost nodes that return alone acknowledge writes that are discarded (open)](K13-lost-majority-returns-alone.md)
+- [K13: lost nodes that return alone acknowledge writes that are discarded](K13-lost-majority-returns-alone.md)
 - [K13: `recover` refused survivors that had missed a split](K13-recover-after-a-missed-split.md)
 - [K14: a move after a split copied a divergence, and replaced an intact replica](K14-divergence-copied-after-split.md)
 - [K15: the order of syncs in a snapshot install had no assertion](K15-snapshot-install-order.md)

@@ -27,12 +27,16 @@ The known issue L75 includes that case.
 and any other would store a version that no group has. That was found by reading, and not shown on processes. The metadata now retires only its recipient, and lists no other member,
 so other nodes refuse it. `TestOnlyItsRecipientAdoptsARetirementState` fails if it lists them.
 
-**Open remainder.** A lost node of an earlier release still keeps serving if the survivor's `--join` lacked it during `recover`, which the documented procedure excludes.
+**Remainder in 0.5.0.** A lost node of an earlier release still keeps serving if the survivor's `--join` lacked it during `recover`, which the documented procedure excludes.
 The survivor cannot tell it from an original that ran through the recovery of a copy, as in [L75](L75-recovered-copy-invites-originals.md).
-`w42_old_lost_nodes_ignore_moved_survivor.py` now shows that case, and is expected to fail.
+`w42_old_lost_nodes_ignore_moved_survivor.py` showed that case.
 
 **Attempt in commit fb080b87.** A later `--join` counted if the survivor's directory was not copied. That fixed the remainder, unless only 0.3.0 had used the directory,
 which cannot be told from a copy by `cp -r`. [That rule](../lost-nodes-and-copies.md) caused five new bugs, and was undone.
 
 **Closed in 0.6.0.** Releases 0.3.0 and 0.4.0 [can no longer run beside the current one](../version-gate.md), so the case cannot arise, and its script is gone.
 `TestOldReleaseNeverRunsBesideTheCurrentOne` checks that with both binaries, and fails on 0.5.0. A lost majority that keeps running hears of no recovery, on any release, so the procedure begins by powering it off.
+
+**Fix by [declared identity](../declared-identity.md).** A lost node that is upgraded before it starts stops like any other. One that stays on an earlier release cannot be made to stop, and falls under the limit in the fault model. It changes nothing in the recovered cluster, whose clients do not use it.
+
+**Test.** `TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded`.

@@ -11,7 +11,9 @@ They ignored its invitation, and served a record whose delete n0 had acknowledge
 If those were paused meanwhile, all disks, flags and messages are the same as here, so one of the two must fail.
 Accepting the invitation was the behavior before the fix of L75, and made healthy originals set their data aside. Ignoring it destroys nothing.
 
-**Test.** `w43_paused_lost_nodes_ignore_late_join.py` is expected to fail.
-
 **Attempt in commit fb080b87.** The invitation of a survivor whose directory was not copied was always accepted. That fixed this case. After a move by copying, which equals L75,
 even restarted lost nodes then kept serving. [That rule](../lost-nodes-and-copies.md) caused five new bugs, and was undone.
+
+**Fix by [declared identity](../declared-identity.md).** Lost nodes stop at any contact with a successor, whichever side calls, and after any reboot.
+
+**Test.** `TestLostNodesStopOnMeetingASuccessor`.

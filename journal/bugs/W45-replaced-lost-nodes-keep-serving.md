@@ -11,7 +11,9 @@ One run showed the same after the lost nodes were decommissioned.
 **Why it stays.** The survivor would have to keep inviting the silent nodes at the addresses of its `--join`, which also extends the time in which a recovered copy
 can retire its originals, as in [L75](L75-recovered-copy-invites-originals.md). The first step of the documented recovery, which disables the lost nodes, prevents it.
 
-**Test.** `w45_replaced_lost_nodes_keep_serving.py` is expected to fail.
-
 **Attempt in commit fb080b87.** Survivors kept inviting lost nodes after their replacement, which fixed this case. A repaired drill then retired its stopped originals ([L95](L95-repaired-copy-retires-originals.md)).
 For a survivor that was moved by copying, the two have equal disks, flags and messages. [That rule](../lost-nodes-and-copies.md) caused five new bugs, and was undone.
+
+**Fix by [declared identity](../declared-identity.md).** Lost nodes stop at any contact with a successor, whichever side calls, and after any reboot.
+
+**Test.** `TestLostNodesStopOnMeetingASuccessor`.

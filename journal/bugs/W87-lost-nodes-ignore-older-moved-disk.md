@@ -15,4 +15,6 @@ Without the attempt it got 200 in 3 of 3. The attempt was undone.
 **Why no fix is possible.** That second history is a drill on a copy, with each side in the other's `--join`. Until the original n0 starts, its steps are those of this bug, so all disks, flags and messages are equal.
 n0 can start after any delay. The guarantees let a node follow a copy only if it has not seen the original run since, and this bug requires the opposite. Ignoring the survivor sets no data aside.
 
-**Test.** `test/knownbugs/scripts/w87_lost_nodes_ignore_older_moved_disk.py` is expected to fail.
+**Fix by [declared identity](../declared-identity.md).** Lost nodes stop at any contact with a successor, whichever side calls, and after any reboot.
+
+**Test.** `TestLostNodesStopOnMeetingASuccessor`.

@@ -31,6 +31,7 @@ func TestLostNodesKeepTheirDataAfterAnInterruptedRecovery(t *testing.T) {
 	survivor.restartAfterCrash(hasFired)
 
 	forEach(lost, (*testNode).start)
+	c.resetAfterContact(lost)
 	c.WaitUntil("a lost node has tried to join", func(ctx context.Context) error {
 		if log, err := os.ReadFile(lost[0].LogPath); err != nil || strings.Contains(string(log), warning) {
 			return err
@@ -47,9 +48,9 @@ func TestLostNodesKeepTheirDataAfterAnInterruptedRecovery(t *testing.T) {
 	c.WaitUntilRepaired()
 	c.Converge()
 	for _, node := range lost {
-		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "retired-*", "store"))
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "reset-*", "store"))
 		require.NoError(t, err)
-		require.Len(t, paths, 1, "the retired store of %s", node)
+		require.Len(t, paths, 1, "the former store of %s", node)
 	}
 	require.Contains(t, warnings, warning)
 	require.NotContains(t, strings.Join(c.GetStatus(survivor).Warnings, "\n"), warning)

@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"os/exec"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,11 +28,34 @@ func (n *testNode) recoverWithout(ctx context.Context, lost []*testNode) error {
 	return err
 }
 
+// resetAfterContact waits until each of lost has met the recovered cluster, and then sets its data aside.
+func (c *testCluster) resetAfterContact(lost []*testNode) {
+	for _, node := range lost {
+		c.WaitUntil("a lost node meets its successor", func(context.Context) error {
+			if message := "has given this node up"; node.countLogMessages(message) == 0 {
+				return fmt.Errorf("%s has not logged %q", node, message)
+			}
+			return nil
+		})
+	}
+	for _, node := range lost {
+		node.kill()
+		output, err := exec.Command(node.Binary, "reset", "--data-dir", node.DataDirectory).CombinedOutput()
+		require.NoError(c.t, err, "%s", output)
+		node.start()
+	}
+}
+
 // recoverAndConverge starts the lost nodes on their old directories after the recovery.
 func (c *testCluster) recoverAndConverge(coordinator *testNode, lost []*testNode) {
 	c.WaitUntil("the recovery succeeds", func(ctx context.Context) error { return coordinator.recoverWithout(ctx, lost) })
 	c.Write(c.getNodes(lost...), generatePuts(5000, 100)...)
+	intact := slices.DeleteFunc(slices.Clone(lost), func(node *testNode) bool {
+		_, err := os.Stat(node.DataDirectory)
+		return err != nil
+	})
 	forEach(lost, (*testNode).start)
+	c.resetAfterContact(intact)
 	c.WaitUntilRepaired()
 	c.Converge()
 }
@@ -38,7 +64,8 @@ var logChangePattern = regexp.MustCompile(`interrupted, so repeat the request: .
 
 func TestRecoveryResumesAfterACrash(t *testing.T) {
 	t.Parallel()
-	for i, failpoint := range []string{"recover/after-ban", "recover/after-force", "recover/before-metadata"} {
+	failpoints := []string{"recover/after-ban", "recover/after-force", "recover/before-metadata", "recover/after-incarnation"}
+	for i, failpoint := range failpoints {
 		t.Run(failpoint, func(t *testing.T) {
 			c, nodes := startScenario(t, clusterConfig{seed: uint64(7100 + i)})
 			survivor, lost := nodes[0], nodes[1:]

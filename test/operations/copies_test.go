@@ -50,11 +50,12 @@ func (c *testCluster) copyCluster() *testCluster {
 	return copied
 }
 
-// newNodeOnCopy returns a stopped node n1 on directory, with new addresses and c's nodes in --join.
+// newNodeOnCopy returns a stopped node n1 on directory that has moved to new addresses, with c's nodes in --join.
 func (c *testCluster) newNodeOnCopy(directory string) *localcluster.Node {
 	node := newCluster(c.t, localcluster.Config{NodeCount: 1}).nodes[0]
 	node.DataDirectory = directory
-	node.Arguments = []string{"--join", c.nodes[1].PeerAddress + "," + c.nodes[2].PeerAddress}
+	node.Join = listPeerAddresses(c.nodes[1:]...)
+	node.Arguments = append(node.Arguments, "--moved-from", c.nodes[0].PeerAddress)
 	return node
 }
 
@@ -133,6 +134,9 @@ func TestMovedClusterServesAndRestartsWithAMinorityDown(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 3})
 	c.putRecords("before", 10)
 	moved := c.copyCluster()
+	for i, node := range moved.nodes {
+		node.Arguments = append(node.Arguments, "--moved-from", c.nodes[i].PeerAddress)
+	}
 	require.NoError(t, moved.StartNodes())
 	require.NoError(t, moved.WaitUntilReady(newContext(t)))
 	moved.requireHealthy(10)
@@ -178,58 +182,4 @@ func TestCopyOfARunningNodeIsRefused(t *testing.T) {
 	requireRefusedStart(t, duplicate, "which is running at "+original.PeerAddress)
 	c.requireHealthy(10)
 	c.requireNoRetiredData()
-}
-
-func TestCopiedClusterNeverContactsTheOriginal(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, localcluster.Config{NodeCount: 3})
-	c.putRecords("before", 10)
-	staging := c.copyCluster()
-
-	// The original n1 is down, so its copy starts, with the addresses of the original n2 and n3.
-	for _, node := range c.nodes[1:] {
-		require.NoError(t, node.Start())
-	}
-	require.NoError(t, c.nodes[1].WaitUntilReady(newContext(t)))
-	c.putRecords("original", 10)
-	require.NoError(t, staging.nodes[0].Start())
-	requireRefusedStart(t, staging.nodes[1], "which is running at "+c.nodes[1].PeerAddress)
-	waitForLog(t, staging.nodes[0], `--join does not lead to some members" members="\[n2 n3\]"`)
-	require.NoError(t, c.nodes[0].Start())
-	c.requireHealthy(20)
-
-	// Copies that start while the originals are down form a cluster of their own.
-	require.NoError(t, c.Stop(newContext(t)))
-	require.NoError(t, staging.StartNodes())
-	require.NoError(t, staging.WaitUntilReady(newContext(t)))
-	staging.putRecords("staging", 5)
-	require.NoError(t, c.StartNodes())
-	staging.requireHealthy(15)
-	c.requireHealthy(20)
-	staging.requireNoRetiredData()
-	c.requireNoRetiredData()
-}
-
-func TestRestartedNodeIgnoresACopyOfItsClusterInJoin(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, localcluster.Config{NodeCount: 3})
-	c.putRecords("before", 10)
-	staging := c.copyCluster()
-	for _, cluster := range []*testCluster{staging, c} {
-		require.NoError(t, cluster.StartNodes())
-		cluster.requireHealthy(10)
-	}
-	c.putRecords("original", 10)
-	staging.putRecords("staging", 5)
-
-	require.NoError(t, c.Stop(newContext(t)))
-	c.nodes[0].Arguments = []string{"--join", staging.nodes[1].PeerAddress + "," + staging.nodes[2].PeerAddress}
-	require.NoError(t, c.nodes[0].Start())
-	waitForLog(t, c.nodes[0], "is in a copy of the cluster|is set aside")
-	c.requireNoRetiredData()
-	require.NoError(t, c.StartNodes())
-	c.requireHealthy(20)
-	staging.requireHealthy(15)
-	c.requireNoRetiredData()
-	staging.requireNoRetiredData()
 }

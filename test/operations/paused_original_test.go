@@ -62,6 +62,7 @@ func TestFormerPeerAddressMayServeClients(t *testing.T) {
 	for index, address := range []*string{&c.nodes[0].HTTPAddress, &c.nodes[1].GRPCAddress} {
 		node := c.nodes[index]
 		require.NoError(t, node.Stop(newContext(t)))
+		node.Arguments = append(node.Arguments, "--moved-from", node.PeerAddress)
 		*address, node.PeerAddress = node.PeerAddress, *address
 		require.NoError(t, node.Start())
 		require.NoError(t, node.WaitUntilReady(newContext(t)))

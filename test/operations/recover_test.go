@@ -80,7 +80,7 @@ func TestRecoverRefusesUnlessAMajorityIsLost(t *testing.T) {
 	}
 }
 
-func TestRecoverFromALaggingSurvivorRetiresNodesThatReturn(t *testing.T) {
+func TestRecoverFromALaggingSurvivorStopsNodesThatReturn(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 3})
 	survivor, lost := c.nodes[0], c.nodes[1:]
@@ -123,10 +123,10 @@ func TestRecoverFromALaggingSurvivorRetiresNodesThatReturn(t *testing.T) {
 	for _, node := range lost {
 		require.NoError(t, node.Start())
 	}
+	c.requireStopped(lost...)
+	resetAndJoin(t, survivor, lost...)
 	c.requireHealthy(400)
-	for _, node := range lost {
-		require.Len(t, listRetired(t, node, "store"), 1, "the only copy of the lost writes is kept")
-	}
+	requireResetStore(t, lost...)
 	requireExpiredCursors()
 	survivor.Kill()
 	c.putRecords("c", 50)
@@ -152,7 +152,7 @@ func TestRecoverAdmitsWaitingEmptyNodesAndCanRecur(t *testing.T) {
 	}
 }
 
-func TestRecoverRetiresPausedNodes(t *testing.T) {
+func TestRecoverStopsPausedNodes(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 3})
 	c.putRecords("a", 100)
@@ -164,9 +164,8 @@ func TestRecoverRetiresPausedNodes(t *testing.T) {
 	for _, node := range c.nodes[1:] {
 		require.NoError(t, node.Signal(syscall.SIGCONT))
 	}
-	for _, node := range c.nodes[1:] {
-		waitForLog(t, node, "is set aside")
-	}
+	c.requireStopped(c.nodes[1:]...)
+	resetAndJoin(t, c.nodes[0], c.nodes[1:]...)
 	c.putRecords("b", 100)
 	c.requireHealthy(200)
 }
@@ -193,6 +192,8 @@ func TestRecoverFromAnOldCopyIgnoresLostWitnesses(t *testing.T) {
 	for _, node := range c.nodes[1:] {
 		require.NoError(t, node.Start())
 	}
+	c.requireStopped(c.nodes[1:]...)
+	resetAndJoin(t, survivor, c.nodes[1:]...)
 	c.requireHealthy(150)
 	require.Empty(t, listRetired(t, survivor, "*"))
 }

@@ -1,7 +1,6 @@
 package operations
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -46,21 +45,4 @@ func TestAnotherClusterAtTheSameAddressRefusesTheClient(t *testing.T) {
 	})
 	_, err = secondClient.Get(newContext(t), &lagboundv1.GetRequest{Id: "m1"})
 	require.Equal(t, client.NotFound, client.GetCode(err))
-}
-
-func TestClientFollowsAMoveOfTheWholeCluster(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, localcluster.Config{NodeCount: 3})
-	c.putRecords("before", 10)
-	c.requireHealthy(10)
-	firstID := c.client.GetClusterID()
-	require.NoError(t, c.Stop(newContext(t)))
-	for _, node := range c.nodes {
-		node.Arguments = []string{"--advertise-peer-addr", strings.Replace(node.PeerAddress, "127.0.0.1", "localhost", 1)}
-	}
-	require.NoError(t, c.StartNodes())
-	c.putRecords("after", 10)
-	c.requireHealthy(20)
-	require.NotEqual(t, firstID, c.client.GetClusterID())
-	c.requireNoRetiredData()
 }

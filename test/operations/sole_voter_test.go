@@ -85,7 +85,12 @@ func TestStaleSoleVoterIsSetAsideOnlyAfterItsRepair(t *testing.T) {
 			survivor.Kill()
 			replaceDirectory(t, survivor.DataDirectory, directory)
 			require.NoError(t, survivor.Start())
-			waitForLog(t, survivor, "is set aside|has no other replica")
+			if scenario.isCopiedFirst {
+				c.requireStopped(survivor)
+				c = c.connectTo(c.nodes...) // The next recovery does not succeed the incarnation of the first client.
+			} else {
+				waitForLog(t, survivor, "is set aside|has no other replica")
+			}
 			if !scenario.isRepaired {
 				require.NotContains(t, readFile(t, survivor.LogPath), "is set aside")
 				// docs/operations.md has this procedure.
@@ -110,11 +115,11 @@ func TestFormerSoleVoterIsSetAsideAfterItCommittedAloneOnAnOutdatedDisk(t *testi
 			require.NoError(t, survivor.Start())
 			c.recoverWithout(survivor, lost...)
 			require.NoError(t, survivor.Stop(newContext(t)))
-			// Continuing on a copy makes the directory equivalent to a volume that is rolled back in place.
-			outdatedDirectory := survivor.DataDirectory
-			survivor.DataDirectory = copyDataDirectory(t, survivor)
+			// The outdated directory keeps its local stamp, as on a machine whose memory is restored too.
+			outdatedDirectory, outdatedRunDirectory := survivor.DataDirectory, survivor.RunDirectory
+			survivor.DataDirectory, survivor.RunDirectory = copyDataDirectory(t, survivor), t.TempDir()
 			if !recoversTwice {
-				c.overrideCopyCheck(survivor)
+				replaceDirectory(t, survivor.RunDirectory, outdatedRunDirectory)
 			}
 			require.NoError(t, survivor.Start())
 			if recoversTwice {
@@ -127,10 +132,11 @@ func TestFormerSoleVoterIsSetAsideAfterItCommittedAloneOnAnOutdatedDisk(t *testi
 			waitForRecordedRepair(t, c.nodes...)
 
 			c.Kill()
-			survivor.DataDirectory = outdatedDirectory
+			survivor.DataDirectory, survivor.RunDirectory = outdatedDirectory, outdatedRunDirectory
+			outdated := c.connectTo(survivor)
 			require.NoError(t, survivor.Start())
 			for i := range 40 {
-				c.putRecords(fmt.Sprint("undone", i, "-"), 10)
+				outdated.putRecords(fmt.Sprint("undone", i, "-"), 10)
 			}
 			for range 15 {
 				requireSuccess(t, "index", "add", "price", "int64", "--endpoints", survivor.GRPCAddress)
@@ -140,7 +146,12 @@ func TestFormerSoleVoterIsSetAsideAfterItCommittedAloneOnAnOutdatedDisk(t *testi
 			restartNodes(t, lost...)
 			c.putRecords("b", 10)
 			require.NoError(t, survivor.Start())
-			waitForLog(t, survivor, "is set aside|has no other replica")
+			if recoversTwice {
+				c.requireStopped(survivor)
+				resetAndJoin(t, lost[0], survivor)
+			} else {
+				waitForLog(t, survivor, "is set aside|has no other replica")
+			}
 			require.NotContains(t, readFile(t, survivor.LogPath), "has no other replica")
 			c.requireHealthy(20)
 		})

@@ -5,10 +5,13 @@ package lagboundv1
 // it to its responses, so that clients prefer other nodes. Its value names the cause.
 const SlowHeader = "lagbound-slow"
 
-// ClusterHeader identifies a cluster as "ORIGIN-INCARNATION". A copy of a cluster has the same origin and
-// another incarnation. A node in a cluster adds it to its responses, as a trailer in gRPC, and
-// refuses a request that has another value.
+// ClusterHeader identifies a cluster as "ORIGIN-INCARNATION". A recovery or a fork changes the incarnation. A node
+// in a cluster adds it to its responses, as a trailer in gRPC, and refuses a request that names another cluster.
 const ClusterHeader = "lagbound-cluster"
+
+// SuccessorHeader is in the response to a request whose ClusterHeader is from before a recovery. It has the value
+// to send from then on, which the nodes that the recovery has given up refuse.
+const SuccessorHeader = "lagbound-successor"
 
 // IdempotencyKeyHeader is an HTTP header, and gRPC metadata for the administrative calls, whose messages have no key.
 const IdempotencyKeyHeader = "idempotency-key"

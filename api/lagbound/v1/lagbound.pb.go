@@ -116,6 +116,10 @@ const (
 	ErrorReason_ERROR_REASON_INDEX_FULL ErrorReason = 5
 	// The node has just upgraded data of release 0.3.0, and the write may be a retry from before that.
 	ErrorReason_ERROR_REASON_UNVERIFIED_RESULTS ErrorReason = 20
+	// The request's Lagbound-Cluster names another cluster than the node's.
+	ErrorReason_ERROR_REASON_OTHER_CLUSTER ErrorReason = 40
+	// The node waits at a peer address that its cluster has not recorded.
+	ErrorReason_ERROR_REASON_UNRECORDED_ADDRESS ErrorReason = 41
 )
 
 // Enum value maps for ErrorReason.
@@ -128,6 +132,8 @@ var (
 		4:  "ERROR_REASON_KEY_REUSED_AFTER_FAILURE",
 		5:  "ERROR_REASON_INDEX_FULL",
 		20: "ERROR_REASON_UNVERIFIED_RESULTS",
+		40: "ERROR_REASON_OTHER_CLUSTER",
+		41: "ERROR_REASON_UNRECORDED_ADDRESS",
 	}
 	ErrorReason_value = map[string]int32{
 		"ERROR_REASON_UNSPECIFIED":              0,
@@ -137,6 +143,8 @@ var (
 		"ERROR_REASON_KEY_REUSED_AFTER_FAILURE": 4,
 		"ERROR_REASON_INDEX_FULL":               5,
 		"ERROR_REASON_UNVERIFIED_RESULTS":       20,
+		"ERROR_REASON_OTHER_CLUSTER":            40,
+		"ERROR_REASON_UNRECORDED_ADDRESS":       41,
 	}
 )
 
@@ -4715,7 +4723,7 @@ func (x *PendingUpgrade) GetPostponingNodes() []string {
 
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The names of the nodes whose disks are lost. Every other node must be running.
+	// The names of the nodes whose disks were lost since the last recovery. Every other node must be running.
 	LostNodes []string `protobuf:"bytes,1,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	// Gives up the writes that only those nodes had. Without it, the request is a dry run.
 	AcceptDataLoss bool `protobuf:"varint,2,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
@@ -4909,6 +4917,87 @@ func (x *RecoveredShard) GetLeaderlessMs() uint64 {
 	return 0
 }
 
+type ForkRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The names of the nodes that were not copied. The copy of every other node must be running.
+	Without       []string `protobuf:"bytes,1,rep,name=without,proto3" json:"without,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForkRequest) Reset() {
+	*x = ForkRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForkRequest) ProtoMessage() {}
+
+func (x *ForkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
+func (*ForkRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *ForkRequest) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+type ForkResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForkResponse) Reset() {
+	*x = ForkResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForkResponse) ProtoMessage() {}
+
+func (x *ForkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
+func (*ForkResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
+}
+
 type ReadChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From an earlier response. Empty returns, at once, a cursor for the present.
@@ -4925,7 +5014,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4937,7 +5026,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4950,7 +5039,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ReadChangesRequest) GetCursor() string {
@@ -5005,7 +5094,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5017,7 +5106,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5030,7 +5119,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Change) GetRecord() *Record {
@@ -5079,7 +5168,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5091,7 +5180,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5104,7 +5193,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*Change {
@@ -5155,7 +5244,7 @@ type ReadBackupRequest struct {
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5167,7 +5256,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5180,7 +5269,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ReadBackupRequest) GetFirstHash() uint64 {
@@ -5213,7 +5302,7 @@ type ReadBackupResponse struct {
 
 func (x *ReadBackupResponse) Reset() {
 	*x = ReadBackupResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5225,7 +5314,7 @@ func (x *ReadBackupResponse) String() string {
 func (*ReadBackupResponse) ProtoMessage() {}
 
 func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5238,7 +5327,7 @@ func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ReadBackupResponse) GetRecords() []*Record {
@@ -5282,7 +5371,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5294,7 +5383,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5307,7 +5396,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *BeginRestoreRequest) GetBackupId() string {
@@ -5343,7 +5432,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5355,7 +5444,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5368,7 +5457,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *BeginRestoreResponse) GetDone() bool {
@@ -5396,7 +5485,7 @@ type RestoreRecordsRequest struct {
 
 func (x *RestoreRecordsRequest) Reset() {
 	*x = RestoreRecordsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5408,7 +5497,7 @@ func (x *RestoreRecordsRequest) String() string {
 func (*RestoreRecordsRequest) ProtoMessage() {}
 
 func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5421,7 +5510,7 @@ func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RestoreRecordsRequest) GetBackupId() string {
@@ -5446,7 +5535,7 @@ type RestoreRecordsResponse struct {
 
 func (x *RestoreRecordsResponse) Reset() {
 	*x = RestoreRecordsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5458,7 +5547,7 @@ func (x *RestoreRecordsResponse) String() string {
 func (*RestoreRecordsResponse) ProtoMessage() {}
 
 func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5471,7 +5560,7 @@ func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
 }
 
 type FinishRestoreRequest struct {
@@ -5485,7 +5574,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5497,7 +5586,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5510,7 +5599,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *FinishRestoreRequest) GetBackupId() string {
@@ -5536,7 +5625,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5548,7 +5637,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5561,7 +5650,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *FinishRestoreResponse) GetRecordCount() uint64 {
@@ -5583,7 +5672,7 @@ type AbortRestoreRequest struct {
 
 func (x *AbortRestoreRequest) Reset() {
 	*x = AbortRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5595,7 +5684,7 @@ func (x *AbortRestoreRequest) String() string {
 func (*AbortRestoreRequest) ProtoMessage() {}
 
 func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5608,7 +5697,7 @@ func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AbortRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *AbortRestoreRequest) GetBackupId() string {
@@ -5635,7 +5724,7 @@ type AbortRestoreResponse struct {
 
 func (x *AbortRestoreResponse) Reset() {
 	*x = AbortRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5647,7 +5736,7 @@ func (x *AbortRestoreResponse) String() string {
 func (*AbortRestoreResponse) ProtoMessage() {}
 
 func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5660,7 +5749,7 @@ func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AbortRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *AbortRestoreResponse) GetAborted() bool {
@@ -5683,7 +5772,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5695,7 +5784,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5708,7 +5797,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *IndexStatus) GetField() string {
@@ -5743,7 +5832,7 @@ type AddIndexRequest struct {
 
 func (x *AddIndexRequest) Reset() {
 	*x = AddIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5755,7 +5844,7 @@ func (x *AddIndexRequest) String() string {
 func (*AddIndexRequest) ProtoMessage() {}
 
 func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5768,7 +5857,7 @@ func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
 func (*AddIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *AddIndexRequest) GetField() string {
@@ -5793,7 +5882,7 @@ type AddIndexResponse struct {
 
 func (x *AddIndexResponse) Reset() {
 	*x = AddIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5805,7 +5894,7 @@ func (x *AddIndexResponse) String() string {
 func (*AddIndexResponse) ProtoMessage() {}
 
 func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5818,7 +5907,7 @@ func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
 func (*AddIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
 }
 
 type DropIndexRequest struct {
@@ -5830,7 +5919,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5842,7 +5931,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5855,7 +5944,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *DropIndexRequest) GetField() string {
@@ -5873,7 +5962,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5885,7 +5974,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5898,7 +5987,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
 }
 
 // Each purge deletes the records whose field is from 1 to the current Unix time.
@@ -5921,7 +6010,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5933,7 +6022,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5946,7 +6035,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *SetExpiryRequest) GetField() string {
@@ -6001,7 +6090,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6013,7 +6102,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6026,7 +6115,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Expiry) GetField() string {
@@ -6080,7 +6169,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6092,7 +6181,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6105,7 +6194,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *SetExpiryResponse) GetExpiry() *Expiry {
@@ -6123,7 +6212,7 @@ type ClearExpiryRequest struct {
 
 func (x *ClearExpiryRequest) Reset() {
 	*x = ClearExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6135,7 +6224,7 @@ func (x *ClearExpiryRequest) String() string {
 func (*ClearExpiryRequest) ProtoMessage() {}
 
 func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6148,7 +6237,7 @@ func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
 }
 
 type ClearExpiryResponse struct {
@@ -6159,7 +6248,7 @@ type ClearExpiryResponse struct {
 
 func (x *ClearExpiryResponse) Reset() {
 	*x = ClearExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6171,7 +6260,7 @@ func (x *ClearExpiryResponse) String() string {
 func (*ClearExpiryResponse) ProtoMessage() {}
 
 func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6184,7 +6273,7 @@ func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -6599,7 +6688,10 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"sourceNode\x12!\n" +
 	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount\x12(\n" +
 	"\rleaderless_ms\x18\x04 \x01(\x04H\x00R\fleaderlessMs\x88\x01\x01B\x10\n" +
-	"\x0e_leaderless_ms\"\xb4\x01\n" +
+	"\x0e_leaderless_ms\"'\n" +
+	"\vForkRequest\x12\x18\n" +
+	"\awithout\x18\x01 \x03(\tR\awithout\"\x0e\n" +
+	"\fForkResponse\"\xb4\x01\n" +
 	"\x12ReadChangesRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x17\n" +
@@ -6693,7 +6785,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x1aERROR_CODE_OUTCOME_UNKNOWN\x10\b\x12 \n" +
 	"\x1cERROR_CODE_CAPACITY_EXCEEDED\x10\t\x12\x1d\n" +
 	"\x19ERROR_CODE_CURSOR_EXPIRED\x10\n" +
-	"*\x80\x02\n" +
+	"*\xc5\x02\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12&\n" +
 	"\"ERROR_REASON_UPGRADE_NOT_FINALIZED\x10\x01\x12!\n" +
@@ -6701,7 +6793,9 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x17ERROR_REASON_KEY_REUSED\x10\x03\x12)\n" +
 	"%ERROR_REASON_KEY_REUSED_AFTER_FAILURE\x10\x04\x12\x1b\n" +
 	"\x17ERROR_REASON_INDEX_FULL\x10\x05\x12#\n" +
-	"\x1fERROR_REASON_UNVERIFIED_RESULTS\x10\x14*|\n" +
+	"\x1fERROR_REASON_UNVERIFIED_RESULTS\x10\x14\x12\x1e\n" +
+	"\x1aERROR_REASON_OTHER_CLUSTER\x10(\x12#\n" +
+	"\x1fERROR_REASON_UNRECORDED_ADDRESS\x10)*|\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_KIND_PUT\x10\x01\x12\x18\n" +
@@ -6732,7 +6826,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x17INDEX_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11INDEX_STATE_READY\x10\x01\x12\x18\n" +
 	"\x14INDEX_STATE_BUILDING\x10\x02\x12\x17\n" +
-	"\x13INDEX_STATE_DROPPED\x10\x032\xed\x11\n" +
+	"\x13INDEX_STATE_DROPPED\x10\x032\xaa\x12\n" +
 	"\bLagbound\x128\n" +
 	"\x03Put\x12\x17.lagbound.v1.PutRequest\x1a\x18.lagbound.v1.PutResponse\x12>\n" +
 	"\x05Patch\x12\x19.lagbound.v1.PatchRequest\x1a\x1a.lagbound.v1.PatchResponse\x12A\n" +
@@ -6754,7 +6848,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06Resume\x12\x1a.lagbound.v1.ResumeRequest\x1a\x1b.lagbound.v1.ResumeResponse\x12S\n" +
 	"\fDecommission\x12 .lagbound.v1.DecommissionRequest\x1a!.lagbound.v1.DecommissionResponse\x12\\\n" +
 	"\x0fFinalizeUpgrade\x12#.lagbound.v1.FinalizeUpgradeRequest\x1a$.lagbound.v1.FinalizeUpgradeResponse\x12D\n" +
-	"\aRecover\x12\x1b.lagbound.v1.RecoverRequest\x1a\x1c.lagbound.v1.RecoverResponse\x12P\n" +
+	"\aRecover\x12\x1b.lagbound.v1.RecoverRequest\x1a\x1c.lagbound.v1.RecoverResponse\x12;\n" +
+	"\x04Fork\x12\x18.lagbound.v1.ForkRequest\x1a\x19.lagbound.v1.ForkResponse\x12P\n" +
 	"\vReadChanges\x12\x1f.lagbound.v1.ReadChangesRequest\x1a .lagbound.v1.ReadChangesResponse\x12M\n" +
 	"\n" +
 	"ReadBackup\x12\x1e.lagbound.v1.ReadBackupRequest\x1a\x1f.lagbound.v1.ReadBackupResponse\x12S\n" +
@@ -6780,7 +6875,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 106)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                  // 0: lagbound.v1.ErrorCode
 	(ErrorReason)(0),                // 1: lagbound.v1.ErrorReason
@@ -6856,55 +6951,57 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(*RecoverRequest)(nil),          // 71: lagbound.v1.RecoverRequest
 	(*RecoverResponse)(nil),         // 72: lagbound.v1.RecoverResponse
 	(*RecoveredShard)(nil),          // 73: lagbound.v1.RecoveredShard
-	(*ReadChangesRequest)(nil),      // 74: lagbound.v1.ReadChangesRequest
-	(*Change)(nil),                  // 75: lagbound.v1.Change
-	(*ReadChangesResponse)(nil),     // 76: lagbound.v1.ReadChangesResponse
-	(*ReadBackupRequest)(nil),       // 77: lagbound.v1.ReadBackupRequest
-	(*ReadBackupResponse)(nil),      // 78: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),     // 79: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),    // 80: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),   // 81: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil),  // 82: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),    // 83: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),   // 84: lagbound.v1.FinishRestoreResponse
-	(*AbortRestoreRequest)(nil),     // 85: lagbound.v1.AbortRestoreRequest
-	(*AbortRestoreResponse)(nil),    // 86: lagbound.v1.AbortRestoreResponse
-	(*IndexStatus)(nil),             // 87: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),         // 88: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),        // 89: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),        // 90: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),       // 91: lagbound.v1.DropIndexResponse
-	(*SetExpiryRequest)(nil),        // 92: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                  // 93: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),       // 94: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),      // 95: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),     // 96: lagbound.v1.ClearExpiryResponse
-	nil,                             // 97: lagbound.v1.Record.FieldsEntry
-	nil,                             // 98: lagbound.v1.PutRequest.FieldsEntry
-	nil,                             // 99: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                             // 100: lagbound.v1.Operation.FieldsEntry
-	nil,                             // 101: lagbound.v1.Filter.ConditionsEntry
-	nil,                             // 102: lagbound.v1.QueryRequest.FilterEntry
-	nil,                             // 103: lagbound.v1.CountRequest.FilterEntry
-	nil,                             // 104: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                             // 105: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                             // 106: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                             // 107: lagbound.v1.SearchRequest.FilterEntry
-	nil,                             // 108: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                             // 109: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	nil,                             // 110: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                             // 111: lagbound.v1.Schema.FieldsEntry
+	(*ForkRequest)(nil),             // 74: lagbound.v1.ForkRequest
+	(*ForkResponse)(nil),            // 75: lagbound.v1.ForkResponse
+	(*ReadChangesRequest)(nil),      // 76: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                  // 77: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),     // 78: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),       // 79: lagbound.v1.ReadBackupRequest
+	(*ReadBackupResponse)(nil),      // 80: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),     // 81: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),    // 82: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),   // 83: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil),  // 84: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),    // 85: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),   // 86: lagbound.v1.FinishRestoreResponse
+	(*AbortRestoreRequest)(nil),     // 87: lagbound.v1.AbortRestoreRequest
+	(*AbortRestoreResponse)(nil),    // 88: lagbound.v1.AbortRestoreResponse
+	(*IndexStatus)(nil),             // 89: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),         // 90: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),        // 91: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),        // 92: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),       // 93: lagbound.v1.DropIndexResponse
+	(*SetExpiryRequest)(nil),        // 94: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                  // 95: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),       // 96: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),      // 97: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),     // 98: lagbound.v1.ClearExpiryResponse
+	nil,                             // 99: lagbound.v1.Record.FieldsEntry
+	nil,                             // 100: lagbound.v1.PutRequest.FieldsEntry
+	nil,                             // 101: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                             // 102: lagbound.v1.Operation.FieldsEntry
+	nil,                             // 103: lagbound.v1.Filter.ConditionsEntry
+	nil,                             // 104: lagbound.v1.QueryRequest.FilterEntry
+	nil,                             // 105: lagbound.v1.CountRequest.FilterEntry
+	nil,                             // 106: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                             // 107: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                             // 108: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                             // 109: lagbound.v1.SearchRequest.FilterEntry
+	nil,                             // 110: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                             // 111: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	nil,                             // 112: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                             // 113: lagbound.v1.Schema.FieldsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
 	1,   // 1: lagbound.v1.Error.reason:type_name -> lagbound.v1.ErrorReason
 	10,  // 2: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
-	97,  // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	98,  // 4: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	99,  // 5: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	99,  // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	100, // 4: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	101, // 5: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
 	11,  // 6: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
 	2,   // 7: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	100, // 8: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	102, // 8: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
 	20,  // 9: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
 	8,   // 10: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
 	22,  // 11: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
@@ -6920,54 +7017,54 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	9,   // 21: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
 	27,  // 22: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
 	29,  // 23: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
-	101, // 24: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
-	102, // 25: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	103, // 24: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	104, // 25: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
 	30,  // 26: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
 	3,   // 27: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
 	11,  // 28: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
 	32,  // 29: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	103, // 30: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	105, // 30: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
 	3,   // 31: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
 	32,  // 32: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	104, // 33: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	105, // 34: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	106, // 33: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	107, // 34: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
 	3,   // 35: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
 	38,  // 36: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	106, // 37: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	108, // 37: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
 	32,  // 38: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	107, // 39: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	109, // 39: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
 	3,   // 40: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
 	41,  // 41: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
 	11,  // 42: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
 	32,  // 43: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	108, // 44: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	109, // 45: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	110, // 44: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	111, // 45: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
 	4,   // 46: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	4,   // 47: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	5,   // 48: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	110, // 49: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	112, // 49: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
 	6,   // 50: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
 	53,  // 51: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	111, // 52: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	113, // 52: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
 	4,   // 53: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
 	52,  // 54: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
 	54,  // 55: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
 	55,  // 56: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	87,  // 57: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	93,  // 58: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	89,  // 57: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	95,  // 58: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
 	56,  // 59: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
 	70,  // 60: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
 	60,  // 61: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
 	55,  // 62: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
 	73,  // 63: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
 	11,  // 64: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	75,  // 65: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	77,  // 65: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
 	32,  // 66: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
 	11,  // 67: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
 	55,  // 68: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
 	11,  // 69: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
 	7,   // 70: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	93,  // 71: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	95,  // 71: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
 	9,   // 72: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
 	9,   // 73: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
 	9,   // 74: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
@@ -7002,49 +7099,51 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	66,  // 103: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
 	68,  // 104: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
 	71,  // 105: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	74,  // 106: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	77,  // 107: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	79,  // 108: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	81,  // 109: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	83,  // 110: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	85,  // 111: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	88,  // 112: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	90,  // 113: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	92,  // 114: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	95,  // 115: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	13,  // 116: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	15,  // 117: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	17,  // 118: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	19,  // 119: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	23,  // 120: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	26,  // 121: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	33,  // 122: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	35,  // 123: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	40,  // 124: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	43,  // 125: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	45,  // 126: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	47,  // 127: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	49,  // 128: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	51,  // 129: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	58,  // 130: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	61,  // 131: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	63,  // 132: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	65,  // 133: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
-	67,  // 134: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	69,  // 135: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
-	72,  // 136: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	76,  // 137: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	78,  // 138: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	80,  // 139: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	82,  // 140: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	84,  // 141: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	86,  // 142: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	89,  // 143: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	91,  // 144: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	94,  // 145: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	96,  // 146: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	116, // [116:147] is the sub-list for method output_type
-	85,  // [85:116] is the sub-list for method input_type
+	74,  // 106: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
+	76,  // 107: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	79,  // 108: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	81,  // 109: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	83,  // 110: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	85,  // 111: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	87,  // 112: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	90,  // 113: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	92,  // 114: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	94,  // 115: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	97,  // 116: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	13,  // 117: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	15,  // 118: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	17,  // 119: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	19,  // 120: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	23,  // 121: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	26,  // 122: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	33,  // 123: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	35,  // 124: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	40,  // 125: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	43,  // 126: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	45,  // 127: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	47,  // 128: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	49,  // 129: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	51,  // 130: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	58,  // 131: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	61,  // 132: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	63,  // 133: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	65,  // 134: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
+	67,  // 135: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	69,  // 136: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
+	72,  // 137: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	75,  // 138: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
+	78,  // 139: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	80,  // 140: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	82,  // 141: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	84,  // 142: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	86,  // 143: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	88,  // 144: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	91,  // 145: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	93,  // 146: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	96,  // 147: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	98,  // 148: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	117, // [117:149] is the sub-list for method output_type
+	85,  // [85:117] is the sub-list for method input_type
 	85,  // [85:85] is the sub-list for extension type_name
 	85,  // [85:85] is the sub-list for extension extendee
 	0,   // [0:85] is the sub-list for field type_name
@@ -7073,14 +7172,14 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[34].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[36].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[65].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[66].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[68].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   104,
+			NumMessages:   106,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

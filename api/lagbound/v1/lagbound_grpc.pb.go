@@ -40,6 +40,7 @@ const (
 	Lagbound_Decommission_FullMethodName    = "/lagbound.v1.Lagbound/Decommission"
 	Lagbound_FinalizeUpgrade_FullMethodName = "/lagbound.v1.Lagbound/FinalizeUpgrade"
 	Lagbound_Recover_FullMethodName         = "/lagbound.v1.Lagbound/Recover"
+	Lagbound_Fork_FullMethodName            = "/lagbound.v1.Lagbound/Fork"
 	Lagbound_ReadChanges_FullMethodName     = "/lagbound.v1.Lagbound/ReadChanges"
 	Lagbound_ReadBackup_FullMethodName      = "/lagbound.v1.Lagbound/ReadBackup"
 	Lagbound_BeginRestore_FullMethodName    = "/lagbound.v1.Lagbound/BeginRestore"
@@ -102,6 +103,8 @@ type LagboundClient interface {
 	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error)
 	// Recover continues the shards that have lost a majority of their replicas for good.
 	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error)
+	// Fork makes copies of a cluster's nodes, which wait at new peer addresses, an independent cluster.
+	Fork(ctx context.Context, in *ForkRequest, opts ...grpc.CallOption) (*ForkResponse, error)
 	// ReadChanges returns the changes after a cursor, in order for each id.
 	ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error)
 	// ReadBackup opens a snapshot of one shard, or returns the next page of one.
@@ -343,6 +346,16 @@ func (c *lagboundClient) Recover(ctx context.Context, in *RecoverRequest, opts .
 	return out, nil
 }
 
+func (c *lagboundClient) Fork(ctx context.Context, in *ForkRequest, opts ...grpc.CallOption) (*ForkResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ForkResponse)
+	err := c.cc.Invoke(ctx, Lagbound_Fork_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *lagboundClient) ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadChangesResponse)
@@ -493,6 +506,8 @@ type LagboundServer interface {
 	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error)
 	// Recover continues the shards that have lost a majority of their replicas for good.
 	Recover(context.Context, *RecoverRequest) (*RecoverResponse, error)
+	// Fork makes copies of a cluster's nodes, which wait at new peer addresses, an independent cluster.
+	Fork(context.Context, *ForkRequest) (*ForkResponse, error)
 	// ReadChanges returns the changes after a cursor, in order for each id.
 	ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error)
 	// ReadBackup opens a snapshot of one shard, or returns the next page of one.
@@ -586,6 +601,9 @@ func (UnimplementedLagboundServer) FinalizeUpgrade(context.Context, *FinalizeUpg
 }
 func (UnimplementedLagboundServer) Recover(context.Context, *RecoverRequest) (*RecoverResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
+}
+func (UnimplementedLagboundServer) Fork(context.Context, *ForkRequest) (*ForkResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Fork not implemented")
 }
 func (UnimplementedLagboundServer) ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadChanges not implemented")
@@ -1016,6 +1034,24 @@ func _Lagbound_Recover_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Lagbound_Fork_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ForkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).Fork(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_Fork_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).Fork(ctx, req.(*ForkRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Lagbound_ReadChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadChangesRequest)
 	if err := dec(in); err != nil {
@@ -1286,6 +1322,10 @@ var Lagbound_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Recover",
 			Handler:    _Lagbound_Recover_Handler,
+		},
+		{
+			MethodName: "Fork",
+			Handler:    _Lagbound_Fork_Handler,
 		},
 		{
 			MethodName: "ReadChanges",

@@ -23,15 +23,16 @@ def test_writes_go_to_one_cluster(
         assert sorted(counts) == [0, len(ids)]
 
 
-def test_binding_follows_only_a_move_of_every_endpoint() -> None:
-    binding = ClusterBinding(["first", "second"])
-    assert binding.accept_cluster_id("first", "a-1")
-    assert not binding.describe_other_cluster()
-    assert not binding.accept_cluster_id("first", "b-1")
-    assert "not in cluster a-1" in binding.describe_other_cluster()
-    assert not binding.accept_cluster_id("second", "b-1")
-    assert not binding.accept_cluster_id("first", "a-2")
-    # "first" may have returned to a-1 meanwhile, so it must answer again.
-    assert not binding.accept_cluster_id("second", "a-2")
-    assert binding.accept_cluster_id("first", "a-2")
-    assert not binding.accept_cluster_id("first", "a-1")
+def test_binding_follows_only_successors() -> None:
+    binding = ClusterBinding()
+    assert binding.get_headers() == {}
+    assert binding.accept_cluster_id("a-1", None)
+    assert not binding.accept_cluster_id("b-1", "b-2")
+    assert not binding.accept_cluster_id("a-9", None)  # A fork.
+    for _ in range(2):  # Two requests were in flight during the recovery.
+        assert binding.accept_cluster_id("a-1", "a-2")
+    assert not binding.accept_cluster_id("a-1", None)  # A lost node.
+    assert not binding.accept_cluster_id("a-1", "a-3")  # A recovery of the lost nodes.
+    assert not binding.accept_cluster_id("a-2", "a-1")
+    assert binding.accept_cluster_id("a-2", "a-4")
+    assert binding.get_headers() == {"Lagbound-Cluster": "a-4"}

@@ -81,7 +81,7 @@ func (m *Manager) runControlLoop() {
 	var observed liveness
 	for {
 		interval := m.config.PollInterval
-		if m.IsLeader() && m.ensureIncarnation() {
+		if m.IsLeader() {
 			m.runControlStep(&observed)
 			if m.GetState().hasPendingChanges() {
 				interval /= busyPollFactor
@@ -112,25 +112,12 @@ func (m *Manager) runControlStep(observed *liveness) {
 	reports := m.extractLiveReports(observed, polled, responses)
 
 	replicasByShard := groupReplicas(extractReports(responses))
-	var silentAddresses []string
-	for _, node := range polled.Nodes {
-		response := responses[node.ID]
-		if response == nil {
-			if !m.hasFormerAddress(node) {
-				silentAddresses = append(silentAddresses, node.PeerAddress)
-			}
-			continue
-		}
+	for id, response := range responses {
 		if response.StateVersion < polled.Version {
-			m.startPublishing(node.ID)
+			m.startPublishing(id)
 		}
 	}
 	replicasByShard[uint64(MetadataGroup)] = listMetadataReplicas(responses)
-	// A seed that lost its disk has nobody to join unless it is told.
-	m.loops.Go(func() { m.discoverNodes(m.lifetime, sampleAddresses(silentAddresses)) })
-	if len(silentAddresses) > 0 {
-		m.loops.Go(m.seekMovedSurvivors)
-	}
 
 	m.updateInBackground("update the placement", func(state *State) error {
 		// state may be newer than the poll, which then does not show that any node can store it.

@@ -89,6 +89,9 @@ func (s *fakeShard) Apply(commands []host.Entry, applied membership.AppliedState
 	content := s.getContent()
 	content.Applied = applied
 	for _, command := range commands {
+		if command.Data[0] != '{' {
+			continue // The entry of a recovery.
+		}
 		var split fakeSplit
 		if err := json.Unmarshal(command.Data, &split); err != nil {
 			return nil, err
@@ -203,4 +206,15 @@ func (d *fakeData) Split(_ context.Context, request *peerpb.SplitRequest) (*peer
 		}
 	}
 	return &peerpb.SplitResponse{Refusal: &peerpb.Refusal{Error: apierror.New(apierror.Unavailable, "no shard has the range").ToProto()}}, nil
+}
+
+// fakeBackfill is the service of a node without records.
+type fakeBackfill struct {
+	peerpb.UnimplementedBackfillServer
+}
+
+func (fakeBackfill) ListStoredFields(
+	context.Context, *peerpb.ListStoredFieldsRequest,
+) (*peerpb.ListStoredFieldsResponse, error) {
+	return &peerpb.ListStoredFieldsResponse{}, nil
 }

@@ -109,3 +109,14 @@ func (m *Manager) serveVote(_ context.Context, request *peerpb.VoteRequest) (*pe
 	}
 	return &peerpb.VoteResponse{Acceptor: next}, nil
 }
+
+// getAcceptedState returns the first state that this node has voted for, or nil.
+func (m *Manager) getAcceptedState() *State {
+	m.localCopy.mutex.Lock()
+	defer m.localCopy.mutex.Unlock()
+	accepted, err := decodeState(m.localCopy.file.GetAcceptor().GetAcceptedState())
+	if err != nil {
+		return nil // serveVote stores only a state that decodes, so there is none.
+	}
+	return accepted.State
+}

@@ -45,7 +45,7 @@ type testCluster struct {
 	pollInterval time.Duration
 	lookupHost   func(context.Context, string) ([]string, error)
 	// listeners maps a logical address to its *bufconn.Listener.
-	listeners sync.Map
+	listeners *sync.Map
 	// brokenLinks holds the pairs of source and destination addresses whose new connections time out.
 	brokenLinks sync.Map
 	// dialDelay precedes each successful connection.
@@ -53,10 +53,12 @@ type testCluster struct {
 }
 
 type testNode struct {
-	cluster *testCluster
-	self    Node
-	join    []string
-	fs      *vfs.MemFS
+	cluster      *testCluster
+	self         Node
+	join         []string
+	movedFrom    string
+	retiredState *State
+	fs           *vfs.MemFS
 
 	postponesFinalization bool
 	// requiresCurrentRelease is set by the first step of a finalization, unless that fails with preparationError.
@@ -68,8 +70,9 @@ type testNode struct {
 	data     *fakeData
 	failures chan error
 	stop     func()
+	// successorID is the last argument of OnSuccessor.
+	successorID atomic.Uint64
 
-	wasMemberOf func(*State) bool
 	// beforeFileOperation, if set at start, precedes each of the Manager's file operations.
 	beforeFileOperation func()
 	// writeDelays, if set at start, precede each write to a connection that the node dials, by address.
@@ -87,7 +90,7 @@ func (c delayedConnection) Write(data []byte) (int, error) {
 }
 
 func newTestCluster(t *testing.T, nodeCount int) *testCluster {
-	c := &testCluster{t: t, replaceAfter: time.Hour, pollInterval: 100 * time.Millisecond}
+	c := &testCluster{t: t, listeners: &sync.Map{}, replaceAfter: time.Hour, pollInterval: 100 * time.Millisecond}
 	t.Cleanup(func() {
 		for _, node := range c.nodes {
 			node.crash()
@@ -222,6 +225,7 @@ func (n *testNode) start() *testNode {
 	data, failures := &fakeData{fs: n.fs, shards: map[uint64]*fakeShard{}}, make(chan error, 2)
 	data.buildVersion, data.postponesFinalization = uint32(n.self.BuildVersion), n.postponesFinalization
 	peers.RegisterService(&peerpb.Data_ServiceDesc, data)
+	peers.RegisterService(&peerpb.Backfill_ServiceDesc, fakeBackfill{})
 	var deliveredVersion atomic.Uint64
 	var fileSystem vfs.FS = n.fs
 	if hook := n.beforeFileOperation; hook != nil {
@@ -235,7 +239,6 @@ func (n *testNode) start() *testNode {
 		},
 		BootstrapShard: data.createShard, OnFailure: func(err error) { failures <- err },
 		ReplaceAfter: n.cluster.replaceAfter, PollInterval: n.cluster.pollInterval, LookupHost: n.cluster.lookupHost,
-		WasMemberOf: n.wasMemberOf,
 		RequireCurrentRelease: func() error {
 			if err := n.preparationError.Load(); err != nil {
 				return *err
@@ -243,6 +246,7 @@ func (n *testNode) start() *testNode {
 			n.requiresCurrentRelease.Store(true)
 			return nil
 		},
+		MovedFrom: n.movedFrom, RetiredState: n.retiredState, OnSuccessor: n.successorID.Store,
 	})
 	require.NoError(t, err)
 	data.host, err = host.Open(host.Config{

@@ -1,88 +1,180 @@
 package cluster
 
 import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
-	"slices"
 
-	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/control/cluster/identity"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-// Incarnation identifies a cluster since its nodes formed a majority at new addresses, without any
-// member that kept its own. They have either moved, or are a copy whose originals may still run.
-// The transport refuses calls between incarnations, so a copy and its original share no message.
-type Incarnation struct {
-	ID uint64 `json:"id"`
-	// FirstVersion is the State.Version that began it.
-	FirstVersion uint64 `json:"first_version"`
+// transitionFormat holds the last identity.Transition of this node. It is absent if the node took part in none.
+var transitionFormat = safefile.Format{Name: "incarnation", Version: 1}
+
+// localIncarnation is what a node knows of its incarnation besides the metadata. It is immutable once shared.
+type localIncarnation struct {
+	// transition is zero if the node's incarnation is that of its first state.
+	transition identity.Transition
+	// isEnteredByProcess means that this process has stored transition.
+	isEnteredByProcess bool
+	// detachedID, if not 0, isolates a node whose peer address is not recordedAddress.
+	detachedID      uint64
+	recordedAddress string
 }
 
-// getIncarnationID returns ClusterID for the incarnation that init created.
-func (s *State) getIncarnationID() uint64 {
+// GetIncarnation returns the incarnation that has committed s.
+func (s *State) GetIncarnation() identity.Incarnation {
 	if len(s.Incarnations) == 0 {
-		return s.ClusterID
+		return identity.Incarnation{ID: s.ClusterID}
 	}
-	return s.Incarnations[len(s.Incarnations)-1].ID
+	return s.Incarnations[len(s.Incarnations)-1]
 }
 
-// descendsFrom reports whether s is of a later incarnation than ancestor, and continues it.
-func (s *State) descendsFrom(ancestor *State) bool {
-	count := len(ancestor.Incarnations)
-	return s.ClusterID == ancestor.ClusterID && len(s.Incarnations) > count &&
-		slices.Equal(s.Incarnations[:count], ancestor.Incarnations)
+// isPending reports whether s lacks the incarnation of transition, which may be zero.
+func (s *State) isPending(transition identity.Transition) bool {
+	return transition.ID != 0 && transition.ID != s.GetIncarnation().ID
 }
 
-// GetPublicID returns the value of lagboundv1.ClusterHeader. It is "" if this node is in no
-// cluster, or has moved and does not know its incarnation yet.
-func (m *Manager) GetPublicID() string {
+// getRecordedAddress returns the peer address of the member id, or "" if it has none.
+func (s *State) getRecordedAddress(id transport.NodeID, transition identity.Transition) string {
+	if s.isPending(transition) {
+		return transition.PeerAddresses[id]
+	}
+	if node := s.FindNode(id); node != nil {
+		return node.PeerAddress
+	}
+	return ""
+}
+
+func readTransition(fileSystem vfs.FS, directory string) (transition identity.Transition, err error) {
+	content, err := safefile.ReadBytes(fileSystem, fileSystem.PathJoin(directory, transitionFormat.Name), transitionFormat)
+	if errors.Is(err, fs.ErrNotExist) {
+		return transition, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(content, &transition)
+	}
+	return transition, err
+}
+
+// ReadRecordedAddress returns the peer address that a Config.Directory has for its node id, or "".
+func ReadRecordedAddress(fileSystem vfs.FS, directory string, id transport.NodeID) (string, error) {
+	state, err := ReadStoredState(fileSystem, directory)
+	if state == nil {
+		return "", err
+	}
+	transition, err := readTransition(fileSystem, directory)
+	return state.getRecordedAddress(id, transition), err
+}
+
+// loadIncarnation precedes the first use of the stored state, which may be nil.
+func (m *Manager) loadIncarnation(state *encodedState) (err error) {
+	local := &localIncarnation{}
+	if state != nil {
+		local.transition, err = readTransition(m.config.FS, m.config.Directory)
+		local.recordedAddress = state.getRecordedAddress(m.config.Self.ID, local.transition)
+	}
+	if identity.IsDetached(m.config.Self.PeerAddress, local.recordedAddress, m.config.MovedFrom) {
+		local.detachedID = newIncarnationID()
+	}
+	m.incarnation.Store(local)
+	return err
+}
+
+func newIncarnationID() uint64 { return rand.Uint64() | 1 }
+
+// getIncarnation returns the incarnation that this node is in while it has state.
+func (m *Manager) getIncarnation(state *State) identity.Incarnation {
+	return m.incarnation.Load().resolve(state)
+}
+
+func (l *localIncarnation) resolve(state *State) identity.Incarnation {
+	switch {
+	case l.detachedID != 0:
+		return identity.Incarnation{ID: l.detachedID}
+	case l.transition.ID != 0:
+		return l.transition.Incarnation
+	}
+	return state.GetIncarnation()
+}
+
+// GetIdentity describes this node, which must have a state.
+func (m *Manager) GetIdentity() identity.Identity {
+	state, local := m.GetState(), m.incarnation.Load()
+	isConfirmed := !m.host.GetConfirmationStatus().IsPending
+	return identity.Identity{
+		NodeID: m.config.Self.ID, PeerAddress: m.config.Self.PeerAddress,
+		Incarnation: local.resolve(state), MetadataIncarnationID: state.GetIncarnation().ID,
+		IsDetached: local.detachedID != 0, IsConfirmed: isConfirmed || local.isEnteredByProcess,
+	}
+}
+
+// GetPublicIDs returns the value of lagboundv1.ClusterHeader, and its values
+// from before each recovery. id is "" if this node is in no cluster, or is detached.
+func (m *Manager) GetPublicIDs() (id string, predecessorIDs []string) {
 	state := m.GetState()
-	// A metadata leader begins the incarnation before its first poll.
-	if state == nil || m.lastLeaderContact.Load() == nil && m.isDetached() {
-		return ""
+	if state == nil || m.isDetached() {
+		return "", nil
 	}
-	if state.Version < m.minPublicVersion.Load() {
-		return ""
+	formatID := func(incarnationID uint64) string { return fmt.Sprintf("%016x-%016x", state.ClusterID, incarnationID) }
+	incarnation := m.getIncarnation(state)
+	for _, predecessor := range incarnation.Predecessors {
+		predecessorIDs = append(predecessorIDs, formatID(predecessor))
 	}
-	return fmt.Sprintf("%016x-%016x", state.ClusterID, state.getIncarnationID())
+	return formatID(incarnation.ID), predecessorIDs
 }
 
-// ensureIncarnation makes a detached metadata leader begin an incarnation, and reports whether none is due any more.
-// The new one has no recorded addresses, so it never dials the originals. Each member then records its own.
-func (m *Manager) ensureIncarnation() bool {
+func (m *Manager) isDetached() bool { return m.incarnation.Load().detachedID != 0 }
+
+// CheckAttached returns an error while this node waits at a peer address that is neither recorded nor declared.
+func (m *Manager) CheckAttached() error {
 	if !m.isDetached() {
-		return true
-	}
-	m.updateInBackground("begin a new incarnation of the cluster", func(state *State) error {
-		if m.reviewFormerAddresses(); m.isDetached() {
-			state.Incarnations = append(state.Incarnations, Incarnation{ID: rand.Uint64() | 1, FirstVersion: state.Version + 1})
-			for i := range state.Nodes {
-				state.Nodes[i].clearAddresses()
-			}
-		}
 		return nil
-	})
-	current := m.localCopy.current.Load()
-	for _, node := range current.Nodes {
-		// The members refuse any other call until they have the state. One that misses this gets it through discovery.
-		if address := m.config.Transport.GetAddress(node.ID); address != "" && node.ID != m.config.Self.ID {
-			m.loops.Go(func() { m.publishState(m.getAnonymousClient(address), current) })
-		}
 	}
-	return !m.isDetached()
+	return apierror.New(apierror.Unavailable,
+		"node %s waits at the unrecorded peer address %s: if it has moved, restart it with `--moved-from %s`; "+
+			"if it is a copy, run `lagbound fork`",
+		m.config.Self.Name, m.config.Self.PeerAddress, m.incarnation.Load().recordedAddress,
+	).WithReason(lagboundv1.ErrorReason_ERROR_REASON_UNRECORDED_ADDRESS)
 }
 
-func (n *Node) clearAddresses() { n.PeerAddress, n.GRPCAddress, n.HTTPAddress = "", "", "" }
-
-func (m *Manager) getAnonymousClient(address string) peerpb.ClusterClient {
-	return peerpb.NewClusterClient(m.config.Transport.GetAnonymousConnection(address))
-}
-
-// enterIncarnationLocked follows the storing of the first state of a later incarnation.
-func (m *Manager) enterIncarnationLocked(state *State) error {
-	m.config.Logger.Info("the cluster has moved or was copied, and has a new incarnation",
-		"incarnation_id", fmt.Sprintf("%016x", state.getIncarnationID()))
-	if m.isDetached() {
-		m.minPublicVersion.Store(state.Version)
+// EnterIncarnation durably moves this node from the incarnation previousID to that of transition. It is repeatable.
+func (m *Manager) EnterIncarnation(_ context.Context, previousID uint64, transition identity.Transition) error {
+	m.localCopy.mutex.Lock()
+	defer m.localCopy.mutex.Unlock()
+	state := m.GetState()
+	if state == nil {
+		return newUninitializedError()
 	}
-	return m.storeIncarnationAddress()
+	if id := m.getIncarnation(state).ID; id != previousID && id != transition.ID {
+		return fmt.Errorf("node %s is in incarnation %016x, expected %016x", m.config.Self.Name, id, previousID)
+	}
+	content, err := json.Marshal(transition)
+	// The previous release would ignore the file, and return to the former incarnation.
+	if err := cmp.Or(err, m.config.RequireCurrentRelease()); err != nil {
+		return err
+	}
+	// After an error, only a restart shows which incarnation the disk has.
+	if err := safefile.WriteBytes(m.config.FS, m.getPath(transitionFormat), transitionFormat, content); err != nil {
+		return m.fail(err)
+	}
+	failpoint.Reach("recover/after-incarnation")
+	m.incarnation.Store(&localIncarnation{transition: transition, isEnteredByProcess: true})
+	m.updateTransport(nil, state)
+	m.config.Logger.Warn("entered a new incarnation of the cluster",
+		"incarnation_id", fmt.Sprintf("%016x", transition.ID), "is_fork", transition.IsFork())
+	err = m.host.BanNodes(transition.LostNodes)
+	failpoint.Reach("recover/after-ban")
+	return err
 }

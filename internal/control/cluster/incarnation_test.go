@@ -3,14 +3,16 @@ package cluster
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/base/failpoint"
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/control/cluster/identity"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
-	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
@@ -20,6 +22,14 @@ func (c *testCluster) crashAll() {
 	}
 }
 
+// moveTo declares that a stopped node has a new peer address.
+func (n *testNode) moveTo(address string, join ...string) *testNode {
+	n.movedFrom, n.self.PeerAddress, n.join = n.self.PeerAddress, address, join
+	return n
+}
+
+func (n *testNode) getIncarnationID() uint64 { return n.GetIdentity().Incarnation.ID }
+
 // waitUntilRecorded waits until the running nodes all have each other's addresses in their states, and a leader.
 func (c *testCluster) waitUntilRecorded() {
 	c.t.Helper()
@@ -27,267 +37,291 @@ func (c *testCluster) waitUntilRecorded() {
 		running := c.listRunningNodes()
 		for _, node := range running {
 			require.True(t, node.hasLeaderContact())
-			require.Equal(t, running[0].GetPublicID(), node.GetPublicID())
+			require.Equal(t, running[0].getIncarnationID(), node.GetState().GetIncarnation().ID)
 			for _, peer := range running {
-				require.True(t, node.GetState().hasRecordedAddress(peer.self))
+				recorded := node.GetState().FindNode(peer.self.ID)
+				require.NotNil(t, recorded)
+				require.Equal(t, peer.self.PeerAddress, recorded.PeerAddress)
 			}
 		}
 	})
 }
 
-// startCopy copies the first nodeCount nodes of c to port 2. Both clusters then run, and can dial each other.
-func (c *testCluster) startCopy(nodeCount int) *testCluster {
-	staging := newTestCluster(c.t, nodeCount)
-	c.crashAll()
-	for i, node := range staging.nodes {
+// copyNodes returns stopped copies of the first nodeCount nodes of c, on port 2. Both clusters share one network.
+func (c *testCluster) copyNodes(nodeCount int) *testCluster {
+	copied := newTestCluster(c.t, nodeCount)
+	copied.listeners = c.listeners
+	for i, node := range copied.nodes {
 		node.fs, node.self = c.nodes[i].fs.CrashClone(vfs.CrashCloneCfg{}), c.nodes[i].self
-		node.self.PeerAddress, node.join = node.self.Name+":2", []string{"n1:2"}
+		node.self.PeerAddress, node.join = node.self.Name+":2", []string{"n1:2", "n2:2", "n3:2", "n1:1", "n2:1", "n3:1"}
 	}
-	c.start().waitUntilRecorded()
-	staging.connectTo(c, "")
-	staging.start().waitUntilRecorded()
-	c.connectTo(staging, "")
-	return staging
+	return copied
 }
 
-// runWithCopy also covers a cluster that is not upgraded yet, whose copy keeps its incarnation.
-func runWithCopy(t *testing.T, test func(t *testing.T, original, staging *testCluster)) {
-	synctest.Test(t, func(t *testing.T) {
-		original := newTestCluster(t, 3).initialize()
-		test(t, original, original.startCopy(2))
-	})
+func (n *testNode) recoverWithout(names ...string) error {
+	_, err := n.Recover(n.cluster.newContext(), &lagboundv1.RecoverRequest{LostNodes: names, AcceptDataLoss: true})
+	return err
 }
 
-func TestNodeThatJoinsACopyNeverDialsTheOriginals(t *testing.T) {
+// requireUndisturbed lets many rounds of discovery pass, in which no running node may fail or meet a successor.
+func (c *testCluster) requireUndisturbed() {
+	c.t.Helper()
+	time.Sleep(50 * c.pollInterval)
+	for _, node := range c.listRunningNodes() {
+		require.Empty(c.t, node.failures, node.self.PeerAddress)
+		require.Zero(c.t, node.successorID.Load(), node.self.PeerAddress)
+	}
+}
+
+func TestForkAndItsOriginIgnoreEachOther(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	runWithCopy(t, func(t *testing.T, original, staging *testCluster) {
-		added := staging.addNode()
-		added.self.Name, added.self.PeerAddress, added.join = "added", "added:2", []string{"n1:2"}
-		staging.start().waitUntilRecorded()
-		require.Empty(t, added.config.Transport.GetAddress(original.nodes[2].self.ID))
-	})
+	for _, omitted := range [][]string{nil, {"n3"}, {"n2", "n3"}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t, 3).initialize()
+			c.crashAll()
+			staging := c.copyNodes(3 - len(omitted))
+			for _, node := range c.nodes {
+				node.join = staging.nodes[0].join
+			}
+			expected, original, copied := c.start().waitUntilSettled(), c.nodes[2], staging.start().nodes[0]
+			requireSeparation := func() {
+				for caller, recipient := range map[*testNode]*testNode{original: copied, copied: original} {
+					_, err := caller.getClientByAddress(recipient.self.PeerAddress).Poll(c.newContext(), &peerpb.PollRequest{})
+					require.ErrorContains(t, err, "belongs to cluster")
+				}
+				staging.requireUndisturbed()
+				c.requireUndisturbed()
+				require.Equal(t, "n1:1", original.config.Transport.GetAddress(copied.self.ID))
+				require.NotContains(t, copied.config.Transport.ListAddresses(), original.self.PeerAddress)
+				state := c.waitUntilSettled()
+				require.Equal(t, expected.Nodes, state.Nodes)
+				require.Equal(t, expected.NextPurgeID, state.NextPurgeID)
+			}
+
+			_, err := copied.Update(c.newContext(), incrementPurgeID)
+			requireCode(t, err, apierror.Unavailable, "`--moved-from n1:1`")
+			requireCode(t, copied.recoverWithout("n2", "n3"), apierror.Unavailable, "`--moved-from n1:1`")
+			requireCode(t, c.nodes[0].Fork(c.newContext(), omitted), apierror.InvalidArgument, "fork takes only copies")
+			if len(omitted) > 0 {
+				requireCode(t, copied.Fork(c.newContext(), nil), apierror.InvalidArgument, "n3 waits at an address")
+			}
+			requireSeparation()
+
+			require.NoError(t, copied.Fork(c.newContext(), omitted))
+			forkID := copied.getIncarnationID()
+			require.NoError(t, copied.Fork(c.newContext(), omitted))
+			staging.crashAll()
+			staging.start().waitUntilRecorded()
+			require.Equal(t, forkID, copied.getIncarnationID())
+			_, err = copied.Update(c.newContext(), incrementPurgeID)
+			require.NoError(t, err)
+
+			added := staging.addNode()
+			added.self.Name, added.self.PeerAddress, added.join = "added", "added:2", []string{"n1:1", "n1:2"}
+			require.ErrorContains(t, added.start().waitForFailure(), "--join names two clusters")
+			added.join = []string{"n1:2"}
+			staging.start().waitUntilRecorded()
+			require.NotContains(t, added.config.Transport.ListAddresses(), original.self.PeerAddress)
+			requireSeparation()
+		})
+	}
 }
 
-func TestRecoveredCopyNeverDialsTheOriginals(t *testing.T) {
-	testtier.RequireIntegration(t)
-	t.Parallel()
-	runWithCopy(t, func(t *testing.T, original, staging *testCluster) {
-		survivor, lost := staging.nodes[0], original.nodes[2].self
-		state := survivor.recordLoss(lost)
-		require.Empty(t, survivor.config.Transport.GetAddress(state.FindNodeByName(lost.Name).ID))
-		require.NotContains(t, survivor.listMemberAddresses(), lost.PeerAddress)
-	})
-}
-
-func TestClusterAndItsCopyRefuseEachOtherWhileTheCounterpartsAreDown(t *testing.T) {
-	testtier.RequireIntegration(t)
+func TestForkRefusesCopiesFromDifferentTimes(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
-		staging := c.startCopy(3)
 		c.nodes[2].crash()
-		staging.nodes[0].crash()
-		original, copied := c.nodes[0], staging.nodes[2]
-		for caller, recipient := range map[*testNode]*testNode{original: copied, copied: original} {
-			_, err := caller.discoverNode(c.newContext(), recipient.self.PeerAddress)
-			require.ErrorContains(t, err, "is in a copy of the cluster")
-			_, err = caller.getClientByAddress(recipient.self.PeerAddress).Poll(c.newContext(), &peerpb.PollRequest{})
-			require.ErrorContains(t, err, "belongs to cluster")
-			require.NotEqual(t, caller.self.PeerAddress, recipient.config.Transport.GetAddress(caller.self.ID))
+		olderDisk := c.nodes[1].fs.CrashClone(vfs.CrashCloneCfg{})
+		for range 3 {
+			_, err := c.waitForLeader().Update(c.newContext(), incrementPurgeID)
+			require.NoError(t, err)
 		}
-		require.NotEqual(t, original.GetPublicID(), copied.GetPublicID())
-
-		added := c.addNode()
-		added.join = []string{"n1:1", "n3:2"}
-		require.ErrorContains(t, added.start().waitForFailure(), "--join names both a cluster and a copy of it")
+		staging := c.copyNodes(2)
+		staging.nodes[1].fs = olderDisk
+		newer := staging.start().nodes[0]
+		requireCode(t, newer.Fork(c.newContext(), []string{"n3"}), apierror.InvalidArgument, "the copies of n2 are older")
+		require.NoError(t, newer.Fork(c.newContext(), []string{"n2", "n3"}))
+		staging.requireUndisturbed()
 	})
 }
 
-// recordLoss retires the ID of lost, as a recovery does.
-func (n *testNode) recordLoss(lost Node) *State {
-	state, err := n.Update(n.cluster.newContext(), func(state *State) error {
-		state.recordRecovery([]transport.NodeID{lost.ID}, nil)
-		return nil
-	})
-	require.NoError(n.cluster.t, err)
-	return state
-}
-
-func TestOriginalThatWasNotCopiedStaysOutOfTheCopy(t *testing.T) {
-	testtier.RequireIntegration(t)
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, 3).initialize()
-		staging := c.startCopy(2)
-		// With n2 down, the read makes n3 a witness of the log of n1.
-		c.nodes[1].crash()
-		uncopied := c.nodes[2]
-		_, err := uncopied.Refresh(c.newContext())
-		require.NoError(t, err)
-		c.nodes[0].crash()
-		uncopied.crash()
-		uncopied.start()
-		for _, address := range []string{"n2:2", "n1:2"} {
-			_, err = uncopied.discoverNode(c.newContext(), address)
-			require.ErrorContains(t, err, "is in a copy of the cluster")
-			staging.nodes[0].recordLoss(uncopied.self)
-		}
-	})
-}
-
-func TestLostNodeLearnsOfARecoveryAfterAMove(t *testing.T) {
-	testtier.RequireIntegration(t)
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, 3).initialize()
-		c.crashAll()
-		for _, node := range c.nodes[:2] {
-			node.self.PeerAddress, node.join = node.self.Name+":2", []string{"n1:2"}
-			node.start()
-		}
-		c.waitUntilRecorded()
-		lost := c.nodes[2]
-		c.nodes[0].recordLoss(lost.self)
-		lost.join = []string{"n1:2"}
-		require.ErrorContains(t, lost.start().waitForFailure(), "is retired")
-	})
-}
-
-func TestMemberFollowsAMoveThatItMissed(t *testing.T) {
-	testtier.RequireIntegration(t)
+func TestMoveKeepsTheIncarnation(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		address         string
 		join, movedJoin []string
 	}{
-		"through its own join":     {"n3:1", []string{"n2:2"}, []string{"n1:2"}},
-		"through the others' join": {"n3:1", nil, []string{"n1:2", "n3:1"}},
-		"at a new address":         {"n3:2", []string{"n1:2"}, []string{"n1:2"}},
+		"the last node is found by its own join": {"n3:1", []string{"n2:2"}, []string{"n1:2"}},
+		"the last node is found at its address":  {"n3:1", nil, []string{"n1:2"}},
+		"the last node has moved too":            {"n3:2", []string{"n1:2"}, []string{"n1:2"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				c := newTestCluster(t, 3).initialize()
-				firstID := c.nodes[0].GetPublicID()
+				firstID := c.nodes[0].getIncarnationID()
 				c.crashAll()
 				for _, node := range c.nodes[:2] {
-					node.self.PeerAddress, node.join = node.self.Name+":2", test.movedJoin
-					node.start()
+					node.moveTo(node.self.Name+":2", test.movedJoin...).start()
 				}
 				c.waitUntilRecorded()
-				require.NotEqual(t, firstID, c.nodes[0].GetPublicID())
-				c.nodes[2].self.PeerAddress, c.nodes[2].join = test.address, test.join
-				c.start().waitUntilSettled()
+				c.nodes[2].moveTo(test.address, test.join...)
+				require.Equal(t, firstID, c.start().waitUntilSettled().GetIncarnation().ID)
+
+				// The flag of an earlier move declares no further one.
+				c.nodes[0].crash()
+				moved := c.nodes[1]
+				moved.crash()
+				moved.self.PeerAddress = "n2:3"
+				require.ErrorContains(t, moved.start().CheckAttached(), "`--moved-from n2:2`")
+				moved.crash()
+				moved.movedFrom = "n2:2"
+				moved.start()
+				c.waitUntilRecorded()
 			})
 		})
 	}
 }
 
-func TestMovesOfSingleNodesKeepTheIncarnation(t *testing.T) {
-	testtier.RequireIntegration(t)
+func TestLostNodeMeetsItsSuccessorWhicheverSideCalls(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, 3).initialize()
-		firstID := c.nodes[0].GetPublicID()
-		for i, node := range c.nodes {
-			node.crash()
-			node.self.PeerAddress, node.join = node.self.Name+":2", []string{c.nodes[(i+1)%3].self.PeerAddress}
-			c.start().waitUntilRecorded()
-			require.Equal(t, firstID, node.GetPublicID())
-		}
-	})
+	for name, test := range map[string]struct {
+		survivorAddress        string
+		survivorJoin, lostJoin []string
+	}{
+		"at the survivor's recorded address": {survivorAddress: "n1:1"},
+		"through the survivor's join":        {survivorAddress: "n1:2", survivorJoin: []string{"n2:1", "n3:1"}},
+		"through the lost nodes' join":       {survivorAddress: "n1:2", lostJoin: []string{"n1:2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				c := newTestCluster(t, 3).initialize()
+				c.crashAll()
+				survivor, lost := c.nodes[0].moveTo(test.survivorAddress, test.survivorJoin...), c.nodes[1:]
+				require.NoError(t, survivor.start().recoverWithout("n2", "n3"))
+				survivor.crash()
+				for _, node := range lost {
+					node.join = test.lostJoin
+					node.start()
+				}
+				c.waitUntilRecorded()
+				survivor.start()
+				for _, node := range lost {
+					c.waitUntil(func(t *assert.CollectT) { require.Equal(t, survivor.getIncarnationID(), node.successorID.Load()) })
+					require.Contains(t, node.DescribeSuccessor(), test.survivorAddress)
+				}
+				time.Sleep(50 * c.pollInterval)
+				for _, node := range c.nodes {
+					require.Empty(t, node.failures, "a node would set its data aside")
+				}
+				require.Zero(t, survivor.successorID.Load())
+			})
+		})
+	}
 }
 
-func TestOlderCopyNeverDialsAnOriginalThatJoinedLater(t *testing.T) {
+func TestAnonymousCallerInstallsNoMetadataOrAddress(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
-		c.crashAll()
-		older := c.nodes[0]
-		older.self.PeerAddress, older.join = "n1:2", nil
-		older.start()
-
-		// This is the state of a more recent copy of n2, which has recorded its own address.
-		state, joined := older.GetState().Clone(), Node{ID: 7, Name: "n4", PeerAddress: "n4:1"}
-		state.Version, state.Nodes = state.Version+10, append(state.Nodes, joined)
-		state.Nodes[1].PeerAddress = "n2:2"
+		member, caller := c.nodes[0], c.addNode()
+		caller.self.ID, caller.join = c.nodes[1].self.ID, nil
+		c.nodes[1].crash()
+		state := member.GetState().Clone()
+		state.Version += 1000
 		encoded, err := encodeState(state)
 		require.NoError(t, err)
-		require.NoError(t, older.adoptState(encoded))
-		for range 2 {
-			older.config.Transport.SetAddress(state.Nodes[1].ID, "n2:2")
-			assert.Equal(t, []string{"n3", "n4"}, older.reviewFormerAddresses())
-			assert.Empty(t, older.config.Transport.GetAddress(joined.ID))
-			older.crash()
-			older.start()
-		}
+		client := caller.start().getClientByAddress("n1:1")
+		_, err = client.Publish(c.newContext(), newPublishRequest(encoded))
+		require.ErrorContains(t, err, "belongs to cluster")
+		_, err = client.Discover(c.newContext(), &peerpb.DiscoverRequest{Node: newDescriptor(caller.self)})
+		require.NoError(t, err)
+		require.Equal(t, "n2:1", member.config.Transport.GetAddress(caller.self.ID))
 	})
 }
 
-func (n *testNode) newIncarnationState() *encodedState {
-	state := n.GetState().Clone()
-	state.Version++
-	state.Incarnations = []Incarnation{{ID: 7, FirstVersion: state.Version}}
-	for i := range state.Nodes {
-		state.Nodes[i].clearAddresses()
-	}
-	encoded, err := encodeState(state)
-	require.NoError(n.cluster.t, err)
-	return encoded
+// startClusterOfFive returns five nodes that each have a replica of every shard.
+func startClusterOfFive(t *testing.T) *testCluster {
+	c := newTestCluster(t, 5)
+	_, err := c.start().nodes[0].Init(c.newContext(), &lagboundv1.InitRequest{Replicas: 5})
+	require.NoError(t, err)
+	c.waitUntilSettled()
+	return c
 }
 
-func TestEnteringAnIncarnationIsAtomic(t *testing.T) {
+func TestRecoveryResumesIfOnlyOneSurvivorHasEnteredItsIncarnation(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	for _, address := range []string{"n1:1", "n1:2"} {
-		synctest.Test(t, func(t *testing.T) {
-			c := newTestCluster(t, 3).initialize()
-			c.crashAll()
-			node := c.nodes[0]
-			var crashedDisks []*vfs.MemFS
-			node.beforeFileOperation = func() { crashedDisks = append(crashedDisks, node.fs.CrashClone(vfs.CrashCloneCfg{})) }
-			node.self.PeerAddress, node.join = address, nil
-			node.start()
-			synctest.Wait()
-			crashedDisks = nil
-			require.NoError(t, node.adoptState(node.newIncarnationState()))
-			node.crash()
-			node.beforeFileOperation = nil
-			require.NotEmpty(t, crashedDisks)
-			for index, disk := range crashedDisks {
-				node.fs = disk
-				hasEntered := len(node.start().GetState().Incarnations) > 0
-				require.Equal(t, address != "n1:1" && !hasEntered, node.isDetached(), "crash at operation %d", index)
-				node.crash()
-				node.self.PeerAddress = "n1:3"
-				require.True(t, node.start().isDetached(), "move after a crash at operation %d", index)
-				node.crash()
-				node.self.PeerAddress = address
-			}
+	for name, test := range map[string]struct {
+		coordinatorIndex int
+		losesSecondNode  bool
+	}{"at that survivor": {}, "at the other survivor": {coordinatorIndex: 1}, "without the other": {losesSecondNode: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				c, lostNames := startClusterOfFive(t), []string{"n3", "n4", "n5"}
+				c.crashAll()
+				first, second := c.nodes[0].start(), c.nodes[1].start()
+				originalID := first.getIncarnationID()
+				interrupted := identity.Recover.PlanTransition(
+					[]identity.Identity{first.GetIdentity(), second.GetIdentity()}, listNodeIDs(first.GetState().Nodes[2:]), 7)
+				require.NoError(t, first.EnterIncarnation(c.newContext(), originalID, interrupted))
+				first.crash()
+				first.start()
+				_, err := first.serveJoin(c.newContext(), &peerpb.JoinRequest{Node: newDescriptor(c.addNode().self)})
+				requireCode(t, err, apierror.Unavailable, "repeat `lagbound recover n3 n4 n5")
+				c.requireUndisturbed()
+
+				if test.losesSecondNode {
+					second.crash()
+					lostNames = append(lostNames, second.self.Name)
+				}
+				require.NoError(t, c.nodes[test.coordinatorIndex].recoverWithout(lostNames...))
+				c.waitUntilRecorded()
+				incarnation := first.GetState().GetIncarnation()
+				require.True(t, incarnation.Succeeds(originalID))
+				require.Equal(t, test.losesSecondNode, incarnation.Succeeds(interrupted.ID))
+				require.Equal(t, !test.losesSecondNode, incarnation.ID == interrupted.ID)
+
+				interrupted.ID = 9
+				require.ErrorContains(t, first.EnterIncarnation(c.newContext(), originalID, interrupted), "expected")
+			})
 		})
 	}
 }
 
-// This test is not parallel, because the failpoint hook is global.
-func TestRestartBeforeAnIncarnationRecordsTheAddressIsNoMove(t *testing.T) {
+func TestForkResumesAfterACrashAtAnyFileOperation(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
 		c.crashAll()
-		node := c.nodes[0]
-		node.self.PeerAddress, node.join = "n1:2", nil
-		encoded := node.start().newIncarnationState()
-		removeHook := failpoint.SetHook(func(name string) {
-			assert.Empty(t, node.GetPublicID(), "the node reports its original's ID at %s", name)
-		})
-		err := node.adoptState(encoded)
-		removeHook()
-		require.NoError(t, err)
-		require.NotEmpty(t, node.GetPublicID())
-		for _, address := range []string{"n1:2", "n1:2", "n1:3"} {
-			node.crash()
-			node.self.PeerAddress = address
-			require.Equal(t, address != "n1:2", node.start().isDetached(), address)
+		staging := c.copyNodes(3)
+		first := staging.nodes[0]
+		var crashedDisks []*vfs.MemFS
+		first.beforeFileOperation = func() { crashedDisks = append(crashedDisks, first.fs.CrashClone(vfs.CrashCloneCfg{})) }
+		var identities []identity.Identity
+		for _, node := range staging.start().nodes {
+			identities = append(identities, node.GetIdentity())
+		}
+		synctest.Wait()
+		crashedDisks = nil
+		transition := identity.Fork.PlanTransition(identities, nil, 7)
+		require.NoError(t, first.EnterIncarnation(c.newContext(), first.getIncarnationID(), transition))
+		staging.crashAll()
+		require.NotEmpty(t, crashedDisks)
+
+		for index, disk := range append(crashedDisks, first.fs) {
+			staging = c.copyNodes(3)
+			staging.nodes[0].fs = disk
+			self := staging.start().nodes[0].GetIdentity()
+			require.True(t, self.IsDetached || self.Incarnation.ID == transition.ID, "crash at operation %d", index)
+			require.NoError(t, staging.nodes[index%2].Fork(c.newContext(), nil), "crash at operation %d", index)
+			require.True(t, staging.waitUntilSettled().GetIncarnation().IsFork())
+			staging.crashAll()
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,14 +90,8 @@ func ReadStoredState(fileSystem vfs.FS, directory string) (*State, error) {
 func (m *Manager) loadLocalCopy() (err error) {
 	local := &m.localCopy
 	local.changed.Store(new(make(chan struct{})))
-	if err := m.loadSilentNodes(); err != nil {
-		return err
-	}
 	local.file, local.loaded, err = readLocalCopy(m.config.FS, m.config.Directory)
-	if local.loaded == nil {
-		return err
-	}
-	if err := m.loadFormerAddresses(local.loaded.State); err != nil {
+	if err := errors.Join(err, m.loadIncarnation(local.loaded)); err != nil || local.loaded == nil {
 		return err
 	}
 	m.updateTransport(nil, local.loaded.State)
@@ -170,29 +165,17 @@ func (m *Manager) adoptState(state *encodedState) error {
 		return fmt.Errorf("the state is of cluster %016x, but this node is in cluster %016x", state.ClusterID, previous.ClusterID)
 	case previous != nil && previous.Version >= state.Version:
 		return nil
-	case previous != nil && previous.getIncarnationID() != state.getIncarnationID() && !state.descendsFrom(previous):
-		return fmt.Errorf("the state is of incarnation %016x, which does not continue this node's %016x",
-			state.getIncarnationID(), previous.getIncarnationID())
+	// During a transition, the survivors still exchange the states of the incarnations that it replaces.
+	case previous != nil && !previous.isPending(m.incarnation.Load().transition) &&
+		previous.GetIncarnation().ID != state.GetIncarnation().ID:
+		return fmt.Errorf("the state is of incarnation %016x, but this node is in incarnation %016x",
+			state.GetIncarnation().ID, previous.GetIncarnation().ID)
 	case local.isClosed:
 		return errClosed
 	case state.FindNode(m.config.Self.ID) == nil && m.getDepartureError(state.State) == nil:
-		if previous != nil && state.RecoveredVersion > previous.RecoveredVersion && !state.descendsFrom(previous) {
-			return m.fail(fmt.Errorf("%w: the cluster was recovered from metadata that precedes the join of node ID %016x",
-				ErrRetired, uint64(m.config.Self.ID)))
-		}
 		return fmt.Errorf("state version %d does not list node %s", state.Version, m.config.Self.Name)
 	}
-	isNewIncarnation := previous != nil && state.descendsFrom(previous)
-	err := m.extendFormerAddresses(state.State)
-	if err == nil && isNewIncarnation {
-		err = m.storePendingIncarnation(state.State)
-	}
-	if err == nil {
-		err = m.writeLocalCopyLocked(&peerpb.LocalCopy{State: state.data, Bootstrapped: local.file.Bootstrapped})
-	}
-	if err == nil && isNewIncarnation {
-		err = m.enterIncarnationLocked(state.State)
-	}
+	err := m.writeLocalCopyLocked(&peerpb.LocalCopy{State: state.data, Bootstrapped: local.file.Bootstrapped})
 	if err == nil {
 		failpoint.Reach("cluster/state-stored")
 		m.updateTransport(previous, state.State)
@@ -201,9 +184,6 @@ func (m *Manager) adoptState(state *encodedState) error {
 	if err != nil {
 		local.isClosed = true
 		return m.fail(err)
-	}
-	if isNewIncarnation {
-		m.discardFormerAddressesLocked(state.State)
 	}
 	if previous == nil {
 		m.recordLeaderContact()
@@ -257,24 +237,33 @@ func (m *Manager) bootstrapReplicasLocked(state *encodedState) error {
 // updateTransport applies only the addresses that changed since previous,
 // because the transport may have learned newer ones from the nodes themselves.
 func (m *Manager) updateTransport(previous, state *State) {
-	m.config.Transport.SetClusterID(state.getIncarnationID())
-	m.config.Transport.AllowPreviousRelease(state.AllowsPreviousRelease())
+	local, peers := m.incarnation.Load(), m.config.Transport
+	peers.SetClusterID(local.resolve(state).ID)
+	peers.AllowPreviousRelease(state.AllowsPreviousRelease())
+	if local.detachedID != 0 {
+		return
+	}
 	previousAddresses := map[transport.NodeID]string{}
 	if previous != nil {
 		for _, node := range previous.Nodes {
 			previousAddresses[node.ID] = node.PeerAddress
 		}
 	}
+	isPending := state.isPending(local.transition)
 	for _, node := range state.Nodes {
-		if node.ID == m.config.Self.ID {
-			m.config.Transport.SetAddress(node.ID, m.config.Self.PeerAddress)
-		} else if node.PeerAddress != previousAddresses[node.ID] {
-			m.applyRecordedAddress(node)
+		switch {
+		case node.ID == m.config.Self.ID:
+		case isPending && slices.Contains(local.transition.LostNodes, node.ID):
+			peers.RemoveNode(node.ID)
+		case isPending && previous == nil:
+			peers.SetAddress(node.ID, cmp.Or(local.transition.PeerAddresses[node.ID], node.PeerAddress))
+		case node.PeerAddress != previousAddresses[node.ID]:
+			peers.SetAddress(node.ID, node.PeerAddress)
 		}
 		delete(previousAddresses, node.ID)
 	}
 	for id := range previousAddresses {
-		m.config.Transport.RemoveNode(id)
+		peers.RemoveNode(id)
 	}
 }
 

@@ -59,10 +59,11 @@ type Config struct {
 	Self Node
 	// Join lists peer addresses. It may name this node and nodes that are down.
 	Join []string
-	// WasMemberOf, if not nil, reports whether this node has retired data of the cluster with the given state.
-	WasMemberOf func(*State) bool
-	// WasGivenUp, if not nil, reports whether the metadata in retired data of this node lists the given ID as its own, and as lost.
-	WasGivenUp func(transport.NodeID) bool
+	// MovedFrom declares that this node has left the given peer address for that of Self.
+	MovedFrom string
+	// RetiredState, if not nil, is from the data that this node has set aside by itself. The members
+	// in it extend Join for as long as they are in its incarnation.
+	RetiredState *State
 	// LookupHost resolves the names in Join. If it is nil, each name is one node.
 	LookupHost func(ctx context.Context, name string) ([]string, error)
 	Transport  *transport.Transport
@@ -85,6 +86,8 @@ type Config struct {
 	OnFailure func(error)
 	// RequireCurrentRelease durably makes the previous release refuse this node's data directory.
 	RequireCurrentRelease func() error
+	// OnSuccessor is called at each contact with an incarnation that has given this node up. It must not wait for Close.
+	OnSuccessor func(incarnationID uint64)
 	// ReplaceAfter is how long a node stays down before its replicas are
 	// re-created. 0 means 15 minutes.
 	ReplaceAfter time.Duration
@@ -108,13 +111,11 @@ type Manager struct {
 	registerChanged chan struct{}
 	addresses       addressBook
 	publisher       publisher
-	silentNodes     silentNodes
 	// resolvedSeeds holds the addresses of the names in Config.Join, or nil.
 	resolvedSeeds atomic.Pointer[[]string]
-	// formerAddresses is nil if this node never changed its peer address.
-	formerAddresses atomic.Pointer[formerAddresses]
-	// minPublicVersion makes GetPublicID skip the former incarnation while the first state of a new one is stored.
-	minPublicVersion atomic.Uint64
+	// incarnation changes only under localCopy.mutex.
+	incarnation atomic.Pointer[localIncarnation]
+	successor   atomic.Pointer[successorContact]
 
 	// leaderHint is the node last known to lead the metadata group.
 	leaderHint atomic.Uint64
@@ -154,7 +155,8 @@ func Open(config Config) (*Manager, error) {
 		return nil, err
 	}
 	m.lifetime, m.cancel = context.WithCancel(context.Background())
-	config.Transport.RegisterService(&peerpb.Cluster_ServiceDesc, &service{manager: m})
+	config.Transport.RegisterOpenService(&peerpb.Cluster_ServiceDesc, &service{manager: m},
+		peerpb.Cluster_Discover_FullMethodName, peerpb.Cluster_Identify_FullMethodName, peerpb.Cluster_Join_FullMethodName)
 	config.Transport.RegisterService(&peerpb.Recovery_ServiceDesc, &recoveryService{manager: m})
 	return m, nil
 }
@@ -179,7 +181,7 @@ func (m *Manager) Start(host *host.Host) error {
 	m.isStarted.Store(true)
 	for _, loop := range []func(){
 		m.runRegisterLoop, m.runTargetLoop, m.runDiscoveryLoop, m.runDescriptorLoop, m.runPublishLoop, m.runControlLoop,
-		m.runReservationLoop, m.runFinalizationLoop,
+		m.runReservationLoop, m.runFinalizationLoop, m.runSuccessorLoop,
 	} {
 		m.loops.Go(loop)
 	}
@@ -209,7 +211,7 @@ func (m *Manager) GetState() *State {
 // cluster-wide jobs. Two nodes may briefly both believe so.
 func (m *Manager) IsLeader() bool {
 	group := m.getMetadataGroup()
-	return group != nil && group.GetStatus().IsLeader && m.GetState() != nil
+	return group != nil && group.GetStatus().IsLeader && m.GetState() != nil && !m.isDetached()
 }
 
 func (m *Manager) getMetadataGroup() *host.Group {

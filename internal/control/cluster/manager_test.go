@@ -137,7 +137,7 @@ func TestAllAddressesChange(t *testing.T) {
 		c := newTestCluster(t, 5).initialize()
 		for _, node := range c.nodes {
 			node.crash()
-			node.self.PeerAddress, node.self.GRPCAddress, node.join = node.self.Name+":2", node.self.Name+":3", []string{"n3:2"}
+			node.moveTo(node.self.Name+":2", "n3:2").self.GRPCAddress = node.self.Name + ":3"
 		}
 		require.Equal(t, "n5:3", c.start().waitUntilSettled().FindNodeByName("n5").GRPCAddress)
 	})
@@ -152,12 +152,14 @@ func TestWipedSeedReplacesItsRetiredID(t *testing.T) {
 		seed.crash()
 		previousID, previousDisk := seed.self.ID, seed.fs
 		seed.wipe()
+		seed.join = []string{"n1:1", "n2:1"}
 		state := c.start().waitUntilSettled()
 		require.Equal(t, []transport.NodeID{previousID}, state.RetiredNodes)
 		require.Len(t, state.Nodes, 3)
 
 		retired := c.addNode()
 		retired.self.ID, retired.self.Name, retired.fs = previousID, seed.self.Name, previousDisk
+		retired.movedFrom = seed.self.PeerAddress
 		require.ErrorIs(t, retired.start().waitForFailure(), replica.ErrStaleDisk)
 		require.Equal(t, state, c.waitUntilSettled())
 	})

@@ -82,6 +82,13 @@ func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*
 	if err := validateNode(node); err != nil {
 		return nil, err
 	}
+	if err := m.CheckAttached(); err != nil {
+		return nil, err
+	}
+	// The node would take its incarnation from a state that does not have the new one yet.
+	if state := m.GetState(); state != nil && state.isPending(m.incarnation.Load().transition) {
+		return nil, apierror.New(apierror.Unavailable, "node %s cannot join yet: %s", node.Name, m.describeUnfinishedCommand(state))
+	}
 	// A node that init listed needs no metadata leader, which may depend on it.
 	if current := m.localCopy.current.Load(); current != nil && current.FindNode(node.ID) != nil {
 		return &peerpb.JoinResponse{State: current.data}, nil
@@ -105,10 +112,7 @@ func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*
 		}
 		deadID, downIDs = namesake.ID, state.listUnavailablePeers(namesake.ID, m.CollectReports(ctx))
 	}
-	admit := func(state *State) error {
-		m.clearFormerAddresses(state)
-		return state.admitNode(node, deadID, downIDs)
-	}
+	admit := func(state *State) error { return state.admitNode(node, deadID, downIDs) }
 	if _, err := m.Update(ctx, admit); err != nil {
 		return nil, err
 	}
@@ -128,6 +132,9 @@ func (s *State) listUnavailablePeers(node transport.NodeID, reports map[transpor
 
 // probeNamesake reports whether namesake, which joiner would replace, answers.
 func (m *Manager) probeNamesake(ctx context.Context, namesake, joiner Node) bool {
+	if m.GetState().isVacant(namesake.ID) {
+		return false // No process has a vacant ID.
+	}
 	for range probeCount {
 		if len(m.pollNodes(ctx, []transport.NodeID{namesake.ID}, false)) > 0 {
 			return true
@@ -137,7 +144,7 @@ func (m *Manager) probeNamesake(ctx context.Context, namesake, joiner Node) bool
 			return false // Two live nodes cannot listen at one address.
 		}
 		// The transport may have learned the address of a process that ran on a copy of the namesake's data.
-		m.applyRecordedAddress(namesake)
+		m.config.Transport.SetAddress(namesake.ID, namesake.PeerAddress)
 		waitForEvent(ctx, nil, probeInterval)
 	}
 	return false
@@ -236,7 +243,7 @@ func (m *Manager) runDescriptorLoop() {
 		}
 	}
 	for {
-		if state := m.GetState(); state != nil && isOutdated(state) {
+		if state := m.GetState(); state != nil && isOutdated(state) && !m.isDetached() {
 			m.updateInBackground("record this node's addresses", recordSelf)
 		}
 		if !concurrent.WaitForTick(m.lifetime, m.config.PollInterval) {

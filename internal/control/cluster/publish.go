@@ -45,7 +45,7 @@ func (m *Manager) publishToMembers(previous, state *State) {
 		return
 	}
 	for _, node := range previous.Nodes {
-		if state.FindNode(node.ID) == nil && state.FindNodeByName(node.Name) == nil && !m.hasFormerAddress(node) {
+		if state.FindNode(node.ID) == nil && state.FindNodeByName(node.Name) == nil && node.PeerAddress != "" {
 			m.loops.Go(func() { m.publishState(m.getClientByAddress(node.PeerAddress), m.localCopy.current.Load()) })
 		}
 	}

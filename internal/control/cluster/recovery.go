@@ -1,15 +1,22 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/control/cluster/identity"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -25,11 +32,16 @@ const (
 	maxRandomPurgeIDGap = 1_000_000_000
 )
 
-// recovery is one call of Recover.
+// recovery is one call of Recover or Fork.
 type recovery struct {
+	command         identity.Command
 	manager         *Manager
 	state           *State
 	lost, survivors []transport.NodeID
+	// identities describes the survivors as they were before this call changed any.
+	identities map[transport.NodeID]identity.Identity
+	// transition is zero until every survivor has stored it.
+	transition identity.Transition
 	// inspections holds the survivors' responses to the last inspection.
 	inspections map[transport.NodeID]*peerpb.InspectSurvivorResponse
 }
@@ -38,22 +50,29 @@ type recovery struct {
 // recent surviving log. It is a dry run unless request accepts the loss of data. It needs no
 // metadata leader, and repeating it completes an interrupted call.
 func (m *Manager) Recover(ctx context.Context, request *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
-	r, err := m.newRecovery(request.LostNodes)
+	r, err := m.newRecovery(identity.Recover, request.LostNodes)
 	if err != nil {
+		return nil, err
+	}
+	if !identity.Recover.Accepts(m.GetIdentity()) {
+		return nil, cmp.Or(m.CheckAttached(), error(apierror.New(apierror.InvalidArgument, "%s", m.describeUnfinishedCommand(r.state))))
+	}
+	if err := r.locateSurvivors(ctx); err != nil {
 		return nil, err
 	}
 	plan, err := r.inspectSurvivors(ctx)
 	if err != nil {
 		return nil, err
 	}
-	isResumed := plan.isResumed || slices.ContainsFunc(r.lost, plan.state.isBeingRecovered)
+	isResumed := plan.isResumed || slices.ContainsFunc(r.lost, plan.state.isBeingRecovered) ||
+		len(identity.FindUnfinished(r.listIdentities())) > 0
 	if len(plan.shardIDs)+len(plan.extractions) == 0 && !plan.isMetadataLost && !isResumed {
-		if request.AcceptDataLoss && plan.state.hasFinishedRecovery(r.lost) {
+		if request.AcceptDataLoss && len(r.lost) > 0 && plan.state.hasFinishedRecovery(r.lost) {
 			return &lagboundv1.RecoverResponse{Recovered: true}, nil
 		}
 		return nil, apierror.New(apierror.InvalidArgument,
-			"every shard and the metadata have a live majority, so there is nothing to recover; replace or decommission %s",
-			strings.Join(r.state.listNames(r.lost), ", "))
+			"every shard and the metadata have a live majority, so there is nothing to recover; "+
+				"replace or decommission the nodes that are down")
 	}
 	response := &lagboundv1.RecoverResponse{Recovered: request.AcceptDataLoss}
 	if !request.AcceptDataLoss {
@@ -61,24 +80,36 @@ func (m *Manager) Recover(ctx context.Context, request *lagboundv1.RecoverReques
 		plan.describeExtractions(response)
 		return response, nil
 	}
-	if err := r.recoverGroups(ctx, response); err != nil {
-		return nil, apierror.New(apierror.OutcomeUnknown, "the recovery was interrupted, so repeat the request: %v", err)
+	if err := r.runToCompletion(ctx, response); err != nil {
+		return nil, err
 	}
-	m.waitForConfirmations(ctx, r.survivors)
 	return response, nil
 }
 
-func (m *Manager) newRecovery(lostNames []string) (*recovery, error) {
-	r := &recovery{manager: m, state: m.GetState()}
+// runToCompletion makes all changes of the command, and describes them in response.
+func (r *recovery) runToCompletion(ctx context.Context, response *lagboundv1.RecoverResponse) error {
+	err := r.enterIncarnation(ctx)
+	if err == nil {
+		err = r.recoverGroups(ctx, response)
+	}
+	if err != nil {
+		return apierror.New(apierror.OutcomeUnknown, "%s was interrupted, so repeat the request: %v", r.command, err)
+	}
+	r.manager.waitForConfirmations(ctx, r.survivors)
+	return nil
+}
+
+func (m *Manager) newRecovery(command identity.Command, lostNames []string) (*recovery, error) {
+	r := &recovery{command: command, manager: m, state: m.GetState()}
 	if r.state == nil {
 		return nil, newUninitializedError()
 	}
-	if len(lostNames) == 0 || len(lostNames) > maxNodeCount {
+	if len(lostNames) > maxNodeCount {
 		return nil, apierror.New(apierror.InvalidArgument,
-			"lost_nodes has %d names, expected 1 to %d", len(lostNames), maxNodeCount)
+			"the request names %d nodes, expected at most %d", len(lostNames), maxNodeCount)
 	}
 	for _, name := range lostNames {
-		if r.state.FindNodeByName(name) == nil {
+		if r.state.FindNodeByName(name) == nil && !slices.Contains(r.state.DecommissionedNames, name) {
 			return nil, apierror.New(apierror.NotFound, "the cluster has no node called %.200q; "+
 				"omit a lost node that joined while this one was down, and it is lost with the others", name)
 		}
@@ -87,7 +118,7 @@ func (m *Manager) newRecovery(lostNames []string) (*recovery, error) {
 		}
 	}
 	for _, node := range r.state.Nodes {
-		if slices.Contains(lostNames, node.Name) {
+		if slices.Contains(lostNames, node.Name) || r.state.isVacant(node.ID) {
 			r.lost = append(r.lost, node.ID)
 		} else {
 			r.survivors = append(r.survivors, node.ID)
@@ -99,26 +130,26 @@ func (m *Manager) newRecovery(lostNames []string) (*recovery, error) {
 func newNotLostError(names ...string) error {
 	slices.Sort(names)
 	return apierror.New(apierror.InvalidArgument,
-		"lost_nodes names nodes that are running with their data: %s", strings.Join(names, ", "))
+		"the request names nodes that are running with their data: %s", strings.Join(names, ", "))
 }
 
-func (r *recovery) getClient(node transport.NodeID) peerpb.RecoveryClient {
-	return peerpb.NewRecoveryClient(r.manager.config.Transport.GetConnection(node))
-}
-
-// inspectSurvivors needs every one of them: a silent node may have a more recent log, and
-// could later form a majority with the lost nodes.
 func (r *recovery) inspectSurvivors(ctx context.Context) (*recoveryPlan, error) {
 	inspect := func(ctx context.Context, node transport.NodeID) (*peerpb.InspectSurvivorResponse, error) {
-		r.manager.config.Transport.WaitForDial(ctx, node)
-		return r.getClient(node).InspectSurvivor(ctx, &peerpb.InspectSurvivorRequest{LostNodes: convertIDs[uint64](r.lost)})
+		request := &peerpb.InspectSurvivorRequest{LostNodes: convertIDs[uint64](r.lost)}
+		for _, previous := range r.inspections {
+			if stamp := previous.WitnessedStamps[uint64(node)]; stamp != nil {
+				request.WitnessedStamps = append(request.WitnessedStamps, stamp)
+			}
+		}
+		return r.getClient(ctx, node).InspectSurvivor(ctx, request)
 	}
 	responses, err := callInParallel(ctx, inspectionTimeout, r.survivors, inspect)
+	if status.Code(err) == codes.FailedPrecondition {
+		return nil, apierror.New(apierror.Unavailable, "a node changed its incarnation during the request, so repeat it: %v", err)
+	}
 	if err != nil {
 		silent := slices.DeleteFunc(slices.Clone(r.survivors), func(node transport.NodeID) bool { return responses[node] != nil })
-		return nil, apierror.New(apierror.InvalidArgument,
-			"every node that is not in lost_nodes must take part, but %s did not; start, upgrade or list them: %v",
-			strings.Join(r.state.listNames(silent), ", "), err)
+		return nil, r.newAbsenceError(silent, ": "+err.Error())
 	}
 	for _, response := range responses {
 		if len(response.ResponsiveNodes) > 0 {
@@ -136,13 +167,7 @@ func (r *recovery) inspectSurvivors(ctx context.Context) (*recoveryPlan, error) 
 // recoverGroups retires the lost nodes last, so that the names in a repeated request
 // mean the same node IDs until everything else is done.
 func (r *recovery) recoverGroups(ctx context.Context, response *lagboundv1.RecoverResponse) error {
-	ban := func(ctx context.Context, node transport.NodeID) (*peerpb.BanNodesResponse, error) {
-		return r.getClient(node).BanNodes(ctx, &peerpb.BanNodesRequest{LostNodes: convertIDs[uint64](r.lost)})
-	}
-	if _, err := callInParallel(ctx, inspectionTimeout, r.survivors, ban); err != nil {
-		return err
-	}
-	header := statemachine.Header{Version: uint8(r.state.GetClusterVersion())}
+	header := statemachine.Header{Version: uint8(version.Current)}
 	command := statemachine.EncodeEntry(header, []statemachine.Command{&statemachine.Recovery{}})
 	// A recovered log may hold a split, whose new shard needs another round.
 	for forcedIDs := []uint64(nil); ; {
@@ -195,7 +220,7 @@ func (r *recovery) forceMembership(
 			request.Survivors = append(request.Survivors, uint64(replica.node))
 		}
 	}
-	return r.getClient(source.node).ForceMembership(ctx, request)
+	return r.getClient(ctx, source.node).ForceMembership(ctx, request)
 }
 
 // recordBeginning has nothing to do for metadata without a majority, which takes no update before updateMetadata.
@@ -209,16 +234,28 @@ func (r *recovery) recordBeginning(ctx context.Context, plan *recoveryPlan) erro
 func (r *recovery) updateState(ctx context.Context, mutate func(*State)) error {
 	ctx, cancel := context.WithTimeout(ctx, forceTimeout)
 	defer cancel()
+	// Update alone would not wait for the election that follows a change of incarnation.
+	if _, err := r.manager.Refresh(ctx); err != nil {
+		return err
+	}
 	_, err := r.manager.Update(ctx, func(state *State) error {
 		mutate(state)
-		return nil
+		return r.checkNotSuperseded()
 	})
 	return err
 }
 
+// checkNotSuperseded keeps the metadata from recording an incarnation that a concurrent command has replaced.
+func (r *recovery) checkNotSuperseded() error {
+	if id := r.manager.GetIdentity().Incarnation.ID; id != r.transition.ID {
+		return fmt.Errorf("another request has replaced incarnation %016x with %016x", r.transition.ID, id)
+	}
+	return nil
+}
+
 func (r *recovery) updateMetadata(ctx context.Context, plan *recoveryPlan, response *lagboundv1.RecoverResponse) error {
 	if !plan.isMetadataLost {
-		return r.updateState(ctx, func(state *State) { state.recordRecovery(r.lost, plan.replicas) })
+		return r.updateState(ctx, func(state *State) { state.recordRecovery(r.transition, plan.replicas) })
 	}
 	fieldTypes, err := r.collectFieldTypes(ctx)
 	if err != nil {
@@ -230,14 +267,14 @@ func (r *recovery) updateMetadata(ctx context.Context, plan *recoveryPlan, respo
 	if response.RecoveredFields, err = declareLostFields(next.Schema, fieldTypes); err != nil {
 		return err
 	}
-	next.recordRecovery(r.lost, plan.replicas)
+	next.recordRecovery(r.transition, plan.replicas)
 	next.Version += recoveryVersionGap
 	next.RecoveredVersion = next.Version
 	next.NextShardID += recoveryIDGap
 	// Clients hold purge IDs, also from another recovery of the same state.
 	next.NextPurgeID += recoveryIDGap + rand.Uint64N(maxRandomPurgeIDGap)
 	encoded, err := encodeState(next)
-	if err != nil {
+	if err := cmp.Or(err, r.checkNotSuperseded()); err != nil {
 		return err
 	}
 	if _, err := r.forceMembership(ctx, plan, uint64(MetadataGroup), encoded.data); err != nil {

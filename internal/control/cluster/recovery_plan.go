@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/control/cluster/identity"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -204,9 +206,17 @@ func (p *recoveryPlan) checkCoverage() error {
 	return nil
 }
 
-// recordRecovery retires the lost node IDs. Each name stays a member, as a node that is down and
-// holds nothing, so that it can be replaced or decommissioned like any other.
-func (s *State) recordRecovery(lost []transport.NodeID, replicas map[uint64][]survivingReplica) {
+// recordRecovery finishes transition, and retires the lost node IDs. Each name stays a member, as a node
+// that is down and has no address or replica, so that it can be replaced or decommissioned like any other.
+func (s *State) recordRecovery(transition identity.Transition, replicas map[uint64][]survivingReplica) {
+	lost := transition.LostNodes
+	s.Incarnations = []identity.Incarnation{transition.Incarnation}
+	// Each survivor has made the previous release refuse its directory.
+	s.ClusterVersion = version.Current
+	for i, node := range s.Nodes {
+		s.Nodes[i].BuildVersion = version.Current
+		s.Nodes[i].PeerAddress = cmp.Or(transition.PeerAddresses[node.ID], node.PeerAddress)
+	}
 	for _, shard := range s.listGroups() {
 		hasLostMember := slices.ContainsFunc(lost, shard.hasReplica)
 		if hasLostMember && len(replicas[shard.ID]) > 0 {
@@ -221,6 +231,7 @@ func (s *State) recordRecovery(lost []transport.NodeID, replicas map[uint64][]su
 		if node := s.FindNode(id); node != nil {
 			vacant := *node
 			vacant.ID = computeVacantID(id)
+			vacant.PeerAddress, vacant.GRPCAddress, vacant.HTTPAddress = "", "", ""
 			s.replaceNode(node, vacant)
 		}
 	}

@@ -3,12 +3,15 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/lineage"
+	"github.com/lagbound/lagbound/internal/control/cluster/identity"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -30,8 +33,10 @@ func (s *recoveryService) InspectSurvivor(
 	return serveIfRunning(ctx, s.manager, request, s.manager.serveInspectSurvivor)
 }
 
-func (s *recoveryService) BanNodes(ctx context.Context, request *peerpb.BanNodesRequest) (*peerpb.BanNodesResponse, error) {
-	return serveIfRunning(ctx, s.manager, request, s.manager.serveBanNodes)
+func (s *recoveryService) EnterIncarnation(
+	ctx context.Context, request *peerpb.EnterIncarnationRequest,
+) (*peerpb.EnterIncarnationResponse, error) {
+	return serveIfRunning(ctx, s.manager, request, s.manager.serveEnterIncarnation)
 }
 
 func (s *recoveryService) ForceMembership(
@@ -56,6 +61,7 @@ func (m *Manager) serveInspectSurvivor(
 		ResponsiveNodes: convertIDs[uint64](responsive), HasBanned: len(unbanned) == 0,
 		LoggedFieldTypes: map[uint32]uint32{}, ListsFields: true,
 	}
+	m.inspectStamps(request, response)
 	if err := m.inspectMetadata(response); err != nil {
 		return nil, err
 	}
@@ -127,14 +133,28 @@ func (m *Manager) inspectGroup(id membership.GroupID, visit func(command []byte)
 	return survivor, nil
 }
 
-func (m *Manager) serveBanNodes(ctx context.Context, request *peerpb.BanNodesRequest) (*peerpb.BanNodesResponse, error) {
-	lost := convertIDs[transport.NodeID](request.LostNodes)
-	if err := m.recordSilentNodes(ctx, lost); err != nil {
-		return nil, err
+func (m *Manager) serveEnterIncarnation(
+	ctx context.Context, request *peerpb.EnterIncarnationRequest,
+) (*peerpb.EnterIncarnationResponse, error) {
+	var transition identity.Transition
+	if err := json.Unmarshal(request.Transition, &transition); err != nil {
+		return nil, fmt.Errorf("decode the transition: %w", err)
 	}
-	err := m.host.BanNodes(lost)
-	failpoint.Reach("recover/after-ban")
-	return &peerpb.BanNodesResponse{}, err
+	return &peerpb.EnterIncarnationResponse{}, m.EnterIncarnation(ctx, request.PreviousIncarnationId, transition)
+}
+
+// inspectStamps compares request.WitnessedStamps with the Raft log, and lists those that this node has witnessed.
+func (m *Manager) inspectStamps(request *peerpb.InspectSurvivorRequest, response *peerpb.InspectSurvivorResponse) {
+	witness := m.host.GetWitness()
+	response.LacksWitnessedStamp = slices.ContainsFunc(request.WitnessedStamps, func(stamp *peerpb.WitnessedStamp) bool {
+		return !witness.ContainsStamp(lineage.Stamp{Epoch: stamp.Epoch, Counter: stamp.Counter})
+	})
+	response.WitnessedStamps = map[uint64]*peerpb.WitnessedStamp{}
+	for _, node := range m.GetState().Nodes {
+		if stamp := witness.GetWitnessedStamp(uint64(node.ID)); stamp != (lineage.Stamp{}) {
+			response.WitnessedStamps[uint64(node.ID)] = &peerpb.WitnessedStamp{Epoch: stamp.Epoch, Counter: stamp.Counter}
+		}
+	}
 }
 
 func (m *Manager) findGroup(id uint64) (*host.Group, error) {

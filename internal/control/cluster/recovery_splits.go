@@ -132,7 +132,7 @@ func (r *recovery) extractShards(ctx context.Context, plan *recoveryPlan) error 
 			request.LogSource, request.LastIndex = uint64(logSource.node), logSource.LastIndex
 		}
 		callContext, cancel := context.WithTimeout(ctx, forceTimeout)
-		_, err := r.getClient(planned.source.node).ExtractShards(callContext, request)
+		_, err := r.getClient(ctx, planned.source.node).ExtractShards(callContext, request)
 		cancel()
 		if err != nil {
 			return fmt.Errorf("divide the replica of shard %d on %s: %w", planned.parent.ID, plan.getNodeName(planned.source), err)

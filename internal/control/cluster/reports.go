@@ -57,6 +57,10 @@ func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) [
 	if state == nil {
 		return nil
 	}
+	// Every other node looks down from a detached one.
+	if err := m.CheckAttached(); err != nil {
+		return []string{apierror.From(err, apierror.Unavailable).Message}
+	}
 	warnings := m.newReportedModel(state, reports).GetWarnings()
 	voters := state.Metadata.Members
 	liveVoters := slices.DeleteFunc(slices.Clone(voters), func(id transport.NodeID) bool { return reports[id] == nil })
@@ -64,9 +68,10 @@ func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) [
 		warnings = append(warnings, fmt.Sprintf(
 			"only %d of the %d metadata voters are live: joins, repairs and purges wait for a majority", len(liveVoters), len(voters)))
 	}
-	isLost := func(id transport.NodeID) bool { return state.isBeingRecovered(id) || m.host.IsBanned(id) }
-	if warning := state.describeUnfinishedRecovery(isLost); warning != "" {
-		warnings = append(warnings, warning)
+	for _, warning := range []string{m.describeUnfinishedCommand(state), m.DescribeSuccessor()} {
+		if warning != "" {
+			warnings = append(warnings, warning)
+		}
 	}
 	if err := state.CheckWritable(); err != nil {
 		warnings = append(warnings, apierror.From(err, apierror.Unavailable).Message)

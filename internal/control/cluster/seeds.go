@@ -27,11 +27,8 @@ func (m *Manager) listSeeds() []string {
 // that a slow resolver does not delay the discovery of other addresses.
 func (m *Manager) runResolverLoop() {
 	for {
-		if m.GetState() == nil || m.needsDiscovery() {
+		if m.GetState() == nil || !m.hasLeaderContact() {
 			m.resolveSeeds()
-		} else {
-			// By the next use, the addresses may belong to unrelated nodes.
-			m.resolvedSeeds.Store(nil)
 		}
 		if !concurrent.WaitForTick(m.lifetime, m.config.PollInterval) {
 			return
@@ -55,17 +52,13 @@ func (m *Manager) resolveSeeds() {
 
 // resolveSeed omits the only address of an IP version, which dialing the name reaches.
 func (m *Manager) resolveSeed(ctx context.Context, seed string) (addresses []string, err error) {
-	name, port, err := net.SplitHostPort(seed)
-	if err != nil {
-		return nil, err
-	}
-	hosts, err := m.config.LookupHost(ctx, name)
+	aliases, err := m.listAliases(ctx, seed)
 	var ipv4, ipv6 []string
-	for _, host := range hosts {
-		if strings.Contains(host, ":") {
-			ipv6 = append(ipv6, net.JoinHostPort(host, port))
+	for _, alias := range aliases {
+		if strings.HasPrefix(alias, "[") {
+			ipv6 = append(ipv6, alias)
 		} else {
-			ipv4 = append(ipv4, net.JoinHostPort(host, port))
+			ipv4 = append(ipv4, alias)
 		}
 	}
 	for _, family := range [][]string{ipv4, ipv6} {
@@ -87,7 +80,7 @@ func (m *Manager) awaitSlowSeeds(
 	}
 	member, _ := m.inspectAddress(m.lifetime, candidate) // Without a state, no seed is known as a member.
 	awaitSeed := func(ctx context.Context, seed string) (*peerpb.DiscoverResponse, error) {
-		if member.state != nil && m.isMemberAddress(member.state.State, seed, Node{}) {
+		if member.state != nil && m.isMemberAddress(ctx, member.state.State, seed) {
 			return nil, nil
 		}
 		for ctx.Err() == nil {
@@ -96,18 +89,45 @@ func (m *Manager) awaitSlowSeeds(
 			}
 			concurrent.Sleep(ctx, minDiscoveryInterval)
 		}
-		return m.exchangeAddresses(ctx, nil, seed)
+		return m.discoverNode(ctx, seed)
 	}
 	lateResponses, _ := callInParallel(m.lifetime, slowSeedTimeout, seeds, awaitSeed) // discoverNodes has logged each failure.
 	return lateResponses
 }
 
-// selectSeeds returns the part of listSeeds for a round.
-func (m *Manager) selectSeeds(round int) []string {
-	seeds := m.listSeeds()
-	selected := make([]string, min(discoveryFanout, len(seeds)))
+// isMemberAddress reports whether address is that of a member of state, once the host names of both are resolved.
+func (m *Manager) isMemberAddress(ctx context.Context, state *State, address string) bool {
+	members := state.listPeerAddresses()
+	if slices.Contains(members, address) {
+		return true
+	}
+	// Discovery logs a name that does not resolve.
+	aliases, _ := callInParallel(ctx, callTimeout, append([]string{address}, members...), m.listAliases)
+	return slices.ContainsFunc(members, func(member string) bool {
+		return slices.ContainsFunc(append(aliases[member], member), func(alias string) bool {
+			return alias == address || slices.Contains(aliases[address], alias)
+		})
+	})
+}
+
+// listAliases returns the addresses to which the host name of address resolves.
+func (m *Manager) listAliases(ctx context.Context, address string) (aliases []string, err error) {
+	name, port, err := net.SplitHostPort(address)
+	if err != nil || m.config.LookupHost == nil {
+		return nil, err
+	}
+	hosts, err := m.config.LookupHost(ctx, name)
+	for _, host := range hosts {
+		aliases = append(aliases, net.JoinHostPort(host, port))
+	}
+	return aliases, err
+}
+
+// selectRotating returns the part of addresses for a round.
+func selectRotating(addresses []string, round int) []string {
+	selected := make([]string, min(discoveryFanout, len(addresses)))
 	for i := range selected {
-		selected[i] = seeds[(round*discoveryFanout+i)%len(seeds)]
+		selected[i] = addresses[(round*discoveryFanout+i)%len(addresses)]
 	}
 	return selected
 }

@@ -28,6 +28,10 @@ func (s *service) Discover(ctx context.Context, request *peerpb.DiscoverRequest)
 	return serveIfRunning(ctx, s.manager, request, s.manager.serveDiscover)
 }
 
+func (s *service) Identify(ctx context.Context, request *peerpb.IdentifyRequest) (*peerpb.IdentifyResponse, error) {
+	return serveIfRunning(ctx, s.manager, request, s.manager.serveIdentify)
+}
+
 func (s *service) Vote(ctx context.Context, request *peerpb.VoteRequest) (*peerpb.VoteResponse, error) {
 	return serveIfRunning(ctx, s.manager, request, s.manager.serveVote)
 }

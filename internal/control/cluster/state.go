@@ -13,6 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/control/cluster/identity"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -55,8 +56,8 @@ type State struct {
 	LostNodes []transport.NodeID `json:"lost_nodes,omitempty"`
 	// RecoveredVersion is the Version that the last recovery of the metadata group produced.
 	RecoveredVersion uint64 `json:"recovered_version,omitempty"`
-	// Incarnations lists those after the first, oldest first.
-	Incarnations []Incarnation `json:"incarnations,omitempty"`
+	// Incarnations ends with the current one, and is empty in the one that init has created.
+	Incarnations []identity.Incarnation `json:"incarnations,omitempty"`
 
 	// Metadata is the placement of the metadata group. It has no Range.
 	Metadata Shard `json:"metadata"`

@@ -36,6 +36,9 @@ func (m *Manager) Refresh(ctx context.Context) (*State, error) {
 	if version == 0 {
 		return nil, newUninitializedError()
 	}
+	if err := m.CheckAttached(); err != nil {
+		return nil, err
+	}
 	return m.exchangeWithLeader(ctx, &peerpb.ExchangeRequest{StateVersion: version})
 }
 

@@ -1,17 +1,49 @@
 package auth
 
-import "github.com/lagbound/lagbound/internal/base/apierror"
+import (
+	"slices"
 
-// CheckCluster refuses a request whose lagboundv1.ClusterHeader, expectedID, is set and is not the node's actualID.
-func CheckCluster(expectedID, actualID string) error {
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+)
+
+// Cluster describes to clients the cluster that a node serves.
+type Cluster struct {
+	// ID is a value of lagboundv1.ClusterHeader, or "" outside a cluster.
+	ID string
+	// PredecessorIDs are the values from before each recovery.
+	PredecessorIDs []string
+	// DetachedError is not nil if the node waits at an unrecorded peer address.
+	DetachedError error
+}
+
+// CheckRequest refuses a request whose lagboundv1.ClusterHeader, expectedID, names another cluster.
+// rpcName is "" for a resource that is no RPC, such as /readyz.
+func (c Cluster) CheckRequest(rpcName, expectedID string) error {
 	switch {
-	case expectedID == "" || expectedID == actualID:
+	case c.DetachedError != nil && (expectedID != "" || !slices.Contains([]string{"", "Status", "Fork"}, rpcName)):
+		return c.DetachedError
+	case expectedID == "" || expectedID == c.ID || slices.Contains(c.PredecessorIDs, expectedID):
 		return nil
-	case actualID == "":
+	case c.ID == "":
 		return apierror.New(apierror.Unavailable,
-			"the request is for cluster %.100q, and the node is not in an initialized cluster, or has moved and not found it", expectedID)
+			"the request is for cluster %.100q, and the node is not in an initialized cluster", expectedID,
+		).WithReason(lagboundv1.ErrorReason_ERROR_REASON_OTHER_CLUSTER)
 	}
 	return apierror.New(apierror.Unavailable,
 		"the request is for cluster %.100q, and the node is in cluster %q; to change clusters, create a new client",
-		expectedID, actualID)
+		expectedID, c.ID,
+	).WithReason(lagboundv1.ErrorReason_ERROR_REASON_OTHER_CLUSTER)
+}
+
+// SetHeaders calls set for each header of the response to a request with expectedID. A predecessor's ID is
+// repeated, because a client that ignores lagboundv1.SuccessorHeader discards a response with any other.
+func (c Cluster) SetHeaders(expectedID string, set func(name, value string)) {
+	switch {
+	case slices.Contains(c.PredecessorIDs, expectedID):
+		set(lagboundv1.ClusterHeader, expectedID)
+		set(lagboundv1.SuccessorHeader, c.ID)
+	case c.ID != "":
+		set(lagboundv1.ClusterHeader, c.ID)
+	}
 }

@@ -24,7 +24,7 @@ var requiredRoles = map[string]Role{
 	"Put": Write, "Patch": Write, "Delete": Write, "Write": Write,
 	"CreatePurge": Write, "CancelPurge": Write,
 
-	"Verify": Admin, "Init": Admin, "Decommission": Admin, "Recover": Admin, "Resume": Admin,
+	"Verify": Admin, "Init": Admin, "Decommission": Admin, "Recover": Admin, "Fork": Admin, "Resume": Admin,
 	"ReadBackup": Admin, "BeginRestore": Admin, "RestoreRecords": Admin, "FinishRestore": Admin, "AbortRestore": Admin,
 	"AddIndex": Admin, "DropIndex": Admin, "SetExpiry": Admin, "ClearExpiry": Admin, "FinalizeUpgrade": Admin,
 }

@@ -59,8 +59,8 @@ type Config struct {
 	CheckReady func() error
 	// GetSlowCause, if not nil, returns the value of lagboundv1.SlowHeader, or "".
 	GetSlowCause func() string
-	// GetClusterID, if not nil, returns the value of lagboundv1.ClusterHeader, or "" outside a cluster.
-	GetClusterID func() string
+	// GetCluster, if not nil, describes the node's cluster.
+	GetCluster func() auth.Cluster
 	// Metrics, if not nil, records the unary calls of Service.
 	Metrics *metrics.Metrics
 	// Tokens authorizes calls. If it is nil, every call is allowed.
@@ -116,6 +116,7 @@ func (s *server) wrapService(service grpc.ServiceDesc) *grpc.ServiceDesc {
 		role, class := getPolicy(service.ServiceName, method.MethodName)
 		wrapped := unaryMethod{server: s, role: role, class: class, handler: method.Handler}
 		if role != auth.Anonymous {
+			wrapped.rpcName = method.MethodName
 			wrapped.requests = s.config.Metrics.NewRequests("grpc", method.MethodName)
 		}
 		service.Streams = append(service.Streams, grpc.StreamDesc{StreamName: method.MethodName, Handler: wrapped.serve})

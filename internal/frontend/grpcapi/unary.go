@@ -22,7 +22,9 @@ import (
 // unaryMethod wraps a generated handler. An interceptor would run too late: after
 // the request has been read and decoded.
 type unaryMethod struct {
-	server   *server
+	server *server
+	// rpcName is "" for a method that is not of the Lagbound service.
+	rpcName  string
 	role     auth.Role
 	class    inflight.Class
 	handler  grpc.MethodHandler
@@ -44,7 +46,11 @@ func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
 	m.server.startQueue.removeCall(stream.Context())
 	start := time.Now()
 	var failure *apierror.Error
-	err := m.dispatch(service, stream)
+	expectedClusterID := strings.Join(metadata.ValueFromIncomingContext(stream.Context(), lagboundv1.ClusterHeader), ",")
+	err := m.server.getCluster().CheckRequest(m.rpcName, expectedClusterID)
+	if err == nil {
+		err = m.dispatch(service, stream)
+	}
 	if err != nil {
 		failure = m.class.ConvertError(err)
 	}
@@ -54,19 +60,15 @@ func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
 		}
 	}
 	// The call itself may have made the node a member.
-	if clusterID := m.server.getClusterID(); clusterID != "" {
-		stream.SetTrailer(metadata.MD{lagboundv1.ClusterHeader: {clusterID}})
-	}
+	m.server.getCluster().SetHeaders(expectedClusterID, func(name, value string) {
+		stream.SetTrailer(metadata.MD{name: {value}})
+	})
 	m.requests.Record(start, failure)
 	return err
 }
 
 func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
 	ctx, start := stream.Context(), time.Now()
-	expectedClusterID := strings.Join(metadata.ValueFromIncomingContext(ctx, lagboundv1.ClusterHeader), ",")
-	if err := auth.CheckCluster(expectedClusterID, m.server.getClusterID()); err != nil {
-		return err
-	}
 	if err := m.server.authorize(ctx, m.role); err != nil {
 		return err
 	}
@@ -117,11 +119,11 @@ func (m unaryMethod) admitCall(ctx context.Context, isSecondaryRead bool) (*infl
 	return m.server.limiter.Admit(ctx, m.class)
 }
 
-func (s *server) getClusterID() string {
-	if s.config.GetClusterID == nil {
-		return ""
+func (s *server) getCluster() auth.Cluster {
+	if s.config.GetCluster == nil {
+		return auth.Cluster{}
 	}
-	return s.config.GetClusterID()
+	return s.config.GetCluster()
 }
 
 func (m unaryMethod) invoke(ctx context.Context, service any, c *call) (*encodedResponse, error) {

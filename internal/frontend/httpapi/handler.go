@@ -106,7 +106,7 @@ func (h *handler) dispatch(e *exchange) error {
 		// An announced close frees the slot without failing the client's next request.
 		e.writer.Header().Set("Connection", "close")
 	}
-	if err := h.checkCluster(e); err != nil {
+	if err := h.checkCluster(e, route); err != nil {
 		return err
 	}
 	if authorizationError != nil {
@@ -130,15 +130,13 @@ func (h *handler) dispatch(e *exchange) error {
 }
 
 // checkCluster names the node's cluster in the response, and refuses a request for another one.
-func (h *handler) checkCluster(e *exchange) error {
-	if h.config.GetClusterID == nil {
+func (h *handler) checkCluster(e *exchange, route route) error {
+	if h.config.GetCluster == nil {
 		return nil
 	}
-	clusterID := h.config.GetClusterID()
-	if clusterID != "" {
-		e.writer.Header().Set(lagboundv1.ClusterHeader, clusterID)
-	}
-	return auth.CheckCluster(e.request.Header.Get(lagboundv1.ClusterHeader), clusterID)
+	cluster, expectedID := h.config.GetCluster(), e.request.Header.Get(lagboundv1.ClusterHeader)
+	cluster.SetHeaders(expectedID, e.writer.Header().Set)
+	return cluster.CheckRequest(route.rpcName, expectedID)
 }
 
 func (h *handler) findRoute(e *exchange) (route, error) {

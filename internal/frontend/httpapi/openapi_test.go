@@ -135,6 +135,10 @@ func (sampleService) Resume(context.Context, *lagboundv1.ResumeRequest) (*lagbou
 	return newSample[lagboundv1.ResumeResponse](), nil
 }
 
+func (sampleService) Fork(context.Context, *lagboundv1.ForkRequest) (*lagboundv1.ForkResponse, error) {
+	return &lagboundv1.ForkResponse{}, nil
+}
+
 func (sampleService) Recover(context.Context, *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
 	return newSample[lagboundv1.RecoverResponse](), nil
 }

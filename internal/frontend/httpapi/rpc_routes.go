@@ -45,6 +45,7 @@ func listRPCRoutes(service lagboundv1.LagboundServer) []route {
 		newRPCRoute(http.MethodPost, "/v1/decommission", "Decommission", newBodyParser(jsonapi.DecodeDecommissionRequest), service.Decommission),
 		newRPCRoute(http.MethodPost, "/v1/resume", "Resume", newBodyParser(jsonapi.DecodeResumeRequest), service.Resume),
 		newRPCRoute(http.MethodPost, "/v1/recover", "Recover", newBodyParser(jsonapi.DecodeRecoverRequest), service.Recover),
+		newRPCRoute(http.MethodPost, "/v1/fork", "Fork", newBodyParser(jsonapi.DecodeForkRequest), service.Fork),
 		newRPCRoute(http.MethodPut, indexPath, "AddIndex", parseAddIndex, service.AddIndex),
 		newRPCRoute(http.MethodDelete, indexPath, "DropIndex", parseDropIndex, service.DropIndex),
 		newRPCRoute(http.MethodPut, expiryPath, "SetExpiry", newBodyParser(jsonapi.DecodeSetExpiryRequest), service.SetExpiry),

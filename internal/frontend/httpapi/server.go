@@ -46,8 +46,8 @@ type Config struct {
 	CheckReady func() error
 	// GetSlowCause, if not nil, returns the value of lagboundv1.SlowHeader, or "".
 	GetSlowCause func() string
-	// GetClusterID, if not nil, returns the value of lagboundv1.ClusterHeader, or "" outside a cluster.
-	GetClusterID func() string
+	// GetCluster, if not nil, describes the node's cluster.
+	GetCluster func() auth.Cluster
 	// Metrics, if not nil, records the requests to Service, and is served at /metrics.
 	Metrics *metrics.Metrics
 	// Dashboard serves "/" and the paths under /assets/, without a token.

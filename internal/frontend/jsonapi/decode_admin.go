@@ -106,6 +106,16 @@ func DecodeResumeRequest(input Input) (*lagboundv1.ResumeRequest, error) {
 	})
 }
 
+// DecodeForkRequest decodes the body that makes copied nodes an independent cluster.
+func DecodeForkRequest(input Input) (*lagboundv1.ForkRequest, error) {
+	return decode(input, func(d *decoder, request *lagboundv1.ForkRequest) error {
+		return d.readOptions([]string{"without"}, func(string) (err error) {
+			request.Without, err = d.readNames(maxNameCount)
+			return err
+		})
+	})
+}
+
 // DecodeRecoverRequest decodes the body that recovers from a lost majority.
 func DecodeRecoverRequest(input Input) (*lagboundv1.RecoverRequest, error) {
 	return decode(input, func(d *decoder, request *lagboundv1.RecoverRequest) error {

@@ -2,7 +2,6 @@ package host
 
 import (
 	"cmp"
-	"context"
 	"io"
 	"log/slog"
 	"math"
@@ -39,9 +38,6 @@ type Config struct {
 	// voting and sending. After ErrStaleDisk or ErrCorrupt the node must take a
 	// new identity. After any other error it may restart.
 	OnFailure func(error)
-	// CheckPeer, which may be nil, precedes the handshake of each message stream from or to node.
-	// It may call BanNodes. An error closes the stream, which its sender then opens again.
-	CheckPeer func(ctx context.Context, node transport.NodeID) error
 	// TickInterval scales heartbeats (2 ticks) and the election timeout (10 ticks).
 	// Zero means 50 ms.
 	TickInterval time.Duration
@@ -86,9 +82,6 @@ func (c *Config) setDefaults() {
 	}
 	if c.IsMembershipFrozen == nil {
 		c.IsMembershipFrozen = func(membership.GroupID) bool { return false }
-	}
-	if c.CheckPeer == nil {
-		c.CheckPeer = func(context.Context, transport.NodeID) error { return nil }
 	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)

@@ -131,8 +131,9 @@ func (g *Group) ForceMembership(last wal.EntryID, survivors []transport.NodeID, 
 	return index, g.host.log.Sync()
 }
 
-// BanNodes durably refuses all further messages and snapshots from nodes. Each of
-// them fails with ErrStaleDisk at its next handshake with this host.
+// BanNodes durably refuses all further messages and snapshots from nodes, and makes the
+// groups stop waiting for them. The transport must be in an incarnation without them already, because
+// a handshake with this host would make each of them fail with ErrStaleDisk.
 func (h *Host) BanNodes(nodes []transport.NodeID) error {
 	for _, node := range nodes {
 		h.log.WitnessStamp(uint64(node), bannedStamp)

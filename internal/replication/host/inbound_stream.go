@@ -31,8 +31,6 @@ type inboundStream struct {
 	storedEpoch atomic.Uint64
 	// hasNewFrame is cleared by peer.checkCalls.
 	hasNewFrame atomic.Bool
-	// wasIdentified is set by the first stream that is not anonymous.
-	wasIdentified atomic.Bool
 }
 
 func (s *inboundStream) replaceStream(abort func()) (generation uint64) {
@@ -59,12 +57,6 @@ func (h *Host) serveMessageStream(_ context.Context, sender transport.NodeID, st
 func (h *Host) receiveMessages(sender transport.NodeID, stream *transport.Stream) error {
 	defer context.AfterFunc(h.ctx, stream.Close)()
 	inbound := h.peers.getInbound(sender)
-	if !stream.IsAnonymous() {
-		inbound.wasIdentified.Store(true)
-		if err := h.config.CheckPeer(h.ctx, sender); err != nil {
-			return err
-		}
-	}
 	generation := inbound.replaceStream(stream.Close)
 	reply := handshake{h.log.GetWitnessedStamp(uint64(sender)), h.log.GetLastEntries()}
 	err := stream.Send(nil, reply.encode())

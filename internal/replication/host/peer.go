@@ -104,9 +104,6 @@ func (p *peer) run(ctx context.Context) {
 }
 
 func (p *peer) runStream(ctx context.Context) (wasOpen bool, err error) {
-	if err := p.host.config.CheckPeer(ctx, p.node); err != nil {
-		return false, err
-	}
 	stream, err := p.host.config.Transport.OpenStream(ctx, p.node, messageStreamName)
 	if err != nil {
 		return false, err

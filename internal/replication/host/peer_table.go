@@ -120,3 +120,17 @@ func (h *Host) tickPeers(tick int64) {
 		}
 	}
 }
+
+// ListDisconnectedPeers returns the nodes to which the host has failed to open its message stream.
+func (h *Host) ListDisconnectedPeers() (nodes []transport.NodeID) {
+	h.peers.mutex.RLock()
+	defer h.peers.mutex.RUnlock()
+	for node, p := range h.peers.outbound {
+		p.mutex.Lock()
+		if p.isDown {
+			nodes = append(nodes, node)
+		}
+		p.mutex.Unlock()
+	}
+	return nodes
+}

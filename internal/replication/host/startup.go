@@ -1,7 +1,6 @@
 package host
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"sync"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
-	"github.com/lagbound/lagbound/internal/replication/wal"
 )
 
 const (
@@ -74,20 +72,6 @@ func (h *Host) completeStartupCheck() {
 			g.stepAndFlush(replica.Activate{})
 		}
 	}
-}
-
-// FetchWitnessedStamp returns the stamp of this node's log that node, at address in any incarnation, has witnessed.
-// It reads a handshake and sends no frame, but node closes any other Raft stream from this node's ID.
-func (h *Host) FetchWitnessedStamp(ctx context.Context, node transport.NodeID, address string) (wal.Stamp, error) {
-	stream, err := h.config.Transport.OpenAnonymousStream(ctx, node, address, messageStreamName)
-	if err != nil {
-		return wal.Stamp{}, err
-	}
-	defer stream.Close()
-	defer context.AfterFunc(ctx, stream.Close)()
-	var reply handshake
-	err = stream.Receive(reply.decode)
-	return reply.witnessed, err
 }
 
 // checkHandshake compares what node knows about this node with the local log.

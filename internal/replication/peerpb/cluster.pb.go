@@ -128,15 +128,10 @@ type DiscoverRequest struct {
 	Node *NodeDescriptor `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// 0 if the caller is in no cluster.
 	StateVersion uint64 `protobuf:"varint,2,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
-	// If set, a node in no cluster remembers the caller only if it has this name.
-	InvitedName string `protobuf:"bytes,3,opt,name=invited_name,json=invitedName,proto3" json:"invited_name,omitempty"`
-	// 0 if the caller is in no cluster, or runs a release before 0.5.0.
+	// 0 if the caller is in no cluster.
 	IncarnationId uint64 `protobuf:"fixed64,4,opt,name=incarnation_id,json=incarnationId,proto3" json:"incarnation_id,omitempty"`
-	// A stamp of the recipient's Raft log that the caller has witnessed, or zero.
-	WitnessedEpoch   uint64 `protobuf:"fixed64,5,opt,name=witnessed_epoch,json=witnessedEpoch,proto3" json:"witnessed_epoch,omitempty"`
-	WitnessedCounter uint64 `protobuf:"varint,6,opt,name=witnessed_counter,json=witnessedCounter,proto3" json:"witnessed_counter,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiscoverRequest) Reset() {
@@ -183,30 +178,9 @@ func (x *DiscoverRequest) GetStateVersion() uint64 {
 	return 0
 }
 
-func (x *DiscoverRequest) GetInvitedName() string {
-	if x != nil {
-		return x.InvitedName
-	}
-	return ""
-}
-
 func (x *DiscoverRequest) GetIncarnationId() uint64 {
 	if x != nil {
 		return x.IncarnationId
-	}
-	return 0
-}
-
-func (x *DiscoverRequest) GetWitnessedEpoch() uint64 {
-	if x != nil {
-		return x.WitnessedEpoch
-	}
-	return 0
-}
-
-func (x *DiscoverRequest) GetWitnessedCounter() uint64 {
-	if x != nil {
-		return x.WitnessedCounter
 	}
 	return 0
 }
@@ -219,12 +193,10 @@ type DiscoverResponse struct {
 	PeerAddresses []string `protobuf:"bytes,3,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
 	// Set if the caller has an older state of the same cluster, or names no node.
 	State []byte `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
-	// 0 if the node is in no cluster, or runs a release before 0.5.0.
+	// 0 if the node is in no cluster.
 	IncarnationId uint64 `protobuf:"fixed64,5,opt,name=incarnation_id,json=incarnationId,proto3" json:"incarnation_id,omitempty"`
-	// The node's Raft log does not contain the request's stamp.
-	LacksWitnessedStamp bool `protobuf:"varint,6,opt,name=lacks_witnessed_stamp,json=lacksWitnessedStamp,proto3" json:"lacks_witnessed_stamp,omitempty"`
-	// The lost nodes that this one called without an answer during their recovery.
-	SilentNodes   []uint64 `protobuf:"fixed64,7,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	// The incarnations that recoveries have replaced with incarnation_id.
+	Predecessors  []uint64 `protobuf:"fixed64,20,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,16 +266,98 @@ func (x *DiscoverResponse) GetIncarnationId() uint64 {
 	return 0
 }
 
-func (x *DiscoverResponse) GetLacksWitnessedStamp() bool {
+func (x *DiscoverResponse) GetPredecessors() []uint64 {
 	if x != nil {
-		return x.LacksWitnessedStamp
+		return x.Predecessors
 	}
-	return false
+	return nil
 }
 
-func (x *DiscoverResponse) GetSilentNodes() []uint64 {
+type IdentifyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller's identity.Identity, as JSON.
+	Identity      []byte `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdentifyRequest) Reset() {
+	*x = IdentifyRequest{}
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentifyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentifyRequest) ProtoMessage() {}
+
+func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[3]
 	if x != nil {
-		return x.SilentNodes
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
+func (*IdentifyRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *IdentifyRequest) GetIdentity() []byte {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+type IdentifyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Identity      []byte                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdentifyResponse) Reset() {
+	*x = IdentifyResponse{}
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentifyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentifyResponse) ProtoMessage() {}
+
+func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
+func (*IdentifyResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *IdentifyResponse) GetIdentity() []byte {
+	if x != nil {
+		return x.Identity
 	}
 	return nil
 }
@@ -319,7 +373,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[3]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +385,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[3]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +398,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ballot) GetRound() uint64 {
@@ -372,7 +426,7 @@ type VoteRequest struct {
 
 func (x *VoteRequest) Reset() {
 	*x = VoteRequest{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[4]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +438,7 @@ func (x *VoteRequest) String() string {
 func (*VoteRequest) ProtoMessage() {}
 
 func (x *VoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[4]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +451,7 @@ func (x *VoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteRequest.ProtoReflect.Descriptor instead.
 func (*VoteRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VoteRequest) GetBallot() *Ballot {
@@ -426,7 +480,7 @@ type Acceptor struct {
 
 func (x *Acceptor) Reset() {
 	*x = Acceptor{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[5]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +492,7 @@ func (x *Acceptor) String() string {
 func (*Acceptor) ProtoMessage() {}
 
 func (x *Acceptor) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[5]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +505,7 @@ func (x *Acceptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acceptor.ProtoReflect.Descriptor instead.
 func (*Acceptor) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Acceptor) GetPromisedBallot() *Ballot {
@@ -485,7 +539,7 @@ type VoteResponse struct {
 
 func (x *VoteResponse) Reset() {
 	*x = VoteResponse{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[6]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +551,7 @@ func (x *VoteResponse) String() string {
 func (*VoteResponse) ProtoMessage() {}
 
 func (x *VoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[6]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +564,7 @@ func (x *VoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteResponse.ProtoReflect.Descriptor instead.
 func (*VoteResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VoteResponse) GetAcceptor() *Acceptor {
@@ -534,7 +588,7 @@ type LocalCopy struct {
 
 func (x *LocalCopy) Reset() {
 	*x = LocalCopy{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[7]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +600,7 @@ func (x *LocalCopy) String() string {
 func (*LocalCopy) ProtoMessage() {}
 
 func (x *LocalCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[7]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +613,7 @@ func (x *LocalCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalCopy.ProtoReflect.Descriptor instead.
 func (*LocalCopy) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LocalCopy) GetAcceptor() *Acceptor {
@@ -592,7 +646,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[8]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +658,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[8]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +671,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinRequest) GetNode() *NodeDescriptor {
@@ -636,7 +690,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[9]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +702,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[9]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +715,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JoinResponse) GetState() []byte {
@@ -681,7 +735,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[10]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +747,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[10]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +760,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PublishRequest) GetStateVersion() uint64 {
@@ -731,7 +785,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[11]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +797,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[11]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +810,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 type PollRequest struct {
@@ -769,7 +823,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[12]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +835,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[12]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +848,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PollRequest) GetLeader() uint64 {
@@ -816,7 +870,7 @@ type PollResponse struct {
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[13]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +882,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[13]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +895,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PollResponse) GetReport() *NodeReport {
@@ -877,7 +931,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[14]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +943,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[14]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +956,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExchangeRequest) GetStateVersion() uint64 {
@@ -933,7 +987,7 @@ type ExchangeResponse struct {
 
 func (x *ExchangeResponse) Reset() {
 	*x = ExchangeResponse{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[15]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +999,7 @@ func (x *ExchangeResponse) String() string {
 func (*ExchangeResponse) ProtoMessage() {}
 
 func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[15]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1012,7 @@ func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExchangeResponse) GetServed() bool {
@@ -991,7 +1045,7 @@ type PrepareFinalizationRequest struct {
 
 func (x *PrepareFinalizationRequest) Reset() {
 	*x = PrepareFinalizationRequest{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[16]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1057,7 @@ func (x *PrepareFinalizationRequest) String() string {
 func (*PrepareFinalizationRequest) ProtoMessage() {}
 
 func (x *PrepareFinalizationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[16]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1070,7 @@ func (x *PrepareFinalizationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareFinalizationRequest.ProtoReflect.Descriptor instead.
 func (*PrepareFinalizationRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PrepareFinalizationRequest) GetClusterVersion() uint32 {
@@ -1034,7 +1088,7 @@ type PrepareFinalizationResponse struct {
 
 func (x *PrepareFinalizationResponse) Reset() {
 	*x = PrepareFinalizationResponse{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[17]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1100,7 @@ func (x *PrepareFinalizationResponse) String() string {
 func (*PrepareFinalizationResponse) ProtoMessage() {}
 
 func (x *PrepareFinalizationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[17]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1113,7 @@ func (x *PrepareFinalizationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareFinalizationResponse.ProtoReflect.Descriptor instead.
 func (*PrepareFinalizationResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 var File_lagbound_peer_v1_cluster_proto protoreflect.FileDescriptor
@@ -1075,23 +1129,23 @@ const file_lagbound_peer_v1_cluster_proto_rawDesc = "" +
 	"\fgrpc_address\x18\x05 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x06 \x01(\tR\vhttpAddress\x12!\n" +
 	"\fmemory_limit\x18\a \x01(\x03R\vmemoryLimit\x12#\n" +
-	"\rbuild_version\x18\b \x01(\rR\fbuildVersion\"\x8c\x02\n" +
+	"\rbuild_version\x18\b \x01(\rR\fbuildVersion\"\xa5\x01\n" +
 	"\x0fDiscoverRequest\x124\n" +
 	"\x04node\x18\x01 \x01(\v2 .lagbound.peer.v1.NodeDescriptorR\x04node\x12#\n" +
-	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12!\n" +
-	"\finvited_name\x18\x03 \x01(\tR\vinvitedName\x12%\n" +
-	"\x0eincarnation_id\x18\x04 \x01(\x06R\rincarnationId\x12'\n" +
-	"\x0fwitnessed_epoch\x18\x05 \x01(\x06R\x0ewitnessedEpoch\x12+\n" +
-	"\x11witnessed_counter\x18\x06 \x01(\x04R\x10witnessedCounter\"\xa2\x02\n" +
+	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12%\n" +
+	"\x0eincarnation_id\x18\x04 \x01(\x06R\rincarnationIdJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xfb\x01\n" +
 	"\x10DiscoverResponse\x124\n" +
 	"\x04node\x18\x01 \x01(\v2 .lagbound.peer.v1.NodeDescriptorR\x04node\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12%\n" +
 	"\x0epeer_addresses\x18\x03 \x03(\tR\rpeerAddresses\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12%\n" +
-	"\x0eincarnation_id\x18\x05 \x01(\x06R\rincarnationId\x122\n" +
-	"\x15lacks_witnessed_stamp\x18\x06 \x01(\bR\x13lacksWitnessedStamp\x12!\n" +
-	"\fsilent_nodes\x18\a \x03(\x06R\vsilentNodes\":\n" +
+	"\x0eincarnation_id\x18\x05 \x01(\x06R\rincarnationId\x12\"\n" +
+	"\fpredecessors\x18\x14 \x03(\x06R\fpredecessorsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"-\n" +
+	"\x0fIdentifyRequest\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\fR\bidentity\".\n" +
+	"\x10IdentifyResponse\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\fR\bidentity\":\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1a\n" +
 	"\bproposer\x18\x02 \x01(\x06R\bproposer\"U\n" +
@@ -1131,9 +1185,10 @@ const file_lagbound_peer_v1_cluster_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\fR\x05state\"E\n" +
 	"\x1aPrepareFinalizationRequest\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"\x1d\n" +
-	"\x1bPrepareFinalizationResponse2\xc8\x04\n" +
+	"\x1bPrepareFinalizationResponse2\x9b\x05\n" +
 	"\aCluster\x12Q\n" +
-	"\bDiscover\x12!.lagbound.peer.v1.DiscoverRequest\x1a\".lagbound.peer.v1.DiscoverResponse\x12E\n" +
+	"\bDiscover\x12!.lagbound.peer.v1.DiscoverRequest\x1a\".lagbound.peer.v1.DiscoverResponse\x12Q\n" +
+	"\bIdentify\x12!.lagbound.peer.v1.IdentifyRequest\x1a\".lagbound.peer.v1.IdentifyResponse\x12E\n" +
 	"\x04Vote\x12\x1d.lagbound.peer.v1.VoteRequest\x1a\x1e.lagbound.peer.v1.VoteResponse\x12E\n" +
 	"\x04Join\x12\x1d.lagbound.peer.v1.JoinRequest\x1a\x1e.lagbound.peer.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .lagbound.peer.v1.PublishRequest\x1a!.lagbound.peer.v1.PublishResponse\x12E\n" +
@@ -1153,56 +1208,60 @@ func file_lagbound_peer_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_lagbound_peer_v1_cluster_proto_rawDescData
 }
 
-var file_lagbound_peer_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_lagbound_peer_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_lagbound_peer_v1_cluster_proto_goTypes = []any{
 	(*NodeDescriptor)(nil),              // 0: lagbound.peer.v1.NodeDescriptor
 	(*DiscoverRequest)(nil),             // 1: lagbound.peer.v1.DiscoverRequest
 	(*DiscoverResponse)(nil),            // 2: lagbound.peer.v1.DiscoverResponse
-	(*Ballot)(nil),                      // 3: lagbound.peer.v1.Ballot
-	(*VoteRequest)(nil),                 // 4: lagbound.peer.v1.VoteRequest
-	(*Acceptor)(nil),                    // 5: lagbound.peer.v1.Acceptor
-	(*VoteResponse)(nil),                // 6: lagbound.peer.v1.VoteResponse
-	(*LocalCopy)(nil),                   // 7: lagbound.peer.v1.LocalCopy
-	(*JoinRequest)(nil),                 // 8: lagbound.peer.v1.JoinRequest
-	(*JoinResponse)(nil),                // 9: lagbound.peer.v1.JoinResponse
-	(*PublishRequest)(nil),              // 10: lagbound.peer.v1.PublishRequest
-	(*PublishResponse)(nil),             // 11: lagbound.peer.v1.PublishResponse
-	(*PollRequest)(nil),                 // 12: lagbound.peer.v1.PollRequest
-	(*PollResponse)(nil),                // 13: lagbound.peer.v1.PollResponse
-	(*ExchangeRequest)(nil),             // 14: lagbound.peer.v1.ExchangeRequest
-	(*ExchangeResponse)(nil),            // 15: lagbound.peer.v1.ExchangeResponse
-	(*PrepareFinalizationRequest)(nil),  // 16: lagbound.peer.v1.PrepareFinalizationRequest
-	(*PrepareFinalizationResponse)(nil), // 17: lagbound.peer.v1.PrepareFinalizationResponse
-	(*NodeReport)(nil),                  // 18: lagbound.peer.v1.NodeReport
-	(*ShardInfo)(nil),                   // 19: lagbound.peer.v1.ShardInfo
+	(*IdentifyRequest)(nil),             // 3: lagbound.peer.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),            // 4: lagbound.peer.v1.IdentifyResponse
+	(*Ballot)(nil),                      // 5: lagbound.peer.v1.Ballot
+	(*VoteRequest)(nil),                 // 6: lagbound.peer.v1.VoteRequest
+	(*Acceptor)(nil),                    // 7: lagbound.peer.v1.Acceptor
+	(*VoteResponse)(nil),                // 8: lagbound.peer.v1.VoteResponse
+	(*LocalCopy)(nil),                   // 9: lagbound.peer.v1.LocalCopy
+	(*JoinRequest)(nil),                 // 10: lagbound.peer.v1.JoinRequest
+	(*JoinResponse)(nil),                // 11: lagbound.peer.v1.JoinResponse
+	(*PublishRequest)(nil),              // 12: lagbound.peer.v1.PublishRequest
+	(*PublishResponse)(nil),             // 13: lagbound.peer.v1.PublishResponse
+	(*PollRequest)(nil),                 // 14: lagbound.peer.v1.PollRequest
+	(*PollResponse)(nil),                // 15: lagbound.peer.v1.PollResponse
+	(*ExchangeRequest)(nil),             // 16: lagbound.peer.v1.ExchangeRequest
+	(*ExchangeResponse)(nil),            // 17: lagbound.peer.v1.ExchangeResponse
+	(*PrepareFinalizationRequest)(nil),  // 18: lagbound.peer.v1.PrepareFinalizationRequest
+	(*PrepareFinalizationResponse)(nil), // 19: lagbound.peer.v1.PrepareFinalizationResponse
+	(*NodeReport)(nil),                  // 20: lagbound.peer.v1.NodeReport
+	(*ShardInfo)(nil),                   // 21: lagbound.peer.v1.ShardInfo
 }
 var file_lagbound_peer_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: lagbound.peer.v1.DiscoverRequest.node:type_name -> lagbound.peer.v1.NodeDescriptor
 	0,  // 1: lagbound.peer.v1.DiscoverResponse.node:type_name -> lagbound.peer.v1.NodeDescriptor
-	3,  // 2: lagbound.peer.v1.VoteRequest.ballot:type_name -> lagbound.peer.v1.Ballot
-	3,  // 3: lagbound.peer.v1.Acceptor.promised_ballot:type_name -> lagbound.peer.v1.Ballot
-	3,  // 4: lagbound.peer.v1.Acceptor.accepted_ballot:type_name -> lagbound.peer.v1.Ballot
-	5,  // 5: lagbound.peer.v1.VoteResponse.acceptor:type_name -> lagbound.peer.v1.Acceptor
-	5,  // 6: lagbound.peer.v1.LocalCopy.acceptor:type_name -> lagbound.peer.v1.Acceptor
+	5,  // 2: lagbound.peer.v1.VoteRequest.ballot:type_name -> lagbound.peer.v1.Ballot
+	5,  // 3: lagbound.peer.v1.Acceptor.promised_ballot:type_name -> lagbound.peer.v1.Ballot
+	5,  // 4: lagbound.peer.v1.Acceptor.accepted_ballot:type_name -> lagbound.peer.v1.Ballot
+	7,  // 5: lagbound.peer.v1.VoteResponse.acceptor:type_name -> lagbound.peer.v1.Acceptor
+	7,  // 6: lagbound.peer.v1.LocalCopy.acceptor:type_name -> lagbound.peer.v1.Acceptor
 	0,  // 7: lagbound.peer.v1.JoinRequest.node:type_name -> lagbound.peer.v1.NodeDescriptor
-	18, // 8: lagbound.peer.v1.PollResponse.report:type_name -> lagbound.peer.v1.NodeReport
-	19, // 9: lagbound.peer.v1.PollResponse.metadata_group:type_name -> lagbound.peer.v1.ShardInfo
+	20, // 8: lagbound.peer.v1.PollResponse.report:type_name -> lagbound.peer.v1.NodeReport
+	21, // 9: lagbound.peer.v1.PollResponse.metadata_group:type_name -> lagbound.peer.v1.ShardInfo
 	1,  // 10: lagbound.peer.v1.Cluster.Discover:input_type -> lagbound.peer.v1.DiscoverRequest
-	4,  // 11: lagbound.peer.v1.Cluster.Vote:input_type -> lagbound.peer.v1.VoteRequest
-	8,  // 12: lagbound.peer.v1.Cluster.Join:input_type -> lagbound.peer.v1.JoinRequest
-	10, // 13: lagbound.peer.v1.Cluster.Publish:input_type -> lagbound.peer.v1.PublishRequest
-	12, // 14: lagbound.peer.v1.Cluster.Poll:input_type -> lagbound.peer.v1.PollRequest
-	14, // 15: lagbound.peer.v1.Cluster.Exchange:input_type -> lagbound.peer.v1.ExchangeRequest
-	16, // 16: lagbound.peer.v1.Cluster.PrepareFinalization:input_type -> lagbound.peer.v1.PrepareFinalizationRequest
-	2,  // 17: lagbound.peer.v1.Cluster.Discover:output_type -> lagbound.peer.v1.DiscoverResponse
-	6,  // 18: lagbound.peer.v1.Cluster.Vote:output_type -> lagbound.peer.v1.VoteResponse
-	9,  // 19: lagbound.peer.v1.Cluster.Join:output_type -> lagbound.peer.v1.JoinResponse
-	11, // 20: lagbound.peer.v1.Cluster.Publish:output_type -> lagbound.peer.v1.PublishResponse
-	13, // 21: lagbound.peer.v1.Cluster.Poll:output_type -> lagbound.peer.v1.PollResponse
-	15, // 22: lagbound.peer.v1.Cluster.Exchange:output_type -> lagbound.peer.v1.ExchangeResponse
-	17, // 23: lagbound.peer.v1.Cluster.PrepareFinalization:output_type -> lagbound.peer.v1.PrepareFinalizationResponse
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
+	3,  // 11: lagbound.peer.v1.Cluster.Identify:input_type -> lagbound.peer.v1.IdentifyRequest
+	6,  // 12: lagbound.peer.v1.Cluster.Vote:input_type -> lagbound.peer.v1.VoteRequest
+	10, // 13: lagbound.peer.v1.Cluster.Join:input_type -> lagbound.peer.v1.JoinRequest
+	12, // 14: lagbound.peer.v1.Cluster.Publish:input_type -> lagbound.peer.v1.PublishRequest
+	14, // 15: lagbound.peer.v1.Cluster.Poll:input_type -> lagbound.peer.v1.PollRequest
+	16, // 16: lagbound.peer.v1.Cluster.Exchange:input_type -> lagbound.peer.v1.ExchangeRequest
+	18, // 17: lagbound.peer.v1.Cluster.PrepareFinalization:input_type -> lagbound.peer.v1.PrepareFinalizationRequest
+	2,  // 18: lagbound.peer.v1.Cluster.Discover:output_type -> lagbound.peer.v1.DiscoverResponse
+	4,  // 19: lagbound.peer.v1.Cluster.Identify:output_type -> lagbound.peer.v1.IdentifyResponse
+	8,  // 20: lagbound.peer.v1.Cluster.Vote:output_type -> lagbound.peer.v1.VoteResponse
+	11, // 21: lagbound.peer.v1.Cluster.Join:output_type -> lagbound.peer.v1.JoinResponse
+	13, // 22: lagbound.peer.v1.Cluster.Publish:output_type -> lagbound.peer.v1.PublishResponse
+	15, // 23: lagbound.peer.v1.Cluster.Poll:output_type -> lagbound.peer.v1.PollResponse
+	17, // 24: lagbound.peer.v1.Cluster.Exchange:output_type -> lagbound.peer.v1.ExchangeResponse
+	19, // 25: lagbound.peer.v1.Cluster.PrepareFinalization:output_type -> lagbound.peer.v1.PrepareFinalizationResponse
+	18, // [18:26] is the sub-list for method output_type
+	10, // [10:18] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1220,7 +1279,7 @@ func file_lagbound_peer_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_peer_v1_cluster_proto_rawDesc), len(file_lagbound_peer_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Cluster_Discover_FullMethodName            = "/lagbound.peer.v1.Cluster/Discover"
+	Cluster_Identify_FullMethodName            = "/lagbound.peer.v1.Cluster/Identify"
 	Cluster_Vote_FullMethodName                = "/lagbound.peer.v1.Cluster/Vote"
 	Cluster_Join_FullMethodName                = "/lagbound.peer.v1.Cluster/Join"
 	Cluster_Publish_FullMethodName             = "/lagbound.peer.v1.Cluster/Publish"
@@ -37,6 +38,8 @@ const (
 type ClusterClient interface {
 	// Discover exchanges identities and known peer addresses.
 	Discover(ctx context.Context, in *DiscoverRequest, opts ...grpc.CallOption) (*DiscoverResponse, error)
+	// Identify exchanges the incarnations of two members, and is the only call between incarnations.
+	Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error)
 	// Vote is both phases of the single-decree Paxos that chooses the first state.
 	Vote(ctx context.Context, in *VoteRequest, opts ...grpc.CallOption) (*VoteResponse, error)
 	// Join adds the caller to the cluster. Any member serves it.
@@ -63,6 +66,16 @@ func (c *clusterClient) Discover(ctx context.Context, in *DiscoverRequest, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DiscoverResponse)
 	err := c.cc.Invoke(ctx, Cluster_Discover_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(IdentifyResponse)
+	err := c.cc.Invoke(ctx, Cluster_Identify_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -138,6 +151,8 @@ func (c *clusterClient) PrepareFinalization(ctx context.Context, in *PrepareFina
 type ClusterServer interface {
 	// Discover exchanges identities and known peer addresses.
 	Discover(context.Context, *DiscoverRequest) (*DiscoverResponse, error)
+	// Identify exchanges the incarnations of two members, and is the only call between incarnations.
+	Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error)
 	// Vote is both phases of the single-decree Paxos that chooses the first state.
 	Vote(context.Context, *VoteRequest) (*VoteResponse, error)
 	// Join adds the caller to the cluster. Any member serves it.
@@ -162,6 +177,9 @@ type UnimplementedClusterServer struct{}
 
 func (UnimplementedClusterServer) Discover(context.Context, *DiscoverRequest) (*DiscoverResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Discover not implemented")
+}
+func (UnimplementedClusterServer) Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Identify not implemented")
 }
 func (UnimplementedClusterServer) Vote(context.Context, *VoteRequest) (*VoteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Vote not implemented")
@@ -216,6 +234,24 @@ func _Cluster_Discover_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServer).Discover(ctx, req.(*DiscoverRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_Identify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(IdentifyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).Identify(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_Identify_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).Identify(ctx, req.(*IdentifyRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -338,6 +374,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Discover",
 			Handler:    _Cluster_Discover_Handler,
+		},
+		{
+			MethodName: "Identify",
+			Handler:    _Cluster_Identify_Handler,
 		},
 		{
 			MethodName: "Vote",

@@ -22,10 +22,12 @@ const (
 )
 
 type InspectSurvivorRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LostNodes     []uint64               `protobuf:"fixed64,1,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LostNodes []uint64               `protobuf:"fixed64,1,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	// The stamps of the recipient's Raft log that other survivors have witnessed.
+	WitnessedStamps []*WitnessedStamp `protobuf:"bytes,2,rep,name=witnessed_stamps,json=witnessedStamps,proto3" json:"witnessed_stamps,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *InspectSurvivorRequest) Reset() {
@@ -65,6 +67,65 @@ func (x *InspectSurvivorRequest) GetLostNodes() []uint64 {
 	return nil
 }
 
+func (x *InspectSurvivorRequest) GetWitnessedStamps() []*WitnessedStamp {
+	if x != nil {
+		return x.WitnessedStamps
+	}
+	return nil
+}
+
+type WitnessedStamp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Counter       uint64                 `protobuf:"varint,2,opt,name=counter,proto3" json:"counter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessedStamp) Reset() {
+	*x = WitnessedStamp{}
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessedStamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessedStamp) ProtoMessage() {}
+
+func (x *WitnessedStamp) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessedStamp.ProtoReflect.Descriptor instead.
+func (*WitnessedStamp) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WitnessedStamp) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *WitnessedStamp) GetCounter() uint64 {
+	if x != nil {
+		return x.Counter
+	}
+	return 0
+}
+
 type InspectSurvivorResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest cluster.State in the node's copy, metadata replica or Raft log.
@@ -74,6 +135,10 @@ type InspectSurvivorResponse struct {
 	ResponsiveNodes []uint64 `protobuf:"fixed64,3,rep,packed,name=responsive_nodes,json=responsiveNodes,proto3" json:"responsive_nodes,omitempty"`
 	// Whether an earlier recovery has banned all the lost nodes here.
 	HasBanned bool `protobuf:"varint,4,opt,name=has_banned,json=hasBanned,proto3" json:"has_banned,omitempty"`
+	// The latest stamp that the node has seen of each member's Raft log.
+	WitnessedStamps map[uint64]*WitnessedStamp `protobuf:"bytes,5,rep,name=witnessed_stamps,json=witnessedStamps,proto3" json:"witnessed_stamps,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The node's Raft log lacks one of the request's stamps.
+	LacksWitnessedStamp bool `protobuf:"varint,6,opt,name=lacks_witnessed_stamp,json=lacksWitnessedStamp,proto3" json:"lacks_witnessed_stamp,omitempty"`
 	// The record.FieldType of each record.FieldID that an unapplied entry of a shard sets.
 	LoggedFieldTypes map[uint32]uint32 `protobuf:"bytes,10,rep,name=logged_field_types,json=loggedFieldTypes,proto3" json:"logged_field_types,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Always set, because release 0.5.0 requires it.
@@ -84,7 +149,7 @@ type InspectSurvivorResponse struct {
 
 func (x *InspectSurvivorResponse) Reset() {
 	*x = InspectSurvivorResponse{}
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[1]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -96,7 +161,7 @@ func (x *InspectSurvivorResponse) String() string {
 func (*InspectSurvivorResponse) ProtoMessage() {}
 
 func (x *InspectSurvivorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[1]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -109,7 +174,7 @@ func (x *InspectSurvivorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectSurvivorResponse.ProtoReflect.Descriptor instead.
 func (*InspectSurvivorResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{1}
+	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *InspectSurvivorResponse) GetState() []byte {
@@ -136,6 +201,20 @@ func (x *InspectSurvivorResponse) GetResponsiveNodes() []uint64 {
 func (x *InspectSurvivorResponse) GetHasBanned() bool {
 	if x != nil {
 		return x.HasBanned
+	}
+	return false
+}
+
+func (x *InspectSurvivorResponse) GetWitnessedStamps() map[uint64]*WitnessedStamp {
+	if x != nil {
+		return x.WitnessedStamps
+	}
+	return nil
+}
+
+func (x *InspectSurvivorResponse) GetLacksWitnessedStamp() bool {
+	if x != nil {
+		return x.LacksWitnessedStamp
 	}
 	return false
 }
@@ -182,7 +261,7 @@ type SurvivingReplica struct {
 
 func (x *SurvivingReplica) Reset() {
 	*x = SurvivingReplica{}
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[2]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +273,7 @@ func (x *SurvivingReplica) String() string {
 func (*SurvivingReplica) ProtoMessage() {}
 
 func (x *SurvivingReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[2]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +286,7 @@ func (x *SurvivingReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurvivingReplica.ProtoReflect.Descriptor instead.
 func (*SurvivingReplica) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{2}
+	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SurvivingReplica) GetShard() *ShardInfo {
@@ -294,28 +373,31 @@ func (x *SurvivingReplica) GetAppliedRange() *Range {
 	return nil
 }
 
-type BanNodesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LostNodes     []uint64               `protobuf:"fixed64,1,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+type EnterIncarnationRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The request fails unless the node is in this incarnation, or in the new one.
+	PreviousIncarnationId uint64 `protobuf:"fixed64,1,opt,name=previous_incarnation_id,json=previousIncarnationId,proto3" json:"previous_incarnation_id,omitempty"`
+	// An identity.Transition, as JSON.
+	Transition    []byte `protobuf:"bytes,2,opt,name=transition,proto3" json:"transition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BanNodesRequest) Reset() {
-	*x = BanNodesRequest{}
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[3]
+func (x *EnterIncarnationRequest) Reset() {
+	*x = EnterIncarnationRequest{}
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BanNodesRequest) String() string {
+func (x *EnterIncarnationRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BanNodesRequest) ProtoMessage() {}
+func (*EnterIncarnationRequest) ProtoMessage() {}
 
-func (x *BanNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[3]
+func (x *EnterIncarnationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,39 +408,46 @@ func (x *BanNodesRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BanNodesRequest.ProtoReflect.Descriptor instead.
-func (*BanNodesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{3}
+// Deprecated: Use EnterIncarnationRequest.ProtoReflect.Descriptor instead.
+func (*EnterIncarnationRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *BanNodesRequest) GetLostNodes() []uint64 {
+func (x *EnterIncarnationRequest) GetPreviousIncarnationId() uint64 {
 	if x != nil {
-		return x.LostNodes
+		return x.PreviousIncarnationId
+	}
+	return 0
+}
+
+func (x *EnterIncarnationRequest) GetTransition() []byte {
+	if x != nil {
+		return x.Transition
 	}
 	return nil
 }
 
-type BanNodesResponse struct {
+type EnterIncarnationResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BanNodesResponse) Reset() {
-	*x = BanNodesResponse{}
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[4]
+func (x *EnterIncarnationResponse) Reset() {
+	*x = EnterIncarnationResponse{}
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BanNodesResponse) String() string {
+func (x *EnterIncarnationResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BanNodesResponse) ProtoMessage() {}
+func (*EnterIncarnationResponse) ProtoMessage() {}
 
-func (x *BanNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[4]
+func (x *EnterIncarnationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,9 +458,9 @@ func (x *BanNodesResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BanNodesResponse.ProtoReflect.Descriptor instead.
-func (*BanNodesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{4}
+// Deprecated: Use EnterIncarnationResponse.ProtoReflect.Descriptor instead.
+func (*EnterIncarnationResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 type ReadLogRequest struct {
@@ -384,7 +473,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[5]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +485,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[5]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +498,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadLogRequest) GetGroup() uint64 {
@@ -436,7 +525,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[6]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +537,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[6]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +550,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadLogResponse) GetEntries() []byte {
@@ -489,7 +578,7 @@ type ForceMembershipRequest struct {
 
 func (x *ForceMembershipRequest) Reset() {
 	*x = ForceMembershipRequest{}
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[7]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +590,7 @@ func (x *ForceMembershipRequest) String() string {
 func (*ForceMembershipRequest) ProtoMessage() {}
 
 func (x *ForceMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[7]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +603,7 @@ func (x *ForceMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceMembershipRequest.ProtoReflect.Descriptor instead.
 func (*ForceMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{7}
+	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ForceMembershipRequest) GetGroup() uint64 {
@@ -567,7 +656,7 @@ type ForceMembershipResponse struct {
 
 func (x *ForceMembershipResponse) Reset() {
 	*x = ForceMembershipResponse{}
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[8]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +668,7 @@ func (x *ForceMembershipResponse) String() string {
 func (*ForceMembershipResponse) ProtoMessage() {}
 
 func (x *ForceMembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[8]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +681,7 @@ func (x *ForceMembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceMembershipResponse.ProtoReflect.Descriptor instead.
 func (*ForceMembershipResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{8}
+	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 // The replica's records outside parent and children are deleted. A ShardInfo has only its ID and range here.
@@ -614,7 +703,7 @@ type ExtractShardsRequest struct {
 
 func (x *ExtractShardsRequest) Reset() {
 	*x = ExtractShardsRequest{}
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[9]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +715,7 @@ func (x *ExtractShardsRequest) String() string {
 func (*ExtractShardsRequest) ProtoMessage() {}
 
 func (x *ExtractShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[9]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +728,7 @@ func (x *ExtractShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtractShardsRequest.ProtoReflect.Descriptor instead.
 func (*ExtractShardsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{9}
+	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExtractShardsRequest) GetParent() *ShardInfo {
@@ -692,7 +781,7 @@ type ExtractShardsResponse struct {
 
 func (x *ExtractShardsResponse) Reset() {
 	*x = ExtractShardsResponse{}
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[10]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +793,7 @@ func (x *ExtractShardsResponse) String() string {
 func (*ExtractShardsResponse) ProtoMessage() {}
 
 func (x *ExtractShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[10]
+	mi := &file_lagbound_peer_v1_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,26 +806,35 @@ func (x *ExtractShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtractShardsResponse.ProtoReflect.Descriptor instead.
 func (*ExtractShardsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{10}
+	return file_lagbound_peer_v1_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 var File_lagbound_peer_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_lagbound_peer_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1flagbound/peer/v1/recovery.proto\x12\x10lagbound.peer.v1\x1a\x1blagbound/peer/v1/data.proto\"7\n" +
+	"\x1flagbound/peer/v1/recovery.proto\x12\x10lagbound.peer.v1\x1a\x1blagbound/peer/v1/data.proto\"\x84\x01\n" +
 	"\x16InspectSurvivorRequest\x12\x1d\n" +
 	"\n" +
-	"lost_nodes\x18\x01 \x03(\x06R\tlostNodes\"\x90\x03\n" +
+	"lost_nodes\x18\x01 \x03(\x06R\tlostNodes\x12K\n" +
+	"\x10witnessed_stamps\x18\x02 \x03(\v2 .lagbound.peer.v1.WitnessedStampR\x0fwitnessedStamps\"@\n" +
+	"\x0eWitnessedStamp\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x18\n" +
+	"\acounter\x18\x02 \x01(\x04R\acounter\"\x95\x05\n" +
 	"\x17InspectSurvivorResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12>\n" +
 	"\breplicas\x18\x02 \x03(\v2\".lagbound.peer.v1.SurvivingReplicaR\breplicas\x12)\n" +
 	"\x10responsive_nodes\x18\x03 \x03(\x06R\x0fresponsiveNodes\x12\x1d\n" +
 	"\n" +
-	"has_banned\x18\x04 \x01(\bR\thasBanned\x12m\n" +
+	"has_banned\x18\x04 \x01(\bR\thasBanned\x12i\n" +
+	"\x10witnessed_stamps\x18\x05 \x03(\v2>.lagbound.peer.v1.InspectSurvivorResponse.WitnessedStampsEntryR\x0fwitnessedStamps\x122\n" +
+	"\x15lacks_witnessed_stamp\x18\x06 \x01(\bR\x13lacksWitnessedStamp\x12m\n" +
 	"\x12logged_field_types\x18\n" +
 	" \x03(\v2?.lagbound.peer.v1.InspectSurvivorResponse.LoggedFieldTypesEntryR\x10loggedFieldTypes\x12!\n" +
-	"\flists_fields\x18\v \x01(\bR\vlistsFields\x1aC\n" +
+	"\flists_fields\x18\v \x01(\bR\vlistsFields\x1ad\n" +
+	"\x14WitnessedStampsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x126\n" +
+	"\x05value\x18\x02 \x01(\v2 .lagbound.peer.v1.WitnessedStampR\x05value:\x028\x01\x1aC\n" +
 	"\x15LoggedFieldTypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xfe\x04\n" +
@@ -759,11 +857,13 @@ const file_lagbound_peer_v1_recovery_proto_rawDesc = "" +
 	"\x14LastIndexByTermEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
-	"\x0e_leaderless_ms\"0\n" +
-	"\x0fBanNodesRequest\x12\x1d\n" +
+	"\x0e_leaderless_ms\"q\n" +
+	"\x17EnterIncarnationRequest\x126\n" +
+	"\x17previous_incarnation_id\x18\x01 \x01(\x06R\x15previousIncarnationId\x12\x1e\n" +
 	"\n" +
-	"lost_nodes\x18\x01 \x03(\x06R\tlostNodes\"\x12\n" +
-	"\x10BanNodesResponse\"G\n" +
+	"transition\x18\x02 \x01(\fR\n" +
+	"transition\"\x1a\n" +
+	"\x18EnterIncarnationResponse\"G\n" +
 	"\x0eReadLogRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
@@ -789,10 +889,10 @@ const file_lagbound_peer_v1_recovery_proto_rawDesc = "" +
 	"log_source\x18\x05 \x01(\x06R\tlogSource\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\"\x17\n" +
-	"\x15ExtractShardsResponse2\xdf\x03\n" +
+	"\x15ExtractShardsResponse2\xf7\x03\n" +
 	"\bRecovery\x12f\n" +
-	"\x0fInspectSurvivor\x12(.lagbound.peer.v1.InspectSurvivorRequest\x1a).lagbound.peer.v1.InspectSurvivorResponse\x12Q\n" +
-	"\bBanNodes\x12!.lagbound.peer.v1.BanNodesRequest\x1a\".lagbound.peer.v1.BanNodesResponse\x12N\n" +
+	"\x0fInspectSurvivor\x12(.lagbound.peer.v1.InspectSurvivorRequest\x1a).lagbound.peer.v1.InspectSurvivorResponse\x12i\n" +
+	"\x10EnterIncarnation\x12).lagbound.peer.v1.EnterIncarnationRequest\x1a*.lagbound.peer.v1.EnterIncarnationResponse\x12N\n" +
 	"\aReadLog\x12 .lagbound.peer.v1.ReadLogRequest\x1a!.lagbound.peer.v1.ReadLogResponse\x12f\n" +
 	"\x0fForceMembership\x12(.lagbound.peer.v1.ForceMembershipRequest\x1a).lagbound.peer.v1.ForceMembershipResponse\x12`\n" +
 	"\rExtractShards\x12&.lagbound.peer.v1.ExtractShardsRequest\x1a'.lagbound.peer.v1.ExtractShardsResponseB:Z8github.com/lagbound/lagbound/internal/replication/peerpbb\x06proto3"
@@ -809,47 +909,52 @@ func file_lagbound_peer_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_lagbound_peer_v1_recovery_proto_rawDescData
 }
 
-var file_lagbound_peer_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_lagbound_peer_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_lagbound_peer_v1_recovery_proto_goTypes = []any{
-	(*InspectSurvivorRequest)(nil),  // 0: lagbound.peer.v1.InspectSurvivorRequest
-	(*InspectSurvivorResponse)(nil), // 1: lagbound.peer.v1.InspectSurvivorResponse
-	(*SurvivingReplica)(nil),        // 2: lagbound.peer.v1.SurvivingReplica
-	(*BanNodesRequest)(nil),         // 3: lagbound.peer.v1.BanNodesRequest
-	(*BanNodesResponse)(nil),        // 4: lagbound.peer.v1.BanNodesResponse
-	(*ReadLogRequest)(nil),          // 5: lagbound.peer.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),         // 6: lagbound.peer.v1.ReadLogResponse
-	(*ForceMembershipRequest)(nil),  // 7: lagbound.peer.v1.ForceMembershipRequest
-	(*ForceMembershipResponse)(nil), // 8: lagbound.peer.v1.ForceMembershipResponse
-	(*ExtractShardsRequest)(nil),    // 9: lagbound.peer.v1.ExtractShardsRequest
-	(*ExtractShardsResponse)(nil),   // 10: lagbound.peer.v1.ExtractShardsResponse
-	nil,                             // 11: lagbound.peer.v1.InspectSurvivorResponse.LoggedFieldTypesEntry
-	nil,                             // 12: lagbound.peer.v1.SurvivingReplica.LastIndexByTermEntry
-	(*ShardInfo)(nil),               // 13: lagbound.peer.v1.ShardInfo
-	(*Range)(nil),                   // 14: lagbound.peer.v1.Range
+	(*InspectSurvivorRequest)(nil),   // 0: lagbound.peer.v1.InspectSurvivorRequest
+	(*WitnessedStamp)(nil),           // 1: lagbound.peer.v1.WitnessedStamp
+	(*InspectSurvivorResponse)(nil),  // 2: lagbound.peer.v1.InspectSurvivorResponse
+	(*SurvivingReplica)(nil),         // 3: lagbound.peer.v1.SurvivingReplica
+	(*EnterIncarnationRequest)(nil),  // 4: lagbound.peer.v1.EnterIncarnationRequest
+	(*EnterIncarnationResponse)(nil), // 5: lagbound.peer.v1.EnterIncarnationResponse
+	(*ReadLogRequest)(nil),           // 6: lagbound.peer.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),          // 7: lagbound.peer.v1.ReadLogResponse
+	(*ForceMembershipRequest)(nil),   // 8: lagbound.peer.v1.ForceMembershipRequest
+	(*ForceMembershipResponse)(nil),  // 9: lagbound.peer.v1.ForceMembershipResponse
+	(*ExtractShardsRequest)(nil),     // 10: lagbound.peer.v1.ExtractShardsRequest
+	(*ExtractShardsResponse)(nil),    // 11: lagbound.peer.v1.ExtractShardsResponse
+	nil,                              // 12: lagbound.peer.v1.InspectSurvivorResponse.WitnessedStampsEntry
+	nil,                              // 13: lagbound.peer.v1.InspectSurvivorResponse.LoggedFieldTypesEntry
+	nil,                              // 14: lagbound.peer.v1.SurvivingReplica.LastIndexByTermEntry
+	(*ShardInfo)(nil),                // 15: lagbound.peer.v1.ShardInfo
+	(*Range)(nil),                    // 16: lagbound.peer.v1.Range
 }
 var file_lagbound_peer_v1_recovery_proto_depIdxs = []int32{
-	2,  // 0: lagbound.peer.v1.InspectSurvivorResponse.replicas:type_name -> lagbound.peer.v1.SurvivingReplica
-	11, // 1: lagbound.peer.v1.InspectSurvivorResponse.logged_field_types:type_name -> lagbound.peer.v1.InspectSurvivorResponse.LoggedFieldTypesEntry
-	13, // 2: lagbound.peer.v1.SurvivingReplica.shard:type_name -> lagbound.peer.v1.ShardInfo
-	12, // 3: lagbound.peer.v1.SurvivingReplica.last_index_by_term:type_name -> lagbound.peer.v1.SurvivingReplica.LastIndexByTermEntry
-	14, // 4: lagbound.peer.v1.SurvivingReplica.applied_range:type_name -> lagbound.peer.v1.Range
-	13, // 5: lagbound.peer.v1.ExtractShardsRequest.parent:type_name -> lagbound.peer.v1.ShardInfo
-	13, // 6: lagbound.peer.v1.ExtractShardsRequest.children:type_name -> lagbound.peer.v1.ShardInfo
-	0,  // 7: lagbound.peer.v1.Recovery.InspectSurvivor:input_type -> lagbound.peer.v1.InspectSurvivorRequest
-	3,  // 8: lagbound.peer.v1.Recovery.BanNodes:input_type -> lagbound.peer.v1.BanNodesRequest
-	5,  // 9: lagbound.peer.v1.Recovery.ReadLog:input_type -> lagbound.peer.v1.ReadLogRequest
-	7,  // 10: lagbound.peer.v1.Recovery.ForceMembership:input_type -> lagbound.peer.v1.ForceMembershipRequest
-	9,  // 11: lagbound.peer.v1.Recovery.ExtractShards:input_type -> lagbound.peer.v1.ExtractShardsRequest
-	1,  // 12: lagbound.peer.v1.Recovery.InspectSurvivor:output_type -> lagbound.peer.v1.InspectSurvivorResponse
-	4,  // 13: lagbound.peer.v1.Recovery.BanNodes:output_type -> lagbound.peer.v1.BanNodesResponse
-	6,  // 14: lagbound.peer.v1.Recovery.ReadLog:output_type -> lagbound.peer.v1.ReadLogResponse
-	8,  // 15: lagbound.peer.v1.Recovery.ForceMembership:output_type -> lagbound.peer.v1.ForceMembershipResponse
-	10, // 16: lagbound.peer.v1.Recovery.ExtractShards:output_type -> lagbound.peer.v1.ExtractShardsResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	1,  // 0: lagbound.peer.v1.InspectSurvivorRequest.witnessed_stamps:type_name -> lagbound.peer.v1.WitnessedStamp
+	3,  // 1: lagbound.peer.v1.InspectSurvivorResponse.replicas:type_name -> lagbound.peer.v1.SurvivingReplica
+	12, // 2: lagbound.peer.v1.InspectSurvivorResponse.witnessed_stamps:type_name -> lagbound.peer.v1.InspectSurvivorResponse.WitnessedStampsEntry
+	13, // 3: lagbound.peer.v1.InspectSurvivorResponse.logged_field_types:type_name -> lagbound.peer.v1.InspectSurvivorResponse.LoggedFieldTypesEntry
+	15, // 4: lagbound.peer.v1.SurvivingReplica.shard:type_name -> lagbound.peer.v1.ShardInfo
+	14, // 5: lagbound.peer.v1.SurvivingReplica.last_index_by_term:type_name -> lagbound.peer.v1.SurvivingReplica.LastIndexByTermEntry
+	16, // 6: lagbound.peer.v1.SurvivingReplica.applied_range:type_name -> lagbound.peer.v1.Range
+	15, // 7: lagbound.peer.v1.ExtractShardsRequest.parent:type_name -> lagbound.peer.v1.ShardInfo
+	15, // 8: lagbound.peer.v1.ExtractShardsRequest.children:type_name -> lagbound.peer.v1.ShardInfo
+	1,  // 9: lagbound.peer.v1.InspectSurvivorResponse.WitnessedStampsEntry.value:type_name -> lagbound.peer.v1.WitnessedStamp
+	0,  // 10: lagbound.peer.v1.Recovery.InspectSurvivor:input_type -> lagbound.peer.v1.InspectSurvivorRequest
+	4,  // 11: lagbound.peer.v1.Recovery.EnterIncarnation:input_type -> lagbound.peer.v1.EnterIncarnationRequest
+	6,  // 12: lagbound.peer.v1.Recovery.ReadLog:input_type -> lagbound.peer.v1.ReadLogRequest
+	8,  // 13: lagbound.peer.v1.Recovery.ForceMembership:input_type -> lagbound.peer.v1.ForceMembershipRequest
+	10, // 14: lagbound.peer.v1.Recovery.ExtractShards:input_type -> lagbound.peer.v1.ExtractShardsRequest
+	2,  // 15: lagbound.peer.v1.Recovery.InspectSurvivor:output_type -> lagbound.peer.v1.InspectSurvivorResponse
+	5,  // 16: lagbound.peer.v1.Recovery.EnterIncarnation:output_type -> lagbound.peer.v1.EnterIncarnationResponse
+	7,  // 17: lagbound.peer.v1.Recovery.ReadLog:output_type -> lagbound.peer.v1.ReadLogResponse
+	9,  // 18: lagbound.peer.v1.Recovery.ForceMembership:output_type -> lagbound.peer.v1.ForceMembershipResponse
+	11, // 19: lagbound.peer.v1.Recovery.ExtractShards:output_type -> lagbound.peer.v1.ExtractShardsResponse
+	15, // [15:20] is the sub-list for method output_type
+	10, // [10:15] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_peer_v1_recovery_proto_init() }
@@ -858,14 +963,14 @@ func file_lagbound_peer_v1_recovery_proto_init() {
 		return
 	}
 	file_lagbound_peer_v1_data_proto_init()
-	file_lagbound_peer_v1_recovery_proto_msgTypes[2].OneofWrappers = []any{}
+	file_lagbound_peer_v1_recovery_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_peer_v1_recovery_proto_rawDesc), len(file_lagbound_peer_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,11 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Recovery_InspectSurvivor_FullMethodName = "/lagbound.peer.v1.Recovery/InspectSurvivor"
-	Recovery_BanNodes_FullMethodName        = "/lagbound.peer.v1.Recovery/BanNodes"
-	Recovery_ReadLog_FullMethodName         = "/lagbound.peer.v1.Recovery/ReadLog"
-	Recovery_ForceMembership_FullMethodName = "/lagbound.peer.v1.Recovery/ForceMembership"
-	Recovery_ExtractShards_FullMethodName   = "/lagbound.peer.v1.Recovery/ExtractShards"
+	Recovery_InspectSurvivor_FullMethodName  = "/lagbound.peer.v1.Recovery/InspectSurvivor"
+	Recovery_EnterIncarnation_FullMethodName = "/lagbound.peer.v1.Recovery/EnterIncarnation"
+	Recovery_ReadLog_FullMethodName          = "/lagbound.peer.v1.Recovery/ReadLog"
+	Recovery_ForceMembership_FullMethodName  = "/lagbound.peer.v1.Recovery/ForceMembership"
+	Recovery_ExtractShards_FullMethodName    = "/lagbound.peer.v1.Recovery/ExtractShards"
 )
 
 // RecoveryClient is the client API for Recovery service.
@@ -34,8 +34,8 @@ const (
 type RecoveryClient interface {
 	// InspectSurvivor describes what the node holds, and changes nothing.
 	InspectSurvivor(ctx context.Context, in *InspectSurvivorRequest, opts ...grpc.CallOption) (*InspectSurvivorResponse, error)
-	// BanNodes durably ends the node's Raft traffic from the lost nodes.
-	BanNodes(ctx context.Context, in *BanNodesRequest, opts ...grpc.CallOption) (*BanNodesResponse, error)
+	// EnterIncarnation durably moves the node to a new incarnation, which ends all its traffic with the lost nodes.
+	EnterIncarnation(ctx context.Context, in *EnterIncarnationRequest, opts ...grpc.CallOption) (*EnterIncarnationResponse, error)
 	// ReadLog returns the next entries of the log of the node's replica, committed or not.
 	ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ReadLogResponse, error)
 	// ForceMembership commits the log of the node's replica without a majority, and returns once it is applied.
@@ -62,10 +62,10 @@ func (c *recoveryClient) InspectSurvivor(ctx context.Context, in *InspectSurvivo
 	return out, nil
 }
 
-func (c *recoveryClient) BanNodes(ctx context.Context, in *BanNodesRequest, opts ...grpc.CallOption) (*BanNodesResponse, error) {
+func (c *recoveryClient) EnterIncarnation(ctx context.Context, in *EnterIncarnationRequest, opts ...grpc.CallOption) (*EnterIncarnationResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(BanNodesResponse)
-	err := c.cc.Invoke(ctx, Recovery_BanNodes_FullMethodName, in, out, cOpts...)
+	out := new(EnterIncarnationResponse)
+	err := c.cc.Invoke(ctx, Recovery_EnterIncarnation_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -110,8 +110,8 @@ func (c *recoveryClient) ExtractShards(ctx context.Context, in *ExtractShardsReq
 type RecoveryServer interface {
 	// InspectSurvivor describes what the node holds, and changes nothing.
 	InspectSurvivor(context.Context, *InspectSurvivorRequest) (*InspectSurvivorResponse, error)
-	// BanNodes durably ends the node's Raft traffic from the lost nodes.
-	BanNodes(context.Context, *BanNodesRequest) (*BanNodesResponse, error)
+	// EnterIncarnation durably moves the node to a new incarnation, which ends all its traffic with the lost nodes.
+	EnterIncarnation(context.Context, *EnterIncarnationRequest) (*EnterIncarnationResponse, error)
 	// ReadLog returns the next entries of the log of the node's replica, committed or not.
 	ReadLog(context.Context, *ReadLogRequest) (*ReadLogResponse, error)
 	// ForceMembership commits the log of the node's replica without a majority, and returns once it is applied.
@@ -131,8 +131,8 @@ type UnimplementedRecoveryServer struct{}
 func (UnimplementedRecoveryServer) InspectSurvivor(context.Context, *InspectSurvivorRequest) (*InspectSurvivorResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method InspectSurvivor not implemented")
 }
-func (UnimplementedRecoveryServer) BanNodes(context.Context, *BanNodesRequest) (*BanNodesResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method BanNodes not implemented")
+func (UnimplementedRecoveryServer) EnterIncarnation(context.Context, *EnterIncarnationRequest) (*EnterIncarnationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method EnterIncarnation not implemented")
 }
 func (UnimplementedRecoveryServer) ReadLog(context.Context, *ReadLogRequest) (*ReadLogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadLog not implemented")
@@ -182,20 +182,20 @@ func _Recovery_InspectSurvivor_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Recovery_BanNodes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(BanNodesRequest)
+func _Recovery_EnterIncarnation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EnterIncarnationRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(RecoveryServer).BanNodes(ctx, in)
+		return srv.(RecoveryServer).EnterIncarnation(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Recovery_BanNodes_FullMethodName,
+		FullMethod: Recovery_EnterIncarnation_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RecoveryServer).BanNodes(ctx, req.(*BanNodesRequest))
+		return srv.(RecoveryServer).EnterIncarnation(ctx, req.(*EnterIncarnationRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -266,8 +266,8 @@ var Recovery_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Recovery_InspectSurvivor_Handler,
 		},
 		{
-			MethodName: "BanNodes",
-			Handler:    _Recovery_BanNodes_Handler,
+			MethodName: "EnterIncarnation",
+			Handler:    _Recovery_EnterIncarnation_Handler,
 		},
 		{
 			MethodName: "ReadLog",

@@ -288,7 +288,7 @@ func (c *callClient) run(ctx context.Context, t *Transport, recipient NodeID) {
 	// The recipient learns this node's address only from a call.
 	hello := identity{sender: t.config.NodeID, recipient: recipient}
 	if recipient != 0 {
-		hello.clusterID = t.clusterID.Load()
+		hello.clusterID = t.getClusterID()
 	}
 	var err error
 	c.stream, err = t.dialStream(ctx, c.address, hello.encode(), callStreamName)

@@ -41,8 +41,9 @@ const (
 )
 
 type unaryMethod struct {
-	handler        grpc.MethodHandler
-	implementation any
+	handler         grpc.MethodHandler
+	implementation  any
+	allowsAnonymous bool
 }
 
 // callServer serves the calls of one stream.
@@ -165,7 +166,9 @@ func (s *callServer) cancelAllCalls() {
 
 func (t *Transport) invokeHandler(ctx context.Context, request wire.Decoder) (any, error) {
 	relayTo, name := NodeID(request.ReadUvarint()), request.ReadBytes()
-	if _, err := t.checkIdentity(string(request.ReadBytes())); err != nil {
+	method, exists := t.methods[string(name)]
+	allowsAnonymous := method.allowsAnonymous && relayTo == 0
+	if _, err := t.checkIdentity(string(request.ReadBytes()), t.getClusterID(), allowsAnonymous); err != nil {
 		return nil, notSentError{status.Error(codes.FailedPrecondition, err.Error())}
 	}
 	if relayTo != 0 {
@@ -173,7 +176,6 @@ func (t *Transport) invokeHandler(ctx context.Context, request wire.Decoder) (an
 		err := t.GetConnection(relayTo).Invoke(ctx, string(name), new(encodedMessage(request.Remaining())), &response)
 		return &response, err
 	}
-	method, exists := t.methods[string(name)]
 	if !exists {
 		return nil, notSentError{status.Errorf(codes.Unimplemented, "%s has no method %q", t.config.AdvertiseAddress, name)}
 	}

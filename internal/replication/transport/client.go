@@ -46,10 +46,10 @@ func (t *Transport) GetConnectionByAddress(address string) grpc.ClientConnInterf
 	return &client{transport: t, address: address}
 }
 
-// GetAnonymousConnection is GetConnectionByAddress for unary calls that name no cluster, and from which
-// their recipient learns no address.
-func (t *Transport) GetAnonymousConnection(address string) grpc.ClientConnInterface {
-	return &client{transport: t, address: address, isAnonymous: true}
+// GetForeignConnection is GetConnectionByAddress for unary calls to a node in the incarnation clusterID,
+// which need not be this node's. The recipient learns no address. With a clusterID of 0, the calls are anonymous.
+func (t *Transport) GetForeignConnection(address string, clusterID uint64) grpc.ClientConnInterface {
+	return &client{transport: t, address: address, header: identity{clusterID: clusterID, sender: t.config.NodeID}.encode()}
 }
 
 // GetRelayedConnection returns a handle for unary calls to node that pass
@@ -63,12 +63,13 @@ type client struct {
 	transport          *Transport
 	recipient, relayTo NodeID
 	address            string
-	isAnonymous        bool
+	// header, if not empty, replaces this node's identity.
+	header string
 }
 
 func (c *client) encodeIdentity() string {
-	if c.isAnonymous {
-		return c.transport.encodeAnonymousIdentity()
+	if c.header != "" {
+		return c.header
 	}
 	return c.transport.encodeIdentity(c.recipient)
 }

@@ -55,11 +55,7 @@ func decodeIdentity(header string) (identity, error) {
 }
 
 func (t *Transport) encodeIdentity(recipient NodeID) string {
-	return identity{t.clusterID.Load(), t.config.NodeID, recipient, t.config.AdvertiseAddress}.encode()
-}
-
-func (t *Transport) encodeAnonymousIdentity() string {
-	return identity{sender: t.config.NodeID}.encode()
+	return identity{t.getClusterID(), t.config.NodeID, recipient, t.config.AdvertiseAddress}.encode()
 }
 
 func readIdentityHeader(ctx context.Context) string {
@@ -69,31 +65,27 @@ func readIdentityHeader(ctx context.Context) string {
 	return ""
 }
 
-// checkIdentity verifies an identity header, and returns its sender.
-func (t *Transport) checkIdentity(header string) (NodeID, error) {
+// checkIdentity verifies an identity header, and returns its sender. It learns the
+// address only of a sender in clusterID, which is this node's incarnation.
+func (t *Transport) checkIdentity(header string, clusterID uint64, allowsAnonymous bool) (NodeID, error) {
 	if header == "" {
 		return 0, errNotNode
 	}
 	caller, err := decodeIdentity(header)
-	if err != nil {
+	isInIncarnation := caller.clusterID == clusterID
+	switch {
+	case err != nil:
 		return 0, err
-	}
-	return caller.sender, t.checkCaller(caller)
-}
-
-// checkCaller verifies the cluster and the recipient, and learns the caller's address.
-func (t *Transport) checkCaller(caller identity) error {
-	if clusterID := t.clusterID.Load(); clusterID != 0 && caller.clusterID != 0 && clusterID != caller.clusterID {
-		return fmt.Errorf("the caller belongs to cluster incarnation %016x, and %s belongs to %016x",
+	case !isInIncarnation && clusterID != 0 && (caller.clusterID != 0 || !allowsAnonymous):
+		return 0, fmt.Errorf("the caller belongs to cluster incarnation %016x, and %s belongs to %016x",
 			caller.clusterID, t.config.AdvertiseAddress, clusterID)
-	}
-	if caller.recipient != 0 && caller.recipient != t.config.NodeID {
-		return fmt.Errorf("the call is for node %s, and %s is node %s", caller.recipient, t.config.AdvertiseAddress, t.config.NodeID)
-	}
-	if caller.sender != 0 && caller.sender != t.config.NodeID && caller.senderAddress != "" {
+	case caller.recipient != 0 && caller.recipient != t.config.NodeID:
+		return 0, fmt.Errorf("the call is for node %s, and %s is node %s",
+			caller.recipient, t.config.AdvertiseAddress, t.config.NodeID)
+	case isInIncarnation && caller.sender != 0 && caller.sender != t.config.NodeID && caller.senderAddress != "":
 		t.SetAddress(caller.sender, caller.senderAddress)
 	}
-	return nil
+	return caller.sender, nil
 }
 
 // refuseUnary answers a unary gRPC call. Nodes send theirs over a Stream.
@@ -101,11 +93,14 @@ func refuseUnary(context.Context, any, *grpc.UnaryServerInfo, grpc.UnaryHandler)
 	return nil, status.Error(codes.FailedPrecondition, errNotNode.Error())
 }
 
-func (t *Transport) interceptStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if _, err := t.checkIdentity(readIdentityHeader(stream.Context())); err != nil {
+func (t *Transport) interceptStream(
+	service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler,
+) error {
+	own := t.incarnation.Load()
+	if _, err := t.checkIdentity(readIdentityHeader(stream.Context()), own.id, false); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
-	return handler(service, stream)
+	return handler(service, incarnationStream{stream, own})
 }
 
 // GetStreamSender returns the node that opened stream.

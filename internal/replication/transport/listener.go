@@ -135,7 +135,9 @@ func (t *Transport) serveStream(base *socket, timeout *time.Timer) error {
 	}); err != nil {
 		return err
 	}
-	sender, refusal := t.checkHandshake(header)
+	// Each unary call has its own identity.
+	own, isCallStream := t.incarnation.Load(), name == callStreamName
+	sender, refusal := t.checkHandshake(header, own.id, isCallStream)
 	handler := t.streamHandlers[name]
 	if refusal == nil && handler == nil {
 		refusal = fmt.Errorf("%s has no stream handler %q", t.config.AdvertiseAddress, name)
@@ -144,8 +146,9 @@ func (t *Transport) serveStream(base *socket, timeout *time.Timer) error {
 		defer stream.WaitUntilDrained()
 		return errors.Join(refusal, stream.Send(nil, []byte(refusal.Error())))
 	}
-	caller, _ := decodeIdentity(header) // checkIdentity has verified it.
-	stream.isAnonymous = caller.clusterID == 0 && caller.senderAddress == ""
+	if !isCallStream {
+		defer context.AfterFunc(own.ctx, stream.Close)()
+	}
 	timeout.Stop()
 	if err := stream.Send(nil, nil); err != nil {
 		return err

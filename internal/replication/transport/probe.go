@@ -50,7 +50,7 @@ func (p Presence) HasProcess() bool { return p == Silent || p == Running }
 // no sender, so its recipient learns no address from it.
 func (t *Transport) ProbeAddress(ctx context.Context, node NodeID, address string) Presence {
 	// Without a sender, a node ignores senderAddress. An HTTP server would be Silent until it has read a line.
-	hello := identity{clusterID: t.clusterID.Load(), recipient: node, senderAddress: "\r\n"}
+	hello := identity{clusterID: t.getClusterID(), recipient: node, senderAddress: "\r\n"}
 	stream, err := t.dialStream(ctx, address, hello.encode(), callStreamName)
 	switch {
 	case err == nil:

@@ -27,12 +27,12 @@ func (t *Transport) dialStream(ctx context.Context, address, header, name string
 }
 
 // checkHandshake is checkIdentity for the header that opens a Stream.
-func (t *Transport) checkHandshake(header string) (NodeID, error) {
+func (t *Transport) checkHandshake(header string, clusterID uint64, allowsAnonymous bool) (NodeID, error) {
 	if header == "" || header[0] != protocolVersion || !t.refusesPreviousRelease.Load() {
-		return t.checkIdentity(header)
+		return t.checkIdentity(header, clusterID, allowsAnonymous)
 	}
 	// A caller of this release gets here after another refusal, which is the one to report.
-	if _, err := t.checkIdentity(header[:min(len(header), identityFixedBytes)]); err != nil {
+	if _, err := t.checkIdentity(header[:min(len(header), identityFixedBytes)], clusterID, allowsAnonymous); err != nil {
 		return 0, err
 	}
 	return 0, fmt.Errorf("%s runs release %s, and its cluster allows no earlier one beside it; upgrade the caller",

@@ -56,12 +56,9 @@ type Stream struct {
 	// stream is shared.
 	budgets *backlogBudgets
 	frames  *frameClock
-	// isAnonymous is set before the stream is shared.
-	isAnonymous bool
+	// stopWatching, if not nil, unregisters the stream from its incarnation. It is set before the stream is shared.
+	stopWatching func() bool
 }
-
-// IsAnonymous reports whether the peer opened s with OpenAnonymousStream.
-func (s *Stream) IsAnonymous() bool { return s.isAnonymous }
 
 // StreamHandler serves a Stream, which is closed when it returns or ctx ends.
 type StreamHandler func(ctx context.Context, sender NodeID, stream *Stream) error
@@ -113,6 +110,13 @@ func (s *Stream) WaitUntilDrained() { s.socket.waitUntilDrained() }
 
 // Close fails the stream in both directions, and discards its backlog.
 func (s *Stream) Close() {
+	if s.stopWatching != nil {
+		s.stopWatching()
+	}
+	s.closeSocket()
+}
+
+func (s *Stream) closeSocket() {
 	_ = s.socket.Close() // Fails only if already closed.
 }
 
@@ -180,12 +184,12 @@ func (t *Transport) OpenStream(ctx context.Context, node NodeID, name string) (*
 	if err != nil {
 		return nil, err
 	}
-	return t.dialStream(ctx, address, t.encodeIdentity(node), name)
-}
-
-// OpenAnonymousStream is OpenStream for a node of any incarnation at address. The node does not learn this one's address.
-func (t *Transport) OpenAnonymousStream(ctx context.Context, node NodeID, address, name string) (*Stream, error) {
-	return t.dialStream(ctx, address, identity{sender: t.config.NodeID, recipient: node}.encode(), name)
+	own := t.incarnation.Load()
+	stream, err := t.dialStream(ctx, address, t.encodeIdentity(node), name)
+	if err == nil {
+		stream.stopWatching = context.AfterFunc(own.ctx, stream.closeSocket)
+	}
+	return stream, err
 }
 
 func (t *Transport) dialWithHeader(ctx context.Context, address, header, name string) (*Stream, error) {

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,11 +73,11 @@ type Config struct {
 // Transport is a node's peer server and its connections to other nodes. It is
 // safe for concurrent use.
 type Transport struct {
-	config    Config
-	server    *grpc.Server
-	clusterID atomic.Uint64
-	frames    frameClock
-	backlogs  *backlogBudgets
+	config      Config
+	server      *grpc.Server
+	incarnation atomic.Pointer[incarnation]
+	frames      frameClock
+	backlogs    *backlogBudgets
 	// refusesPreviousRelease is set by AllowPreviousRelease.
 	refusesPreviousRelease atomic.Bool
 	// encodingMutex is held while the encoding of a request above largeRequestBytes exists.
@@ -125,6 +126,7 @@ func New(config Config) *Transport {
 		backlogs:    newBacklogBudgets(config.Budget),
 		addresses:   map[NodeID]string{config.NodeID: config.AdvertiseAddress},
 	}
+	t.incarnation.Store(newIncarnation(0))
 	t.tasks = concurrent.NewGroup()
 	t.ctx = t.tasks.Context()
 	t.acceptResult, t.grpcListener = make(chan error, 1), grpcListener{config.Listener, t.ctx, make(chan net.Conn)}
@@ -155,9 +157,16 @@ func newCredentials(config *tls.Config) credentials.TransportCredentials {
 
 // RegisterService adds a peer service. It must be called before Serve.
 func (t *Transport) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	t.RegisterOpenService(description, implementation)
+}
+
+// RegisterOpenService is RegisterService with unary methods for callers that name no incarnation.
+// A node in a cluster refuses all other calls and streams of such callers.
+func (t *Transport) RegisterOpenService(description *grpc.ServiceDesc, implementation any, anonymousMethods ...string) {
 	t.server.RegisterService(description, implementation)
 	for _, method := range description.Methods {
-		t.methods["/"+description.ServiceName+"/"+method.MethodName] = unaryMethod{method.Handler, implementation}
+		name := "/" + description.ServiceName + "/" + method.MethodName
+		t.methods[name] = unaryMethod{method.Handler, implementation, slices.Contains(anonymousMethods, name)}
 	}
 }
 
@@ -182,7 +191,3 @@ func (t *Transport) Close() {
 
 // NodeID returns the local node's ID.
 func (t *Transport) NodeID() NodeID { return t.config.NodeID }
-
-// SetClusterID sets the incarnation of the cluster that this node belongs to. Until
-// then the ID is zero, which matches every cluster.
-func (t *Transport) SetClusterID(id uint64) { t.clusterID.Store(id) }

@@ -1,12 +1,14 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"strings"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/node"
 	"github.com/lagbound/lagbound/test/driver"
 	"github.com/lagbound/lagbound/test/simulation/disk"
 )
@@ -30,8 +32,33 @@ func (c *cluster) loseMajority() {
 		c.failf("recover refused what its dry run had accepted")
 	}
 	restart()
+	if lost[0].forkedNodeID != "" {
+		lost[0].resetAfterContact()
+	}
 	c.WaitUntilRepaired()
 	lost[0].forkedNodeID = ""
+}
+
+// resetAfterContact follows the advice of a lost node that has met the recovered cluster.
+// The node may instead be ready, if it has found its data damaged, or if there was nothing to recover.
+func (m *machine) resetAfterContact() {
+	isGivenUp := false
+	m.cluster.WaitUntil("the lost node meets its successor", func(ctx context.Context) error {
+		status, err := m.operator.Status(ctx, &lagboundv1.StatusRequest{})
+		if isGivenUp = strings.Contains(strings.Join(status.GetWarnings(), "\n"), "lagbound reset"); isGivenUp {
+			return nil
+		}
+		return cmp.Or(err, m.CheckReady(ctx))
+	})
+	if !isGivenUp {
+		return
+	}
+	defer killNode(m)()
+	m.cluster.WaitUntil("the reset succeeds", func(context.Context) error {
+		path, err := node.Reset(m.disk, dataDirectory)
+		m.cluster.logEvent("reset %s: %q, error %v", m, path, err)
+		return err
+	})
 }
 
 // mayHaveForkedHistory is clusterChecker.isExempt.

@@ -1,47 +1,39 @@
 """The cluster that a client belongs to."""
 
-from collections.abc import Iterable
-
 CLUSTER_HEADER = "Lagbound-Cluster"
+SUCCESSOR_HEADER = "Lagbound-Successor"
 
 
 class ClusterBinding:
     """Ties a client to the first cluster that responds, because an address may change owners.
 
-    It is safe for concurrent use without a lock, which a forked child could inherit while held.
+    It follows that cluster through recoveries, and never back. It is safe for concurrent use
+    without a lock, which a forked child could inherit while held.
     """
 
-    def __init__(self, urls: Iterable[str]) -> None:
-        self.headers: dict[str, str] = {}
-        """What each request must send."""
-        self._cluster_ids = dict.fromkeys(urls, "")
-        self._confirmed_ids = self._cluster_ids.copy()
-        """The IDs that were reported at or after the last change of `_cluster_ids`."""
+    def __init__(self) -> None:
+        self._successors: dict[str, str] = {}
+        """Maps each former ID, starting with the empty one, to the next. No entry changes."""
 
-    def describe_other_cluster(self) -> str:
-        """Return what the error of an unreachable endpoint adds if another has left the cluster."""
-        bound_id = self.headers.get(CLUSTER_HEADER)
-        if set(self._cluster_ids.values()) <= {"", bound_id}:
-            return ""
-        return (
-            f"; another endpoint is not in cluster {bound_id}: if that has moved, "
-            "start the node of this endpoint, or create a new client"
-        )
+    def get_cluster_id(self) -> str:
+        """Return the ID of the client's cluster, which is empty before the first response."""
+        cluster_id = ""
+        while cluster_id in self._successors:
+            cluster_id = self._successors[cluster_id]
+        return cluster_id
 
-    def accept_cluster_id(self, url: str, actual_id: str | None) -> bool:
-        """Report whether a response from `url` with `actual_id` is from the client's cluster."""
-        if not actual_id:  # From a proxy, or a node before release 0.5.0.
+    def get_headers(self) -> dict[str, str]:
+        """Return what each request must send."""
+        cluster_id = self.get_cluster_id()
+        return {CLUSTER_HEADER: cluster_id} if cluster_id else {}
+
+    def accept_cluster_id(self, actual_id: str | None, successor_id: str | None) -> bool:
+        """Report whether a response with the given two headers is from the client's cluster."""
+        if not actual_id:  # From a proxy, or a node outside a cluster.
             return True
-        if self._cluster_ids[url] != actual_id:
-            # The other addresses may have changed owners since their last responses.
-            self._confirmed_ids = dict.fromkeys(self._cluster_ids, "")
-        self._cluster_ids[url] = self._confirmed_ids[url] = actual_id
-        bound_id = self.headers.setdefault(CLUSTER_HEADER, actual_id)
-        if actual_id == bound_id:
-            return True
-        # A cluster whose nodes have all moved has a new incarnation, at every endpoint.
-        has_same_origin = actual_id.partition("-")[0] == bound_id.partition("-")[0]
-        if has_same_origin and set(self._confirmed_ids.values()) == {actual_id}:
-            self.headers[CLUSTER_HEADER] = actual_id
-            return True
-        return False
+        current_id = successor_id or actual_id
+        bound_id = self.get_cluster_id()
+        is_new = current_id != bound_id and current_id not in self._successors
+        if is_new and bound_id in ("", actual_id):
+            self._successors.setdefault(bound_id, current_id)
+        return self.get_cluster_id() == current_id

@@ -15,7 +15,7 @@ from collections.abc import Iterator, Mapping
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from urllib.parse import urlsplit
 
-from lagbound._binding import CLUSTER_HEADER
+from lagbound._binding import CLUSTER_HEADER, SUCCESSOR_HEADER
 from lagbound._call_start import CALL_START_HEADER, ClockReadings
 
 _MAX_IDLE_CONNECTIONS = 32
@@ -155,10 +155,11 @@ class Endpoint:
         monitored_timeout: float | None = None,
         deadline: float = math.inf,
         can_fail_over: bool = False,
-    ) -> tuple[int, bytes, str | None]:
+    ) -> tuple[int, bytes, str | None, str | None]:
         """Send (method, path, body, headers), and release `connection`.
 
-        Return the response's status, body and cluster ID. With `monitored_timeout`, which may be
+        Return the response's status, body, cluster ID and successor ID.
+        With `monitored_timeout`, which may be
         infinite, the response may take that long, and `timeout` applies to health checks.
         An upload that makes progress may outlast `timeout`, until `deadline`. With
         `can_fail_over`, it does so only while its rate suffices to finish by then.
@@ -186,7 +187,8 @@ class Endpoint:
             if response.getheader("Lagbound-Slow"):
                 self.failed_at = time.monotonic()
             is_reusable = is_sent and not response.will_close
-            return response.status, data, response.getheader(CLUSTER_HEADER)
+            cluster_id = response.getheader(CLUSTER_HEADER)
+            return response.status, data, cluster_id, response.getheader(SUCCESSOR_HEADER)
         except OSError:
             # A firewall that has dropped this connection has probably dropped the idle ones too.
             self._close_idle()
@@ -215,7 +217,7 @@ class Endpoint:
             self._release_connection(connection)
             return
         probe = (method, path, b'{"operations":[]}', {**headers, CALL_START_HEADER: "unknown"})
-        _, data, _ = self.send_request(connection, probe, timeout)
+        _, data, *_ = self.send_request(connection, probe, timeout)
         self.clock_readings.record_time(data)
         self.has_probed_clock = True
 

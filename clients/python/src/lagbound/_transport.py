@@ -110,7 +110,7 @@ class Transport:
         self._headers = {"Content-Type": "application/json"}
         if token:
             self._headers["Authorization"] = f"Bearer {token}"
-        self._binding = ClusterBinding(endpoint.url for endpoint in self._endpoints)
+        self._binding = ClusterBinding()
         self.timeouts = timeouts
         self._rotation = itertools.count(random.randrange(len(addresses)))
         self._has_responded = False
@@ -159,7 +159,7 @@ class Transport:
         if affinity:
             affinity.endpoint = endpoint
         is_mutation = policy in (Policy.IDEMPOTENT, Policy.AT_MOST_ONCE)
-        all_headers = {**self._headers, **self._binding.headers, **(headers or {})}
+        all_headers = {**self._headers, **self._binding.get_headers(), **(headers or {})}
         request = (method, path, body, all_headers)
         connection, readings = None, endpoint.clock_readings
         clock_ids: set[str] = set()
@@ -178,7 +178,7 @@ class Transport:
                     timeout, monitored_timeout = timeout / 2, timeout + wait
                 if write_start:
                     all_headers[CALL_START_HEADER] = readings.format_header(write_start)
-                status, data, cluster_id = endpoint.send_request(
+                status, data, cluster_id, successor_id = endpoint.send_request(
                     connection,
                     request,
                     timeout,
@@ -198,10 +198,9 @@ class Transport:
             endpoint.failed_at = time.monotonic()
             is_unknown = is_mutation and connection is not None
             error_class = OutcomeUnknownError if is_unknown else UnavailableError
-            hint = self._binding.describe_other_cluster()
-            raise error_class(f"endpoint {endpoint.url}: {error}{hint}") from error
+            raise error_class(f"endpoint {endpoint.url}: {error}") from error
         # Status 503 is the node's own refusal, which names both clusters.
-        if not self._binding.accept_cluster_id(endpoint.url, cluster_id) and status != 503:
+        if not self._binding.accept_cluster_id(cluster_id, successor_id) and status != 503:
             endpoint.failed_at = time.monotonic()
             message = f"endpoint {endpoint.url} is in cluster {cluster_id}, not in the client's"
             raise OutcomeUnknownError(message) if is_mutation else UnavailableError(message)

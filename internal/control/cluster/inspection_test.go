@@ -1,56 +1,13 @@
 package cluster
 
 import (
-	"context"
-	"errors"
-	"strings"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
-	"github.com/lagbound/lagbound/test/testtier"
 )
-
-// adoptModifiedState makes a modified copy of base the local state of n.
-func (n *testNode) adoptModifiedState(base *State, modify func(*State)) {
-	state := base.Clone()
-	modify(state)
-	encoded, err := encodeState(state)
-	require.NoError(n.cluster.t, err)
-	require.NoError(n.cluster.t, n.adoptState(encoded))
-}
-
-func TestEmptyNodeWaitsForALostNodeThatTheSurvivorSeeksByHostName(t *testing.T) {
-	testtier.RequireIntegration(t)
-	t.Parallel()
-	for seed, isRefused := range map[string]bool{"n2.example:1": false, "other.example:1": true} {
-		synctest.Test(t, func(t *testing.T) {
-			c := newTestCluster(t, 3).initialize()
-			c.crashAll()
-			c.lookupHost = func(_ context.Context, name string) ([]string, error) {
-				return []string{strings.TrimSuffix(name, ".example")}, nil
-			}
-			// The test's dialer resolves no name, so the lost node gets no invitation and keeps its data.
-			survivor, lost, emptied := c.nodes[0], c.nodes[1], c.nodes[2]
-			survivor.self.PeerAddress, survivor.join, lost.join, emptied.join = "n1:2", []string{seed}, nil, nil
-			survivor.start()
-			survivor.adoptModifiedState(survivor.newIncarnationState().State, func(state *State) {
-				state.recordRecovery([]transport.NodeID{lost.self.ID, emptied.self.ID}, nil)
-			})
-			lost.start()
-			emptied.wipe()
-			emptied.self.PeerAddress = "n3:2"
-			err := emptied.start().checkSeedsNotInCopy("n1:2", map[string]*peerpb.DiscoverResponse{
-				"n2:1": {Node: newDescriptor(lost.self), ClusterId: lost.GetState().ClusterID},
-			})
-			require.ErrorContains(t, err, "are in different incarnations")
-			require.Equal(t, isRefused, errors.Is(err, ErrJoinRefused), "--join %s: %v", seed, err)
-		})
-	}
-}
 
 func TestLowerVersionSupersedesOnlyWhatASoleVoterCommittedAlone(t *testing.T) {
 	t.Parallel()

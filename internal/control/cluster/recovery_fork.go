@@ -1,0 +1,54 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/control/cluster/identity"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// Fork is Recover for the copies that wait at unrecorded addresses, without the nodes called omittedNames.
+// Their incarnation has no predecessor, so the original nodes and their clients ignore it.
+func (m *Manager) Fork(ctx context.Context, omittedNames []string) error {
+	r, err := m.newRecovery(identity.Fork, omittedNames)
+	if err != nil {
+		return err
+	}
+	if self := m.GetIdentity(); !identity.Fork.Accepts(self) {
+		if self.Incarnation.IsFork() && r.state.hasFinishedRecovery(r.lost) {
+			return nil
+		}
+		return apierror.New(apierror.InvalidArgument, "node %s runs at its own peer address, and fork takes only copies; "+
+			"start each at a new peer address, without --moved-from", m.config.Self.Name)
+	}
+	if err := r.locateSurvivors(ctx); err != nil {
+		return err
+	}
+	isDetached := func(node identity.Identity) bool { return node.IsDetached }
+	if nodes := r.listIdentities(); !slices.ContainsFunc(nodes, isDetached) && len(identity.FindUnfinished(nodes)) == 0 {
+		return nil
+	}
+	if err := r.checkCopiesAreSimultaneous(ctx); err != nil {
+		return err
+	}
+	return r.runToCompletion(ctx, &lagboundv1.RecoverResponse{})
+}
+
+// checkCopiesAreSimultaneous refuses copies that would find their disks outdated once they are in one incarnation.
+func (r *recovery) checkCopiesAreSimultaneous(ctx context.Context) error {
+	// The first inspection collects the witnessed stamps, and the second has their owners check them.
+	for range 2 {
+		if _, err := r.inspectSurvivors(ctx); err != nil {
+			return err
+		}
+	}
+	isCurrent := func(id transport.NodeID) bool { return !r.inspections[id].LacksWitnessedStamp }
+	if outdated := slices.DeleteFunc(slices.Clone(r.survivors), isCurrent); len(outdated) > 0 {
+		return apierror.New(apierror.InvalidArgument, "the copies of %s are older than another node's copy; "+
+			"name them in --without, or copy the nodes while all are stopped", r.formatNames(outdated...))
+	}
+	return nil
+}

@@ -1,0 +1,107 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/control/cluster/identity"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// locateSurvivors sets r.identities. It needs every survivor: a silent node may have a
+// more recent log, and could later form a majority with the lost nodes.
+func (r *recovery) locateSurvivors(ctx context.Context) error {
+	m := r.manager
+	self := m.GetIdentity()
+	r.identities = map[transport.NodeID]identity.Identity{self.NodeID: self}
+	var known []string
+	for _, id := range r.listUnlocated() {
+		if address := m.config.Transport.GetAddress(id); address != "" {
+			known = append(known, address)
+		}
+	}
+	m.resolveSeeds()
+	cause := ""
+	for _, addresses := range [][]string{known, m.listSeeds()} {
+		if len(r.listUnlocated()) == 0 {
+			break
+		}
+		peers, err := m.identifyNodes(ctx, addresses)
+		if err != nil && cause == "" {
+			cause = ": " + err.Error()
+		}
+		for _, peer := range peers {
+			if !slices.Contains(r.survivors, peer.NodeID) || !r.command.Includes(self, peer) {
+				continue
+			}
+			if other, exists := r.identities[peer.NodeID]; exists && other.PeerAddress != peer.PeerAddress {
+				return apierror.New(apierror.InvalidArgument, "node %s runs at both %s and %s; stop one of them",
+					r.formatNames(peer.NodeID), other.PeerAddress, peer.PeerAddress)
+			}
+			r.identities[peer.NodeID] = peer
+		}
+	}
+	if unlocated := r.listUnlocated(); len(unlocated) > 0 {
+		return r.newAbsenceError(unlocated, cause)
+	}
+	if ids := identity.ListGivenUp(r.listIdentities()); len(ids) > 0 {
+		return apierror.New(apierror.InvalidArgument,
+			"an interrupted `lagbound %s` has given up %s; name those nodes again", r.command, r.formatNames(ids...))
+	}
+	return nil
+}
+
+func (r *recovery) listUnlocated() []transport.NodeID {
+	return slices.DeleteFunc(slices.Clone(r.survivors), func(id transport.NodeID) bool { return r.identities[id].NodeID != 0 })
+}
+
+func (r *recovery) listIdentities() []identity.Identity {
+	return slices.Collect(maps.Values(r.identities))
+}
+
+func (r *recovery) formatNames(ids ...transport.NodeID) string {
+	return strings.Join(slices.Sorted(slices.Values(r.state.listNames(ids))), ", ")
+}
+
+func (r *recovery) newAbsenceError(ids []transport.NodeID, suffix string) error {
+	if r.command == identity.Fork {
+		return apierror.New(apierror.InvalidArgument, "no copy of %s waits at an address in this node's --join; "+
+			"start those copies at new peer addresses, or name them in --without%s", r.formatNames(ids...), suffix)
+	}
+	return apierror.New(apierror.InvalidArgument, "every node that is not in lost_nodes must take part, but %s did not; "+
+		"start them on this release, with --moved-from at a new address, or list them%s", r.formatNames(ids...), suffix)
+}
+
+// getClient reaches a survivor in its own incarnation, until enterIncarnation has brought all into one.
+func (r *recovery) getClient(ctx context.Context, node transport.NodeID) peerpb.RecoveryClient {
+	peers, survivor := r.manager.config.Transport, r.identities[node]
+	if r.transition.ID == 0 {
+		return peerpb.NewRecoveryClient(peers.GetForeignConnection(survivor.PeerAddress, survivor.Incarnation.ID))
+	}
+	peers.WaitForDial(ctx, node)
+	return peerpb.NewRecoveryClient(peers.GetConnection(node))
+}
+
+// enterIncarnation makes every survivor store the new incarnation, which must precede any forced change of a group.
+func (r *recovery) enterIncarnation(ctx context.Context) error {
+	transition := r.command.PlanTransition(r.listIdentities(), r.lost, newIncarnationID())
+	encoded, err := json.Marshal(transition)
+	if err != nil {
+		return err
+	}
+	enter := func(ctx context.Context, node transport.NodeID) (*peerpb.EnterIncarnationResponse, error) {
+		return r.getClient(ctx, node).EnterIncarnation(ctx, &peerpb.EnterIncarnationRequest{
+			PreviousIncarnationId: r.identities[node].Incarnation.ID, Transition: encoded,
+		})
+	}
+	if _, err := callInParallel(ctx, inspectionTimeout, r.survivors, enter); err != nil {
+		return err
+	}
+	r.transition = transition
+	return nil
+}

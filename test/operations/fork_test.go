@@ -1,0 +1,79 @@
+package operations
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
+)
+
+func TestForkRunsBesideItsOriginals(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		copyCount int
+		flags     []string
+	}{"all nodes": {3, nil}, "two nodes": {2, []string{"--without", "n3"}}, "one node": {1, []string{"--without", "n2,n3"}}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startClusterWithRecords(t)
+			staging := c.copyCluster()
+			copies, omitted := staging.nodes[:test.copyCount], staging.nodes[test.copyCount:]
+			// Each side has the other in its --join.
+			for _, node := range append(c.GetNodes(), copies...) {
+				node.Join = listPeerAddresses(append(c.GetNodes(), copies...)...)
+			}
+			// The original n1 is down, which must not let its copy take its place.
+			startNodes(t, append(c.GetNodes()[1:], copies...)...)
+			c.putRecords("original", 10)
+			c.waitUntilNotReady(copies[0], "--moved-from "+c.nodes[0].PeerAddress)
+			c.requireUnavailable(copies[0])
+			require.Contains(t, requireSuccess(t, "status", "--endpoints", copies[0].GRPCAddress), "lagbound fork")
+			requireFailure(t, "fork takes only copies", "fork", "--endpoints", c.nodes[1].GRPCAddress)
+
+			for range 2 {
+				arguments := append([]string{"fork", "--endpoints", copies[0].GRPCAddress}, test.flags...)
+				require.Contains(t, requireSuccess(t, arguments...), "Forked.")
+			}
+			staging.putRecords("staging", 5)
+			for _, node := range omitted {
+				staging.replaceDisks(node)
+			}
+			staging.requireHealthy(15)
+			for _, cluster := range []*testCluster{c, staging} {
+				cluster.Kill()
+				require.NoError(t, cluster.StartNodes())
+			}
+			staging.requireHealthy(15)
+			c.requireHealthy(20)
+			require.NotEqual(t, c.client.GetClusterID(), staging.client.GetClusterID())
+			for _, node := range append(c.GetNodes(), staging.nodes...) {
+				require.Empty(t, listRetired(t, node, ""))
+				require.NotContains(t, readFile(t, node.LogPath), successorMessage)
+			}
+			status, _ := sendBoundRequest(t, copies[0], c.client.GetClusterID())
+			require.Equal(t, http.StatusServiceUnavailable, status)
+		})
+	}
+}
+
+// A sole replica needs no other node for a majority, so only its address keeps the copy from serving.
+func TestCopyOfASingleNodeServesOnlyAfterAFork(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	c.putRecords("a", 10)
+	staging := c.copyCluster()
+	copied := staging.nodes[0]
+	for range 2 {
+		copied.Kill()
+		startNodes(t, copied)
+		c.waitUntilNotReady(copied, "unrecorded peer address")
+		c.requireUnavailable(copied)
+	}
+	status, body := c.sendRequest(http.MethodPost, copied.GetURL("/v1/fork"), "", `{"without": ["n9"]}`)
+	require.Equal(t, http.StatusNotFound, status, body)
+	status, body = c.sendRequest(http.MethodPost, copied.GetURL("/v1/fork"), "", "{}")
+	require.Equal(t, http.StatusOK, status, body)
+	require.Len(t, staging.readVersions("a", 10), 10)
+}
