@@ -28,7 +28,7 @@ func (n *node) checkReady() error {
 		return err
 	}
 	if err := n.checkStartIsConfirmed(state); err != nil {
-		if successor := n.cluster.DescribeSuccessor(); successor != "" {
+		if successor := n.cluster.GetDiscoverer().DescribeSuccessor(); successor != "" {
 			return fmt.Errorf("%s; if that recovery was a mistake: %w", successor, err)
 		}
 		return err

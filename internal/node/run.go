@@ -171,7 +171,7 @@ func (n *node) hasOnlyCopy(failure error) bool {
 		return false
 	case errors.Is(failure, replica.ErrStaleDisk):
 		// On a stale disk, the recorded voters are outdated.
-		newest := n.cluster.FetchNewestState(context.Background(), state)
+		newest := n.cluster.GetDiscoverer().FetchNewestState(context.Background(), state)
 		return newest.FindNode(n.transport.NodeID()) != nil && n.isSoleVoter(newest)
 	}
 	return n.isSoleVoter(state)

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/control/cluster/identity"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -19,13 +20,11 @@ import (
 
 const (
 	maxAddressCount = 1024
-	maxAddressBytes = 300
 	// discoveryFanout is how many addresses of one list a round contacts.
 	discoveryFanout      = 3
 	minDiscoveryInterval = 50 * time.Millisecond
-	// A member that the metadata leader has not polled for this many poll
-	// intervals looks for newer states and addresses by itself.
-	maxMissedPolls = 3
+	// discoveryCallTimeout bounds one call to another node.
+	discoveryCallTimeout = time.Second
 
 	discoveryWarningInterval = 5 * time.Second
 )
@@ -67,38 +66,31 @@ func (b *addressBook) recordJoinAttempt(address string) {
 	b.joinAttemptCounts[address]++
 }
 
-func (m *Manager) recordLeaderContact() { m.lastLeaderContact.Store(new(time.Now())) }
-
-func (m *Manager) hasLeaderContact() bool {
-	last := m.lastLeaderContact.Load()
-	return last != nil && time.Since(*last) < maxMissedPolls*m.config.PollInterval
-}
-
-func (m *Manager) serveDiscover(_ context.Context, request *peerpb.DiscoverRequest) (*peerpb.DiscoverResponse, error) {
-	if err := m.CheckAttached(); err != nil {
+func (d *Discoverer) serveDiscover(_ context.Context, request *peerpb.DiscoverRequest) (*peerpb.DiscoverResponse, error) {
+	if err := d.member.CheckAttached(); err != nil {
 		return nil, err
 	}
 	response := &peerpb.DiscoverResponse{
-		Node:          newDescriptor(m.config.Self),
-		PeerAddresses: slices.Concat(m.config.Join, m.addresses.listAddresses()),
+		Node:          newDescriptor(d.config.Self),
+		PeerAddresses: slices.Concat(d.config.Join, d.addresses.listAddresses()),
 	}
-	if current := m.localCopy.current.Load(); current != nil {
-		incarnation := m.getIncarnation(current.State)
+	if current := d.member.GetEncodedState(); current != nil {
+		incarnation := d.member.GetIdentity().Incarnation
 		response.ClusterId, response.IncarnationId, response.Predecessors = current.ClusterID, incarnation.ID, incarnation.Predecessors
 		if request.Node == nil || request.StateVersion != 0 && request.StateVersion < current.Version {
 			response.State = current.data
 		}
 	}
 	if request.IncarnationId == response.IncarnationId {
-		m.addresses.addAddresses(request.Node.GetPeerAddress())
+		d.addresses.addAddresses(request.Node.GetPeerAddress())
 	}
 	return response, nil
 }
 
 // listMemberAddresses returns the recorded addresses of the other members, except those that this node has given up.
-func (m *Manager) listMemberAddresses() (addresses []string) {
-	for _, node := range m.GetState().Nodes {
-		if node.ID != m.config.Self.ID && node.PeerAddress != "" && m.config.Transport.GetAddress(node.ID) != "" {
+func (d *Discoverer) listMemberAddresses() (addresses []string) {
+	for _, node := range d.member.GetState().Nodes {
+		if node.ID != d.config.Self.ID && node.PeerAddress != "" && d.config.Transport.GetAddress(node.ID) != "" {
 			addresses = append(addresses, node.PeerAddress)
 		}
 	}
@@ -107,28 +99,28 @@ func (m *Manager) listMemberAddresses() (addresses []string) {
 
 // listOverriddenAddresses returns the recorded address of each member that has called
 // from another one. The member may still answer there, if its move was not completed.
-func (m *Manager) listOverriddenAddresses() []string {
-	inUse := m.config.Transport.ListAddresses()
-	return slices.DeleteFunc(m.listMemberAddresses(), func(address string) bool { return slices.Contains(inUse, address) })
+func (d *Discoverer) listOverriddenAddresses() []string {
+	inUse := d.config.Transport.ListAddresses()
+	return slices.DeleteFunc(d.listMemberAddresses(), func(address string) bool { return slices.Contains(inUse, address) })
 }
 
 // discoverNodes contacts addresses in parallel, and learns from the responses.
-func (m *Manager) discoverNodes(ctx context.Context, addresses []string) map[string]*peerpb.DiscoverResponse {
-	responses, err := callInParallel(ctx, callTimeout, addresses, m.discoverNode)
+func (d *Discoverer) discoverNodes(ctx context.Context, addresses []string) map[string]*peerpb.DiscoverResponse {
+	responses, err := callInParallel(ctx, discoveryCallTimeout, addresses, d.discoverNode)
 	if err != nil {
-		m.config.Logger.Log(ctx, m.getDiscoveryLogLevel(), "a peer address did not answer", "error", err)
+		d.config.Logger.Log(ctx, d.getDiscoveryLogLevel(), "a peer address did not answer", "error", err)
 	}
 	return responses
 }
 
 // getDiscoveryLogLevel raises a failure to a warning once per discoveryWarningInterval
 // while failures persist, which shows a wrong address, certificate or cluster.
-func (m *Manager) getDiscoveryLogLevel() slog.Level {
-	last := m.lastDiscoveryWarning.Load()
+func (d *Discoverer) getDiscoveryLogLevel() slog.Level {
+	last := d.lastDiscoveryWarning.Load()
 	if last != nil && time.Since(*last) < discoveryWarningInterval {
 		return slog.LevelDebug
 	}
-	m.lastDiscoveryWarning.Store(new(time.Now()))
+	d.lastDiscoveryWarning.Store(new(time.Now()))
 	if last == nil || time.Since(*last) > 2*discoveryWarningInterval {
 		return slog.LevelDebug
 	}
@@ -137,30 +129,30 @@ func (m *Manager) getDiscoveryLogLevel() slog.Level {
 
 // discoverNode tells the node at address about this one, and learns from the response.
 // The transport refuses the call if the two are in different incarnations.
-func (m *Manager) discoverNode(ctx context.Context, address string) (*peerpb.DiscoverResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (d *Discoverer) discoverNode(ctx context.Context, address string) (*peerpb.DiscoverResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, discoveryCallTimeout)
 	defer cancel()
-	request, state := &peerpb.DiscoverRequest{Node: newDescriptor(m.config.Self)}, m.GetState()
+	request, state := &peerpb.DiscoverRequest{Node: newDescriptor(d.config.Self)}, d.member.GetState()
 	if state != nil {
-		request.StateVersion, request.IncarnationId = state.Version, m.getIncarnation(state).ID
+		request.StateVersion, request.IncarnationId = state.Version, d.member.GetIdentity().Incarnation.ID
 	}
-	response, err := m.getClientByAddress(address).Discover(ctx, request)
+	response, err := d.getClientByAddress(address).Discover(ctx, request)
 	peer := newNode(response.GetNode())
 	if err := cmp.Or(err, validateNode(peer)); err != nil {
-		m.addresses.removeAddress(address)
+		d.addresses.removeAddress(address)
 		return nil, err
 	}
 	switch {
 	case state == nil && response.ClusterId == 0:
-		m.addresses.addAddresses(response.PeerAddresses...)
+		d.addresses.addAddresses(response.PeerAddresses...)
 	// This node may have entered another incarnation during the call.
-	case state != nil && response.IncarnationId == m.getIncarnation(state).ID:
-		m.addresses.addAddresses(response.PeerAddresses...)
+	case state != nil && response.IncarnationId == d.member.GetIdentity().Incarnation.ID:
+		d.addresses.addAddresses(response.PeerAddresses...)
 		if len(response.State) > 0 {
-			err = m.adoptBytes(ctx, response.State)
+			err = d.member.adoptBytes(ctx, response.State)
 		}
-		if m.GetState().FindNode(peer.ID) != nil && peer.ID != m.config.Self.ID {
-			m.config.Transport.SetAddress(peer.ID, peer.PeerAddress)
+		if d.member.GetState().FindNode(peer.ID) != nil && peer.ID != d.config.Self.ID {
+			d.config.Transport.SetAddress(peer.ID, peer.PeerAddress)
 		}
 	}
 	return response, err
@@ -169,53 +161,53 @@ func (m *Manager) discoverNode(ctx context.Context, address string) (*peerpb.Dis
 // runDiscoveryLoop joins a cluster when one appears. After that it sends nothing
 // while the metadata leader polls this node and every member is at its recorded address.
 // Otherwise it finds the members' addresses, and the state that says why the leader is silent.
-func (m *Manager) runDiscoveryLoop() {
+func (d *Discoverer) runDiscoveryLoop() {
 	interval := minDiscoveryInterval
 	for round := 0; ; round++ {
 		switch {
-		case m.GetState() == nil:
-			if err := m.seekCluster(round); err != nil {
-				m.config.Logger.Error("cannot join a cluster", "error", m.fail(err))
+		case d.member.GetState() == nil:
+			if err := d.seekCluster(round); err != nil {
+				d.config.Logger.Error("cannot join a cluster", "error", d.config.Fail(err))
 				return
 			}
-		case m.isDetached():
-		case m.hasLeaderContact():
-			m.discoverNodes(m.lifetime, sampleAddresses(m.listOverriddenAddresses()))
+		case d.member.GetIdentity().IsDetached:
+		case d.member.hasLeaderContact():
+			d.discoverNodes(d.lifetime, sampleAddresses(d.listOverriddenAddresses()))
 		default:
-			others := append(m.addresses.listAddresses(), m.listMemberAddresses()...)
-			m.discoverNodes(m.lifetime, append(selectRotating(m.listSeeds(), round), sampleAddresses(others)...))
+			others := append(d.addresses.listAddresses(), d.listMemberAddresses()...)
+			d.discoverNodes(d.lifetime, append(selectRotating(d.listSeeds(), round), sampleAddresses(others)...))
 		}
-		if !concurrent.WaitForTick(m.lifetime, interval) {
+		if !concurrent.WaitForTick(d.lifetime, interval) {
 			return
 		}
-		interval = min(interval*5/4, m.config.PollInterval)
+		interval = min(interval*5/4, d.config.PollInterval)
 	}
 }
 
 // seekCluster makes one attempt of an empty node to join. No caller can choose its cluster: only Config.Join does,
 // or a state that the node has from an interrupted init, or from its retired data.
-func (m *Manager) seekCluster(round int) error {
+func (d *Discoverer) seekCluster(round int) error {
 	isMember := func(response *peerpb.DiscoverResponse) bool { return response.ClusterId != 0 }
-	member := m.findMember(selectRotating(m.listSeeds(), round), isMember)
-	if known := cmp.Or(m.getAcceptedState(), m.config.RetiredState); member == "" && known != nil {
+	member := d.findMember(selectRotating(d.listSeeds(), round), isMember)
+	if known := cmp.Or(d.member.getAcceptedState(), d.config.RetiredState); member == "" && known != nil {
 		isKnown := func(response *peerpb.DiscoverResponse) bool {
 			return response.IncarnationId == known.GetIncarnation().ID
 		}
-		member = m.findMember(selectRotating(known.listPeerAddresses(), round), isKnown)
+		member = d.findMember(selectRotating(known.listPeerAddresses(), round), isKnown)
 	}
-	if member == "" || m.GetState() != nil {
+	if member == "" || d.member.GetState() != nil {
 		return nil
 	}
-	member, err := m.selectJoinAddress(member)
+	member, err := d.selectJoinAddress(member)
 	if err == nil {
-		m.joinCluster(member)
+		d.joinCluster(member)
 	}
 	return err
 }
 
 // findMember returns the first of addresses whose response matches, or "".
-func (m *Manager) findMember(addresses []string, matches func(*peerpb.DiscoverResponse) bool) string {
-	responses := m.discoverNodes(m.lifetime, addresses)
+func (d *Discoverer) findMember(addresses []string, matches func(*peerpb.DiscoverResponse) bool) string {
+	responses := d.discoverNodes(d.lifetime, addresses)
 	for _, address := range addresses {
 		if response := responses[address]; response != nil && matches(response) {
 			return address
@@ -235,11 +227,11 @@ func (s *State) listPeerAddresses() (addresses []string) {
 
 // selectJoinAddress asks every address of Config.Join for its incarnation, and returns one in the latest.
 // It returns candidate if none is in a cluster, and an ErrJoinRefused if no incarnation succeeds all others.
-func (m *Manager) selectJoinAddress(candidate string) (string, error) {
-	m.resolveSeeds()
-	seeds := slices.Clone(m.listSeeds())
-	responses := m.discoverNodes(m.lifetime, seeds)
-	maps.Copy(responses, m.awaitSlowSeeds(candidate, responses))
+func (d *Discoverer) selectJoinAddress(candidate string) (string, error) {
+	d.resolveSeeds()
+	seeds := slices.Clone(d.listSeeds())
+	responses := d.discoverNodes(d.lifetime, seeds)
+	maps.Copy(responses, d.awaitSlowSeeds(candidate, responses))
 	seeds = slices.DeleteFunc(seeds, func(seed string) bool { return responses[seed].GetClusterId() == 0 })
 	if len(seeds) == 0 {
 		return candidate, nil
@@ -256,7 +248,7 @@ func (m *Manager) selectJoinAddress(candidate string) (string, error) {
 	}
 	seeds = slices.DeleteFunc(seeds, func(seed string) bool { return responses[seed].IncarnationId != latest.ID })
 	// A member that answers discovery may still be unable to admit a node.
-	counts := m.addresses.joinAttemptCounts
+	counts := d.addresses.joinAttemptCounts
 	return slices.MinFunc(seeds, func(a, b string) int { return cmp.Compare(counts[a], counts[b]) }), nil
 }
 
@@ -268,13 +260,13 @@ func sampleAddresses(addresses []string) []string {
 
 // collectReachableNodes returns every node that can be reached through the known addresses,
 // this one included, and the addresses that answered. It stops at the first that is in a cluster.
-func (m *Manager) collectReachableNodes(
+func (d *Discoverer) collectReachableNodes(
 	ctx context.Context,
 ) (nodes []Node, hasAnswered map[string]bool, hasFoundCluster bool) {
-	nodes = []Node{newNode(newDescriptor(m.config.Self))}
-	visited := map[string]bool{m.config.Self.PeerAddress: true}
+	nodes = []Node{newNode(newDescriptor(d.config.Self))}
+	visited := map[string]bool{d.config.Self.PeerAddress: true}
 	hasAnswered = maps.Clone(visited)
-	for pending := slices.Concat(m.listSeeds(), m.addresses.listAddresses()); len(pending) > 0; {
+	for pending := slices.Concat(d.listSeeds(), d.addresses.listAddresses()); len(pending) > 0; {
 		var unvisited []string
 		for _, address := range pending {
 			if !visited[address] && len(visited) < maxAddressCount {
@@ -282,7 +274,7 @@ func (m *Manager) collectReachableNodes(
 			}
 		}
 		pending = nil
-		for address, response := range m.discoverNodes(ctx, unvisited) {
+		for address, response := range d.discoverNodes(ctx, unvisited) {
 			hasAnswered[address] = true
 			if response.ClusterId != 0 {
 				return nil, nil, true
@@ -294,4 +286,24 @@ func (m *Manager) collectReachableNodes(
 		}
 	}
 	return nodes, hasAnswered, false
+}
+
+const joinTimeout = 15 * time.Second
+
+// joinCluster asks the member at address to admit this node.
+func (d *Discoverer) joinCluster(address string) {
+	d.addresses.recordJoinAttempt(address)
+	ctx, cancel := context.WithTimeout(d.lifetime, joinTimeout)
+	defer cancel()
+	response, err := d.getClientByAddress(address).Join(ctx, &peerpb.JoinRequest{Node: newDescriptor(d.config.Self)})
+	if err == nil {
+		err = d.member.adoptBytes(d.lifetime, response.State)
+	}
+	if err == nil || d.lifetime.Err() != nil {
+		return
+	}
+	if refusal := apierror.From(err, apierror.Unavailable); refusal.Code == apierror.InvalidArgument {
+		err = d.config.Fail(fmt.Errorf("%w: %s", ErrJoinRefused, refusal.Message))
+	}
+	d.config.Logger.Warn("cannot join the cluster", "member_address", address, "error", err)
 }

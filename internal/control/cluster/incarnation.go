@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -86,13 +87,11 @@ func (m *Manager) loadIncarnation(state *encodedState) (err error) {
 		local.recordedAddress = state.getRecordedAddress(m.config.Self.ID, local.transition)
 	}
 	if identity.IsDetached(m.config.Self.PeerAddress, local.recordedAddress, m.config.MovedFrom) {
-		local.detachedID = newIncarnationID()
+		local.detachedID = rand.Uint64() | 1
 	}
 	m.incarnation.Store(local)
 	return err
 }
-
-func newIncarnationID() uint64 { return rand.Uint64() | 1 }
 
 // getIncarnation returns the incarnation that this node is in while it has state.
 func (m *Manager) getIncarnation(state *State) identity.Incarnation {
@@ -177,4 +176,15 @@ func (m *Manager) EnterIncarnation(_ context.Context, previousID uint64, transit
 	err = m.host.BanNodes(transition.LostNodes)
 	failpoint.Reach("recover/after-ban")
 	return err
+}
+
+// describeUnfinishedCommand returns a warning if a recovery or a fork has begun and not finished, and otherwise "".
+func (m *Manager) describeUnfinishedCommand(state *State) string {
+	transition := m.incarnation.Load().transition
+	if state.isPending(transition) && transition.IsFork() {
+		return "a fork is unfinished; if it was interrupted, repeat `lagbound fork` with the same arguments"
+	}
+	return state.describeUnfinishedRecovery(func(id transport.NodeID) bool {
+		return state.isBeingRecovered(id) || slices.Contains(transition.LostNodes, id) || m.host.IsBanned(id)
+	})
 }

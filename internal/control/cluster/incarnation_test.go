@@ -211,7 +211,7 @@ func TestLostNodeMeetsItsSuccessorWhicheverSideCalls(t *testing.T) {
 				survivor.start()
 				for _, node := range lost {
 					c.waitUntil(func(t *assert.CollectT) { require.Equal(t, survivor.getIncarnationID(), node.successorID.Load()) })
-					require.Contains(t, node.DescribeSuccessor(), test.survivorAddress)
+					require.Contains(t, node.discoverer.DescribeSuccessor(), test.survivorAddress)
 				}
 				time.Sleep(50 * c.pollInterval)
 				for _, node := range c.nodes {

@@ -133,7 +133,7 @@ func (m *Manager) createCluster(ctx context.Context, proposer *proposer, cluster
 	if !m.isStarted.Load() {
 		return apierror.New(apierror.Unavailable, "node %s is starting", m.config.Self.Name)
 	}
-	nodes, hasAnswered, hasFoundCluster := m.collectReachableNodes(ctx)
+	nodes, hasAnswered, hasFoundCluster := m.discoverer.collectReachableNodes(ctx)
 	if hasFoundCluster {
 		return apierror.New(apierror.Unavailable, "the cluster exists already, but node %s has not joined it yet", m.config.Self.Name)
 	}
@@ -148,7 +148,7 @@ func (m *Manager) createCluster(ctx context.Context, proposer *proposer, cluster
 	if len(nodes) < options.expectedNodeCount {
 		return apierror.New(apierror.Unavailable, "found %d nodes, expected %d; check that the others run, and their --join", len(nodes), options.expectedNodeCount)
 	}
-	if err := m.checkSeedQuorum(ctx, hasAnswered); err != nil {
+	if err := m.discoverer.checkSeedQuorum(ctx, hasAnswered); err != nil {
 		return err
 	}
 	proposal, err := encodeState(newInitialState(clusterID, nodes, options))

@@ -17,10 +17,10 @@ type inspection struct {
 }
 
 // inspectAddress reaches a node of any cluster, which does not learn this one's address.
-func (m *Manager) inspectAddress(ctx context.Context, address string) (inspection, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (d *Discoverer) inspectAddress(ctx context.Context, address string) (inspection, error) {
+	ctx, cancel := context.WithTimeout(ctx, discoveryCallTimeout)
 	defer cancel()
-	response, err := m.getAnonymousClient(address).Discover(ctx, &peerpb.DiscoverRequest{})
+	response, err := d.getAnonymousClient(address).Discover(ctx, &peerpb.DiscoverRequest{})
 	result := inspection{node: newNode(response.GetNode()), incarnationID: response.GetIncarnationId()}
 	if len(response.GetState()) > 0 {
 		result.state, err = decodeState(response.State)
@@ -30,12 +30,12 @@ func (m *Manager) inspectAddress(ctx context.Context, address string) (inspectio
 
 // FetchNewestState returns the newest state of the known peers in this node's incarnation, if it supersedes stored,
 // which is from an outdated disk. Otherwise it returns stored. It adopts none, and works after the Raft host has failed.
-func (m *Manager) FetchNewestState(ctx context.Context, stored *State) *State {
+func (d *Discoverer) FetchNewestState(ctx context.Context, stored *State) *State {
 	var newest *State
-	peers, _ := callInParallel(ctx, callTimeout, m.config.Transport.ListAddresses(), m.inspectAddress) // Some may be down.
+	peers, _ := callInParallel(ctx, discoveryCallTimeout, d.config.Transport.ListAddresses(), d.inspectAddress) // Some may be down.
 	for _, peer := range peers {
-		if peer.state != nil && peer.incarnationID == m.getIncarnation(stored).ID &&
-			peer.node.ID != m.config.Self.ID && (newest == nil || peer.state.Version > newest.Version) {
+		if peer.state != nil && peer.incarnationID == d.member.GetIdentity().Incarnation.ID &&
+			peer.node.ID != d.config.Self.ID && (newest == nil || peer.state.Version > newest.Version) {
 			newest = peer.state.State
 		}
 	}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/replication/host"
@@ -46,9 +47,6 @@ var (
 	ErrDecommissioned = errors.New("the node was decommissioned")
 	// ErrRetired is the replica.ErrStaleDisk of a node ID without which the cluster has continued.
 	ErrRetired = fmt.Errorf("%w", replica.ErrStaleDisk)
-	// ErrJoinRefused reports that the cluster will not admit this node, such as
-	// when a live node has its name. Restarting does not help.
-	ErrJoinRefused = errors.New("the cluster refused the node")
 )
 
 // Config connects a Manager to the rest of its node.
@@ -109,20 +107,16 @@ type Manager struct {
 	register atomic.Pointer[register]
 	// registerChanged wakes runRegisterLoop.
 	registerChanged chan struct{}
-	addresses       addressBook
 	publisher       publisher
-	// resolvedSeeds holds the addresses of the names in Config.Join, or nil.
-	resolvedSeeds atomic.Pointer[[]string]
 	// incarnation changes only under localCopy.mutex.
 	incarnation atomic.Pointer[localIncarnation]
-	successor   atomic.Pointer[successorContact]
+	discoverer  *Discoverer
+	recoverer   *Recoverer
 
 	// leaderHint is the node last known to lead the metadata group.
 	leaderHint atomic.Uint64
 	// lastLeaderContact is when that leader last polled this node.
 	lastLeaderContact atomic.Pointer[time.Time]
-	// lastDiscoveryWarning is when a failed discovery was last considered for a warning.
-	lastDiscoveryWarning atomic.Pointer[time.Time]
 	// updateToken admits one Update at a time, so that they do not conflict.
 	updateToken chan struct{}
 	// adoptionToken admits one goroutine of adoptBytes at a time, so that a hung disk does not accumulate them.
@@ -155,9 +149,17 @@ func Open(config Config) (*Manager, error) {
 		return nil, err
 	}
 	m.lifetime, m.cancel = context.WithCancel(context.Background())
+	m.discoverer = newDiscoverer(m.lifetime, m, discoveryConfig{
+		Self: config.Self, Join: config.Join, RetiredState: config.RetiredState, LookupHost: config.LookupHost,
+		Transport: config.Transport, Logger: config.Logger, PollInterval: config.PollInterval,
+		OnSuccessor: config.OnSuccessor, Fail: m.fail,
+	})
+	m.recoverer = newRecoverer(m, recoveryConfig{
+		Self: config.Self, Transport: config.Transport, Discoverer: m.discoverer, Logger: config.Logger,
+		LocalData: config.LocalData, ExtractShards: config.ExtractShards,
+	})
 	config.Transport.RegisterOpenService(&peerpb.Cluster_ServiceDesc, &service{manager: m},
 		peerpb.Cluster_Discover_FullMethodName, peerpb.Cluster_Identify_FullMethodName, peerpb.Cluster_Join_FullMethodName)
-	config.Transport.RegisterService(&peerpb.Recovery_ServiceDesc, &recoveryService{manager: m})
 	return m, nil
 }
 
@@ -180,13 +182,10 @@ func (m *Manager) Start(host *host.Host) error {
 	}
 	m.isStarted.Store(true)
 	for _, loop := range []func(){
-		m.runRegisterLoop, m.runTargetLoop, m.runDiscoveryLoop, m.runDescriptorLoop, m.runPublishLoop, m.runControlLoop,
-		m.runReservationLoop, m.runFinalizationLoop, m.runSuccessorLoop,
+		m.runRegisterLoop, m.runTargetLoop, m.discoverer.Run, m.runDescriptorLoop, m.runPublishLoop, m.runControlLoop,
+		m.runReservationLoop, m.runFinalizationLoop,
 	} {
 		m.loops.Go(loop)
-	}
-	if m.config.LookupHost != nil {
-		m.loops.Go(m.runResolverLoop)
 	}
 	return nil
 }
@@ -205,6 +204,34 @@ func (m *Manager) GetState() *State {
 		return current.State
 	}
 	return nil
+}
+
+// GetEncodedState is GetState with the bytes that nodes exchange.
+func (m *Manager) GetEncodedState() *encodedState { return m.localCopy.current.Load() }
+
+// GetStoredState returns the newer of the local copy and the metadata replica's state. The node must be in a cluster.
+func (m *Manager) GetStoredState() *encodedState {
+	newest := m.GetEncodedState()
+	if stored := m.register.Load(); stored != nil && stored.value.Load().state.Version > newest.Version {
+		return stored.value.Load().state
+	}
+	return newest
+}
+
+// GetHost returns the argument of Start.
+func (m *Manager) GetHost() *host.Host { return m.host }
+
+// GetDiscoverer returns what this node knows of nodes outside its metadata.
+func (m *Manager) GetDiscoverer() *Discoverer { return m.discoverer }
+
+// Recover continues the groups that have lost their majority, in a successor of the cluster's incarnation.
+func (m *Manager) Recover(ctx context.Context, request *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
+	return m.recoverer.Recover(ctx, request)
+}
+
+// Fork makes the copies that wait at unrecorded addresses an independent cluster.
+func (m *Manager) Fork(ctx context.Context, omittedNames []string) error {
+	return m.recoverer.Fork(ctx, omittedNames)
 }
 
 // IsLeader reports whether this node leads the metadata group, and so runs the

@@ -14,13 +14,17 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
+// The limits on the members of a cluster.
 const (
-	maxNodeCount = 1000
-	maxNameBytes = 128
+	maxNodeCount    = 1000
+	maxNameBytes    = 128
+	maxAddressBytes = 300
+)
+
+const (
 	// A node keeps its name if it answers one of probeCount probes.
 	probeCount    = 4
 	probeInterval = 250 * time.Millisecond
-	joinTimeout   = 15 * time.Second
 )
 
 func newDescriptor(node Node) *peerpb.NodeDescriptor {
@@ -57,24 +61,6 @@ func validateNode(node Node) error {
 		return apierror.New(apierror.InvalidArgument, "an address of node %s exceeds the limit of %d bytes", node.Name, maxAddressBytes)
 	}
 	return checkBuildVersion(node, version.Previous)
-}
-
-// joinCluster asks the member at address to admit this node.
-func (m *Manager) joinCluster(address string) {
-	m.addresses.recordJoinAttempt(address)
-	ctx, cancel := context.WithTimeout(m.lifetime, joinTimeout)
-	defer cancel()
-	response, err := m.getClientByAddress(address).Join(ctx, &peerpb.JoinRequest{Node: newDescriptor(m.config.Self)})
-	if err == nil {
-		err = m.adoptBytes(m.lifetime, response.State)
-	}
-	if err == nil || m.lifetime.Err() != nil {
-		return
-	}
-	if refusal := apierror.From(err, apierror.Unavailable); refusal.Code == apierror.InvalidArgument {
-		err = m.fail(fmt.Errorf("%w: %s", ErrJoinRefused, refusal.Message))
-	}
-	m.config.Logger.Warn("cannot join the cluster", "member_address", address, "error", err)
 }
 
 func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*peerpb.JoinResponse, error) {
@@ -238,7 +224,7 @@ func (m *Manager) runDescriptorLoop() {
 	}
 	// An outdated copy must not replace the addresses of its original.
 	for !m.host.HasPassedStartupCheck() {
-		if !concurrent.Sleep(m.lifetime, minDiscoveryInterval) {
+		if !concurrent.Sleep(m.lifetime, exchangeRetryInterval) {
 			return
 		}
 	}

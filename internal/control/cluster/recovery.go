@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	inspectionTimeout = 10 * time.Second
+	inspectionTimeout   = 10 * time.Second
+	confirmationTimeout = 10 * time.Second
 	// forceTimeout includes applying a replica's backlog.
 	forceTimeout = 2 * time.Minute
 	// Recovered metadata skips the versions, and the shard and purge IDs, that lost updates may have used.
@@ -35,7 +36,7 @@ const (
 // recovery is one call of Recover or Fork.
 type recovery struct {
 	command         identity.Command
-	manager         *Manager
+	recoverer       *Recoverer
 	state           *State
 	lost, survivors []transport.NodeID
 	// identities describes the survivors as they were before this call changed any.
@@ -49,13 +50,13 @@ type recovery struct {
 // Recover continues every group that has no majority without the nodes in request, from its most
 // recent surviving log. It is a dry run unless request accepts the loss of data. It needs no
 // metadata leader, and repeating it completes an interrupted call.
-func (m *Manager) Recover(ctx context.Context, request *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
-	r, err := m.newRecovery(identity.Recover, request.LostNodes)
+func (c *Recoverer) Recover(ctx context.Context, request *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
+	r, err := c.newRecovery(identity.Recover, request.LostNodes)
 	if err != nil {
 		return nil, err
 	}
-	if !identity.Recover.Accepts(m.GetIdentity()) {
-		return nil, cmp.Or(m.CheckAttached(), error(apierror.New(apierror.InvalidArgument, "%s", m.describeUnfinishedCommand(r.state))))
+	if !identity.Recover.Accepts(c.member.GetIdentity()) {
+		return nil, cmp.Or(c.member.CheckAttached(), error(apierror.New(apierror.InvalidArgument, "%s", c.member.describeUnfinishedCommand(r.state))))
 	}
 	if err := r.locateSurvivors(ctx); err != nil {
 		return nil, err
@@ -95,12 +96,12 @@ func (r *recovery) runToCompletion(ctx context.Context, response *lagboundv1.Rec
 	if err != nil {
 		return apierror.New(apierror.OutcomeUnknown, "%s was interrupted, so repeat the request: %v", r.command, err)
 	}
-	r.manager.waitForConfirmations(ctx, r.survivors)
+	r.recoverer.waitForConfirmations(ctx, r.survivors)
 	return nil
 }
 
-func (m *Manager) newRecovery(command identity.Command, lostNames []string) (*recovery, error) {
-	r := &recovery{command: command, manager: m, state: m.GetState()}
+func (c *Recoverer) newRecovery(command identity.Command, lostNames []string) (*recovery, error) {
+	r := &recovery{command: command, recoverer: c, state: c.member.GetState()}
 	if r.state == nil {
 		return nil, newUninitializedError()
 	}
@@ -113,7 +114,7 @@ func (m *Manager) newRecovery(command identity.Command, lostNames []string) (*re
 			return nil, apierror.New(apierror.NotFound, "the cluster has no node called %.200q; "+
 				"omit a lost node that joined while this one was down, and it is lost with the others", name)
 		}
-		if name == m.config.Self.Name {
+		if name == c.config.Self.Name {
 			return nil, newNotLostError(name)
 		}
 	}
@@ -158,7 +159,7 @@ func (r *recovery) inspectSurvivors(ctx context.Context) (*recoveryPlan, error) 
 	}
 	r.inspections = responses
 	plan, err := newRecoveryPlan(responses, r.lost)
-	if err != nil && !slices.Equal(r.state.RetiredNodes, r.manager.GetState().RetiredNodes) {
+	if err != nil && !slices.Equal(r.state.RetiredNodes, r.recoverer.member.GetState().RetiredNodes) {
 		return nil, apierror.New(apierror.Unavailable, "nodes were retired during the request, so repeat it")
 	}
 	return plan, err
@@ -235,10 +236,10 @@ func (r *recovery) updateState(ctx context.Context, mutate func(*State)) error {
 	ctx, cancel := context.WithTimeout(ctx, forceTimeout)
 	defer cancel()
 	// Update alone would not wait for the election that follows a change of incarnation.
-	if _, err := r.manager.Refresh(ctx); err != nil {
+	if _, err := r.recoverer.member.Refresh(ctx); err != nil {
 		return err
 	}
-	_, err := r.manager.Update(ctx, func(state *State) error {
+	_, err := r.recoverer.member.Update(ctx, func(state *State) error {
 		mutate(state)
 		return r.checkNotSuperseded()
 	})
@@ -247,7 +248,7 @@ func (r *recovery) updateState(ctx context.Context, mutate func(*State)) error {
 
 // checkNotSuperseded keeps the metadata from recording an incarnation that a concurrent command has replaced.
 func (r *recovery) checkNotSuperseded() error {
-	if id := r.manager.GetIdentity().Incarnation.ID; id != r.transition.ID {
+	if id := r.recoverer.member.GetIdentity().Incarnation.ID; id != r.transition.ID {
 		return fmt.Errorf("another request has replaced incarnation %016x with %016x", r.transition.ID, id)
 	}
 	return nil
@@ -255,7 +256,7 @@ func (r *recovery) checkNotSuperseded() error {
 
 func (r *recovery) updateMetadata(ctx context.Context, plan *recoveryPlan, response *lagboundv1.RecoverResponse) error {
 	if !plan.isMetadataLost {
-		return r.updateState(ctx, func(state *State) { state.recordRecovery(r.transition, plan.replicas) })
+		return r.updateState(ctx, func(state *State) { state.recordRecovery(r.transition, plan.describeGroups()) })
 	}
 	fieldTypes, err := r.collectFieldTypes(ctx)
 	if err != nil {
@@ -267,7 +268,7 @@ func (r *recovery) updateMetadata(ctx context.Context, plan *recoveryPlan, respo
 	if response.RecoveredFields, err = declareLostFields(next.Schema, fieldTypes); err != nil {
 		return err
 	}
-	next.recordRecovery(r.transition, plan.replicas)
+	next.recordRecovery(r.transition, plan.describeGroups())
 	next.Version += recoveryVersionGap
 	next.RecoveredVersion = next.Version
 	next.NextShardID += recoveryIDGap
@@ -280,7 +281,7 @@ func (r *recovery) updateMetadata(ctx context.Context, plan *recoveryPlan, respo
 	if _, err := r.forceMembership(ctx, plan, uint64(MetadataGroup), encoded.data); err != nil {
 		return err
 	}
-	_, err = r.manager.Refresh(ctx)
+	_, err = r.recoverer.member.Refresh(ctx)
 	return err
 }
 

@@ -20,7 +20,7 @@ const fieldScanTimeout = 6 * time.Hour
 // The logs were inspected first, so an entry that is applied meanwhile is not missed.
 func (r *recovery) collectFieldTypes(ctx context.Context) (map[uint32]uint32, error) {
 	listFields := func(ctx context.Context, node transport.NodeID) (*peerpb.ListStoredFieldsResponse, error) {
-		client := peerpb.NewBackfillClient(r.manager.config.Transport.GetConnection(node))
+		client := peerpb.NewBackfillClient(r.recoverer.config.Transport.GetConnection(node))
 		return client.ListStoredFields(ctx, &peerpb.ListStoredFieldsRequest{})
 	}
 	responses, err := callInParallel(ctx, fieldScanTimeout, r.survivors, listFields)

@@ -12,17 +12,17 @@ import (
 
 // Fork is Recover for the copies that wait at unrecorded addresses, without the nodes called omittedNames.
 // Their incarnation has no predecessor, so the original nodes and their clients ignore it.
-func (m *Manager) Fork(ctx context.Context, omittedNames []string) error {
-	r, err := m.newRecovery(identity.Fork, omittedNames)
+func (c *Recoverer) Fork(ctx context.Context, omittedNames []string) error {
+	r, err := c.newRecovery(identity.Fork, omittedNames)
 	if err != nil {
 		return err
 	}
-	if self := m.GetIdentity(); !identity.Fork.Accepts(self) {
+	if self := c.member.GetIdentity(); !identity.Fork.Accepts(self) {
 		if self.Incarnation.IsFork() && r.state.hasFinishedRecovery(r.lost) {
 			return nil
 		}
 		return apierror.New(apierror.InvalidArgument, "node %s runs at its own peer address, and fork takes only copies; "+
-			"start each at a new peer address, without --moved-from", m.config.Self.Name)
+			"start each at a new peer address, without --moved-from", c.config.Self.Name)
 	}
 	if err := r.locateSurvivors(ctx); err != nil {
 		return err

@@ -59,14 +59,3 @@ func (s *State) describeUnfinishedRecovery(isLost func(transport.NodeID) bool) s
 	return fmt.Sprintf("a recovery is unfinished; if it was interrupted, repeat `lagbound recover %s --accept-data-loss`",
 		strings.Join(s.listNames(lost), " "))
 }
-
-// describeUnfinishedCommand returns a warning if a recovery or a fork has begun and not finished, and otherwise "".
-func (m *Manager) describeUnfinishedCommand(state *State) string {
-	transition := m.incarnation.Load().transition
-	if state.isPending(transition) && transition.IsFork() {
-		return "a fork is unfinished; if it was interrupted, repeat `lagbound fork` with the same arguments"
-	}
-	return state.describeUnfinishedRecovery(func(id transport.NodeID) bool {
-		return state.isBeingRecovered(id) || slices.Contains(transition.LostNodes, id) || m.host.IsBanned(id)
-	})
-}

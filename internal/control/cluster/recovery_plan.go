@@ -142,6 +142,17 @@ func findNewestInfo(replicas []survivingReplica) *peerpb.ShardInfo {
 	}).Shard
 }
 
+// describeGroups returns the result of findNewestInfo for each group that has a usable replica.
+func (p *recoveryPlan) describeGroups() map[uint64]*peerpb.ShardInfo {
+	groups := map[uint64]*peerpb.ShardInfo{}
+	for id, replicas := range p.replicas {
+		if len(replicas) > 0 {
+			groups[id] = findNewestInfo(replicas)
+		}
+	}
+	return groups
+}
+
 // listVoters returns the voters according to the one of replicas that has applied the most.
 func listVoters(replicas []survivingReplica) (voters []transport.NodeID) {
 	for _, member := range findNewestInfo(replicas).GetMembers() {
@@ -208,7 +219,8 @@ func (p *recoveryPlan) checkCoverage() error {
 
 // recordRecovery finishes transition, and retires the lost node IDs. Each name stays a member, as a node
 // that is down and has no address or replica, so that it can be replaced or decommissioned like any other.
-func (s *State) recordRecovery(transition identity.Transition, replicas map[uint64][]survivingReplica) {
+// groups describes each group that has a surviving replica.
+func (s *State) recordRecovery(transition identity.Transition, groups map[uint64]*peerpb.ShardInfo) {
 	lost := transition.LostNodes
 	s.Incarnations = []identity.Incarnation{transition.Incarnation}
 	// Each survivor has made the previous release refuse its directory.
@@ -219,11 +231,11 @@ func (s *State) recordRecovery(transition identity.Transition, replicas map[uint
 	}
 	for _, shard := range s.listGroups() {
 		hasLostMember := slices.ContainsFunc(lost, shard.hasReplica)
-		if hasLostMember && len(replicas[shard.ID]) > 0 {
+		if hasLostMember && groups[shard.ID] != nil {
 			// The last observation may be of entries that were lost.
 			shard.ObservedIndex, shard.InitialNodes = 0, nil
 			shard.observeConfiguration([]reportedReplica{
-				{ReplicaReport: &peerpb.ReplicaReport{Shard: findNewestInfo(replicas[shard.ID])}},
+				{ReplicaReport: &peerpb.ReplicaReport{Shard: groups[shard.ID]}},
 			})
 		}
 	}

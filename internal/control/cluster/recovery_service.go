@@ -24,60 +24,57 @@ import (
 // recoveryService is a surviving node's part in Recover.
 type recoveryService struct {
 	peerpb.UnimplementedRecoveryServer
-	manager *Manager
+	recoverer *Recoverer
 }
 
 func (s *recoveryService) InspectSurvivor(
 	ctx context.Context, request *peerpb.InspectSurvivorRequest,
 ) (*peerpb.InspectSurvivorResponse, error) {
-	return serveIfRunning(ctx, s.manager, request, s.manager.serveInspectSurvivor)
+	return serveRecoveryCall(ctx, s.recoverer, request, s.recoverer.serveInspectSurvivor)
 }
 
 func (s *recoveryService) EnterIncarnation(
 	ctx context.Context, request *peerpb.EnterIncarnationRequest,
 ) (*peerpb.EnterIncarnationResponse, error) {
-	return serveIfRunning(ctx, s.manager, request, s.manager.serveEnterIncarnation)
+	return serveRecoveryCall(ctx, s.recoverer, request, s.recoverer.serveEnterIncarnation)
 }
 
 func (s *recoveryService) ForceMembership(
 	ctx context.Context, request *peerpb.ForceMembershipRequest,
 ) (*peerpb.ForceMembershipResponse, error) {
-	return serveIfRunning(ctx, s.manager, request, s.manager.serveForceMembership)
+	return serveRecoveryCall(ctx, s.recoverer, request, s.recoverer.serveForceMembership)
 }
 
 func (s *recoveryService) ReadLog(ctx context.Context, request *peerpb.ReadLogRequest) (*peerpb.ReadLogResponse, error) {
-	return serveIfRunning(ctx, s.manager, request, s.manager.serveReadLog)
+	return serveRecoveryCall(ctx, s.recoverer, request, s.recoverer.serveReadLog)
 }
 
-func (m *Manager) serveInspectSurvivor(
+func (c *Recoverer) serveInspectSurvivor(
 	ctx context.Context, request *peerpb.InspectSurvivorRequest,
 ) (*peerpb.InspectSurvivorResponse, error) {
-	if m.GetState() == nil {
+	if c.member.GetState() == nil {
 		return nil, newUninitializedError()
 	}
-	unbanned := slices.DeleteFunc(convertIDs[transport.NodeID](request.LostNodes), m.host.IsBanned)
-	responsive := slices.Collect(maps.Keys(m.pollNodes(ctx, unbanned, false)))
+	unbanned := slices.DeleteFunc(convertIDs[transport.NodeID](request.LostNodes), c.member.GetHost().IsBanned)
+	responsive := slices.Collect(maps.Keys(c.member.pollNodes(ctx, unbanned, false)))
 	response := &peerpb.InspectSurvivorResponse{
 		ResponsiveNodes: convertIDs[uint64](responsive), HasBanned: len(unbanned) == 0,
 		LoggedFieldTypes: map[uint32]uint32{}, ListsFields: true,
 	}
-	m.inspectStamps(request, response)
-	if err := m.inspectMetadata(response); err != nil {
+	c.inspectStamps(request, response)
+	if err := c.inspectMetadata(response); err != nil {
 		return nil, err
 	}
-	report, err := m.config.LocalData.GetReport(ctx, &peerpb.GetReportRequest{})
+	report, err := c.config.LocalData.GetReport(ctx, &peerpb.GetReportRequest{})
 	for _, reported := range report.GetReplicas() {
-		err = errors.Join(err, m.inspectShard(response, reported))
+		err = errors.Join(err, c.inspectShard(response, reported))
 	}
 	return response, err
 }
 
-func (m *Manager) inspectMetadata(response *peerpb.InspectSurvivorResponse) error {
-	newest := m.localCopy.current.Load()
-	if stored := m.register.Load(); stored != nil && stored.value.Load().state.Version > newest.Version {
-		newest = stored.value.Load().state
-	}
-	survivor, err := m.inspectGroup(MetadataGroup, func(command []byte) error {
+func (c *Recoverer) inspectMetadata(response *peerpb.InspectSurvivorResponse) error {
+	newest := c.member.GetStoredState()
+	survivor, err := c.inspectGroup(MetadataGroup, func(command []byte) error {
 		proposal, err := decodeState(command)
 		if err == nil && proposal.canReplace(newest.State) {
 			newest = proposal
@@ -91,10 +88,10 @@ func (m *Manager) inspectMetadata(response *peerpb.InspectSurvivorResponse) erro
 	return err
 }
 
-func (m *Manager) inspectShard(response *peerpb.InspectSurvivorResponse, reported *peerpb.ReplicaReport) error {
+func (c *Recoverer) inspectShard(response *peerpb.InspectSurvivorResponse, reported *peerpb.ReplicaReport) error {
 	keyRange := reported.GetShard().GetRange().ToRange()
 	var pendingIDs []uint64
-	survivor, err := m.inspectGroup(membership.GroupID(reported.GetShard().GetId()), func(command []byte) error {
+	survivor, err := c.inspectGroup(membership.GroupID(reported.GetShard().GetId()), func(command []byte) error {
 		remaining, newShardID, err := statemachine.PredictSplit(command, keyRange)
 		if newShardID != 0 {
 			keyRange, pendingIDs = remaining, append(pendingIDs, newShardID)
@@ -111,8 +108,8 @@ func (m *Manager) inspectShard(response *peerpb.InspectSurvivorResponse, reporte
 
 // inspectGroup visits the unapplied commands. It returns nil if the node has no replica, or a fenced one.
 // A replica that is stopped for the moment gives an error, because it may have the most recent log.
-func (m *Manager) inspectGroup(id membership.GroupID, visit func(command []byte) error) (*peerpb.SurvivingReplica, error) {
-	group := m.host.GetGroup(id)
+func (c *Recoverer) inspectGroup(id membership.GroupID, visit func(command []byte) error) (*peerpb.SurvivingReplica, error) {
+	group := c.member.GetHost().GetGroup(id)
 	if group == nil {
 		return nil, nil
 	}
@@ -133,39 +130,39 @@ func (m *Manager) inspectGroup(id membership.GroupID, visit func(command []byte)
 	return survivor, nil
 }
 
-func (m *Manager) serveEnterIncarnation(
+func (c *Recoverer) serveEnterIncarnation(
 	ctx context.Context, request *peerpb.EnterIncarnationRequest,
 ) (*peerpb.EnterIncarnationResponse, error) {
 	var transition identity.Transition
 	if err := json.Unmarshal(request.Transition, &transition); err != nil {
 		return nil, fmt.Errorf("decode the transition: %w", err)
 	}
-	return &peerpb.EnterIncarnationResponse{}, m.EnterIncarnation(ctx, request.PreviousIncarnationId, transition)
+	return &peerpb.EnterIncarnationResponse{}, c.member.EnterIncarnation(ctx, request.PreviousIncarnationId, transition)
 }
 
 // inspectStamps compares request.WitnessedStamps with the Raft log, and lists those that this node has witnessed.
-func (m *Manager) inspectStamps(request *peerpb.InspectSurvivorRequest, response *peerpb.InspectSurvivorResponse) {
-	witness := m.host.GetWitness()
+func (c *Recoverer) inspectStamps(request *peerpb.InspectSurvivorRequest, response *peerpb.InspectSurvivorResponse) {
+	witness := c.member.GetHost().GetWitness()
 	response.LacksWitnessedStamp = slices.ContainsFunc(request.WitnessedStamps, func(stamp *peerpb.WitnessedStamp) bool {
 		return !witness.ContainsStamp(lineage.Stamp{Epoch: stamp.Epoch, Counter: stamp.Counter})
 	})
 	response.WitnessedStamps = map[uint64]*peerpb.WitnessedStamp{}
-	for _, node := range m.GetState().Nodes {
+	for _, node := range c.member.GetState().Nodes {
 		if stamp := witness.GetWitnessedStamp(uint64(node.ID)); stamp != (lineage.Stamp{}) {
 			response.WitnessedStamps[uint64(node.ID)] = &peerpb.WitnessedStamp{Epoch: stamp.Epoch, Counter: stamp.Counter}
 		}
 	}
 }
 
-func (m *Manager) findGroup(id uint64) (*host.Group, error) {
-	if group := m.host.GetGroup(membership.GroupID(id)); group != nil {
+func (c *Recoverer) findGroup(id uint64) (*host.Group, error) {
+	if group := c.member.GetHost().GetGroup(membership.GroupID(id)); group != nil {
 		return group, nil
 	}
-	return nil, fmt.Errorf("node %s has no replica of group %d", m.config.Self.Name, id)
+	return nil, fmt.Errorf("node %s has no replica of group %d", c.config.Self.Name, id)
 }
 
-func (m *Manager) serveReadLog(_ context.Context, request *peerpb.ReadLogRequest) (*peerpb.ReadLogResponse, error) {
-	group, err := m.findGroup(request.Group)
+func (c *Recoverer) serveReadLog(_ context.Context, request *peerpb.ReadLogRequest) (*peerpb.ReadLogResponse, error) {
+	group, err := c.findGroup(request.Group)
 	if err != nil {
 		return nil, err
 	}
@@ -174,8 +171,8 @@ func (m *Manager) serveReadLog(_ context.Context, request *peerpb.ReadLogRequest
 }
 
 // copyLog makes the log of group equal to the one on request.LogSource.
-func (m *Manager) copyLog(ctx context.Context, group *host.Group, request *peerpb.ForceMembershipRequest) error {
-	source := peerpb.NewRecoveryClient(m.config.Transport.GetConnection(transport.NodeID(request.LogSource)))
+func (c *Recoverer) copyLog(ctx context.Context, group *host.Group, request *peerpb.ForceMembershipRequest) error {
+	source := peerpb.NewRecoveryClient(c.config.Transport.GetConnection(transport.NodeID(request.LogSource)))
 	for index := group.GetStatus().CommitIndex; index < request.LastIndex; {
 		response, err := source.ReadLog(ctx, &peerpb.ReadLogRequest{Group: request.Group, AfterIndex: index})
 		if err != nil {
@@ -187,16 +184,16 @@ func (m *Manager) copyLog(ctx context.Context, group *host.Group, request *peerp
 		}
 		failpoint.Reach("recover/after-copy")
 	}
-	m.config.Logger.Info("copied a more recent log", "group", request.Group, "peer", transport.NodeID(request.LogSource))
+	c.config.Logger.Info("copied a more recent log", "group", request.Group, "peer", transport.NodeID(request.LogSource))
 	return nil
 }
 
-func (m *Manager) serveForceMembership(
+func (c *Recoverer) serveForceMembership(
 	ctx context.Context, request *peerpb.ForceMembershipRequest,
 ) (*peerpb.ForceMembershipResponse, error) {
-	group, err := m.findGroup(request.Group)
+	group, err := c.findGroup(request.Group)
 	if err == nil && request.LogSource != 0 {
-		err = m.copyLog(ctx, group, request)
+		err = c.copyLog(ctx, group, request)
 	}
 	if err != nil {
 		return nil, err
@@ -206,10 +203,10 @@ func (m *Manager) serveForceMembership(
 	if err != nil {
 		return nil, err
 	}
-	m.config.Logger.Warn("the group continues without its lost majority", "group", request.Group, "last_index", last.Index)
+	c.config.Logger.Warn("the group continues without its lost majority", "group", request.Group, "last_index", last.Index)
 	failpoint.Reach("recover/after-force")
 	for group.GetStatus().AppliedIndex < index {
-		if !waitForEvent(ctx, nil, exchangeRetryInterval) {
+		if !waitForEvent(ctx, nil, recoveryRetryInterval) {
 			return nil, ctx.Err()
 		}
 	}

@@ -144,20 +144,20 @@ func (r *recovery) extractShards(ctx context.Context, plan *recoveryPlan) error 
 func (s *recoveryService) ExtractShards(
 	ctx context.Context, request *peerpb.ExtractShardsRequest,
 ) (*peerpb.ExtractShardsResponse, error) {
-	return serveIfRunning(ctx, s.manager, request, s.manager.serveExtractShards)
+	return serveRecoveryCall(ctx, s.recoverer, request, s.recoverer.serveExtractShards)
 }
 
-func (m *Manager) serveExtractShards(
+func (c *Recoverer) serveExtractShards(
 	ctx context.Context, request *peerpb.ExtractShardsRequest,
 ) (*peerpb.ExtractShardsResponse, error) {
 	id := request.GetParent().GetId()
-	group, err := m.findGroup(id)
+	group, err := c.findGroup(id)
 	if err == nil && request.LogSource != 0 {
 		source := &peerpb.ForceMembershipRequest{Group: id, LogSource: request.LogSource, LastIndex: request.LastIndex}
-		err = m.copyLog(ctx, group, source)
+		err = c.copyLog(ctx, group, source)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &peerpb.ExtractShardsResponse{}, m.config.ExtractShards(request)
+	return &peerpb.ExtractShardsResponse{}, c.config.ExtractShards(request)
 }

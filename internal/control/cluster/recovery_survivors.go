@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -16,22 +17,22 @@ import (
 // locateSurvivors sets r.identities. It needs every survivor: a silent node may have a
 // more recent log, and could later form a majority with the lost nodes.
 func (r *recovery) locateSurvivors(ctx context.Context) error {
-	m := r.manager
-	self := m.GetIdentity()
+	c := r.recoverer
+	self := c.member.GetIdentity()
 	r.identities = map[transport.NodeID]identity.Identity{self.NodeID: self}
 	var known []string
 	for _, id := range r.listUnlocated() {
-		if address := m.config.Transport.GetAddress(id); address != "" {
+		if address := c.config.Transport.GetAddress(id); address != "" {
 			known = append(known, address)
 		}
 	}
-	m.resolveSeeds()
+	c.config.Discoverer.resolveSeeds()
 	cause := ""
-	for _, addresses := range [][]string{known, m.listSeeds()} {
+	for _, addresses := range [][]string{known, c.config.Discoverer.listSeeds()} {
 		if len(r.listUnlocated()) == 0 {
 			break
 		}
-		peers, err := m.identifyNodes(ctx, addresses)
+		peers, err := c.config.Discoverer.identifyNodes(ctx, addresses)
 		if err != nil && cause == "" {
 			cause = ": " + err.Error()
 		}
@@ -79,7 +80,7 @@ func (r *recovery) newAbsenceError(ids []transport.NodeID, suffix string) error 
 
 // getClient reaches a survivor in its own incarnation, until enterIncarnation has brought all into one.
 func (r *recovery) getClient(ctx context.Context, node transport.NodeID) peerpb.RecoveryClient {
-	peers, survivor := r.manager.config.Transport, r.identities[node]
+	peers, survivor := r.recoverer.config.Transport, r.identities[node]
 	if r.transition.ID == 0 {
 		return peerpb.NewRecoveryClient(peers.GetForeignConnection(survivor.PeerAddress, survivor.Incarnation.ID))
 	}
@@ -89,7 +90,7 @@ func (r *recovery) getClient(ctx context.Context, node transport.NodeID) peerpb.
 
 // enterIncarnation makes every survivor store the new incarnation, which must precede any forced change of a group.
 func (r *recovery) enterIncarnation(ctx context.Context) error {
-	transition := r.command.PlanTransition(r.listIdentities(), r.lost, newIncarnationID())
+	transition := r.command.PlanTransition(r.listIdentities(), r.lost, rand.Uint64()|1)
 	encoded, err := json.Marshal(transition)
 	if err != nil {
 		return err
@@ -104,4 +105,18 @@ func (r *recovery) enterIncarnation(ctx context.Context) error {
 	}
 	r.transition = transition
 	return nil
+}
+
+// waitForConfirmations gives survivors time to write their local stamps, so
+// that a restart right after a recovery does not need another recovery.
+func (c *Recoverer) waitForConfirmations(ctx context.Context, survivors []transport.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	for {
+		responses := c.member.pollNodes(ctx, survivors, false)
+		isPending := func(id transport.NodeID) bool { return responses[id].GetReport().GetConfirmationPending() }
+		if !slices.ContainsFunc(survivors, isPending) || !waitForEvent(ctx, nil, recoveryRetryInterval) {
+			return
+		}
+	}
 }

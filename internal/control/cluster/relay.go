@@ -31,7 +31,7 @@ func callWithRelay[Response any](
 			relayed <- response
 			cancel()
 			names := m.GetState().ListNamesOrIDs([]transport.NodeID{node, relay})
-			m.config.Logger.Log(m.lifetime, m.getDiscoveryLogLevel(), "a node answers only through a relay",
+			m.config.Logger.Log(m.lifetime, m.discoverer.getDiscoveryLogLevel(), "a node answers only through a relay",
 				"peer", names[0], "relay", names[1])
 		}
 	}

@@ -14,7 +14,12 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-const pollTimeout = 500 * time.Millisecond
+const (
+	pollTimeout = 500 * time.Millisecond
+	// A member that the metadata leader has not polled for this many poll
+	// intervals looks for newer states and addresses by itself.
+	maxMissedPolls = 3
+)
 
 // CollectReports asks every node for its report now, in parallel. Nodes that do
 // not answer within half a second are absent. If one has a newer state, the local
@@ -68,7 +73,7 @@ func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) [
 		warnings = append(warnings, fmt.Sprintf(
 			"only %d of the %d metadata voters are live: joins, repairs and purges wait for a majority", len(liveVoters), len(voters)))
 	}
-	for _, warning := range []string{m.describeUnfinishedCommand(state), m.DescribeSuccessor()} {
+	for _, warning := range []string{m.describeUnfinishedCommand(state), m.discoverer.DescribeSuccessor()} {
 		if warning != "" {
 			warnings = append(warnings, warning)
 		}
@@ -268,4 +273,12 @@ func findLeader(replicas []reportedReplica) (leader transport.NodeID) {
 		}
 	}
 	return leader
+}
+
+func (m *Manager) recordLeaderContact() { m.lastLeaderContact.Store(new(time.Now())) }
+
+// HasLeaderContact reports whether the metadata leader has polled this node lately.
+func (m *Manager) hasLeaderContact() bool {
+	last := m.lastLeaderContact.Load()
+	return last != nil && time.Since(*last) < maxMissedPolls*m.config.PollInterval
 }

@@ -56,10 +56,10 @@ func WithPause(ctx context.Context, pausedAt time.Time) context.Context {
 	return context.WithValue(ctx, requestKey{}, attempt)
 }
 
-// discardUnorderedHistory clears the known IDs of the request of ctx, if this node may have learned one while it waited.
-func (m *Manager) discardUnorderedHistory(ctx context.Context) context.Context {
+// discardUnorderedHistory forgets the requests that ctx follows, if the node
+// learned of some at learnedAt, after a pause during which the request of ctx may have arrived.
+func discardUnorderedHistory(ctx context.Context, learnedAt *time.Time) context.Context {
 	attempt, _ := ctx.Value(requestKey{}).(requestAttempt)
-	learnedAt := m.localCopy.requestLearnedAt.Load()
 	if attempt.pausedAt.IsZero() || learnedAt == nil || learnedAt.Before(attempt.pausedAt) {
 		return ctx
 	}

@@ -29,12 +29,13 @@ func TestRequestTakesEffectOnceAlsoBeyondTheHistory(t *testing.T) {
 }
 
 func TestOvertakenRequestIsRefusedOnlyIfItChangesTheSameSubject(t *testing.T) {
-	state, manager := newTestState(t, 3), &Manager{}
+	state := newTestState(t, 3)
+	var learnedAt *time.Time
 	newRequest := func(subject string, hash uint64) context.Context {
 		return WithRequestID(t.Context(), NewRequestID(subject, hash), state)
 	}
 	checkRequest := func(ctx context.Context) error {
-		return state.Clone().mutateOnce(manager.discardUnorderedHistory(ctx), incrementPurgeID)
+		return state.Clone().mutateOnce(discardUnorderedHistory(ctx, learnedAt), incrementPurgeID)
 	}
 	overtaken, unrelated := newRequest("expiry", 1), newRequest("index/price", 2)
 	require.NoError(t, state.mutateOnce(newRequest("expiry", 3), incrementPurgeID))
@@ -42,8 +43,8 @@ func TestOvertakenRequestIsRefusedOnlyIfItChangesTheSameSubject(t *testing.T) {
 	require.NoError(t, state.Clone().mutateOnce(overtaken, func(*State) error { return nil }))
 	require.NoError(t, checkRequest(unrelated))
 
-	later, learnedAt := newRequest("expiry", 4), time.Now()
-	manager.localCopy.requestLearnedAt.Store(&learnedAt)
+	later, laterTime := newRequest("expiry", 4), time.Now()
+	learnedAt = &laterTime
 	require.NoError(t, checkRequest(later))
 	require.NoError(t, checkRequest(WithPause(later, learnedAt.Add(time.Second))))
 	require.ErrorContains(t, checkRequest(WithPause(later, learnedAt.Add(-time.Second))), "may be newer")

@@ -17,10 +17,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-const (
-	resumeTimeout       = 3 * time.Second
-	confirmationTimeout = 10 * time.Second
-)
+const resumeTimeout = 3 * time.Second
 
 // Resume lets the running process of every node take part without the confirmation of the nodes in request.
 // It needs no metadata leader, and stores nothing, so that no copy of a data directory inherits it.
@@ -54,20 +51,6 @@ func (m *Manager) Resume(ctx context.Context, request *lagboundv1.ResumeRequest)
 	slices.Sort(response.ResumedNodes)
 	slices.Sort(response.UnreachableNodes)
 	return response, nil
-}
-
-// waitForConfirmations gives survivors time to write their local stamps, so
-// that a restart right after a recovery does not need another recovery.
-func (m *Manager) waitForConfirmations(ctx context.Context, survivors []transport.NodeID) {
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
-	for {
-		responses := m.pollNodes(ctx, survivors, false)
-		isPending := func(id transport.NodeID) bool { return responses[id].GetReport().GetConfirmationPending() }
-		if !slices.ContainsFunc(survivors, isPending) || !waitForEvent(ctx, nil, exchangeRetryInterval) {
-			return
-		}
-	}
 }
 
 // resolveAbsentNodes is the inverse of ListNamesOrIDs.

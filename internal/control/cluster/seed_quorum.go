@@ -9,14 +9,14 @@ import (
 
 // checkSeedQuorum returns an error unless hasAnswered holds more than half of the addresses in Config.Join, or half of
 // them with the lowest. Any two such sets share a node, so nodes with the same list cannot create two clusters.
-func (m *Manager) checkSeedQuorum(ctx context.Context, hasAnswered map[string]bool) error {
+func (d *Discoverer) checkSeedQuorum(ctx context.Context, hasAnswered map[string]bool) error {
 	var addressesBySeed map[string][]string
-	if m.config.LookupHost != nil {
+	if d.config.LookupHost != nil {
 		// A name that does not resolve counts as one address, which has not answered.
-		addressesBySeed, _ = callInParallel(ctx, callTimeout, m.config.Join, m.resolveSeed)
+		addressesBySeed, _ = callInParallel(ctx, discoveryCallTimeout, d.config.Join, d.resolveSeed)
 	}
 	var seeds []string
-	for _, seed := range m.config.Join {
+	for _, seed := range d.config.Join {
 		if addresses := addressesBySeed[seed]; len(addresses) > 0 {
 			seeds = append(seeds, addresses...)
 		} else {

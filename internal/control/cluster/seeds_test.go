@@ -63,10 +63,10 @@ func TestJoinDoesNotWaitForAHungMembersHostName(t *testing.T) {
 }
 
 func TestResolveSeedOmitsTheOnlyAddressOfAnIPVersion(t *testing.T) {
-	m := &Manager{config: Config{LookupHost: func(context.Context, string) ([]string, error) {
+	d := &Discoverer{config: discoveryConfig{LookupHost: func(context.Context, string) ([]string, error) {
 		return []string{"2001:db8::1", "192.0.2.1", "2001:db8::2"}, nil
 	}}}
-	addresses, err := m.resolveSeed(t.Context(), "headless:7")
+	addresses, err := d.resolveSeed(t.Context(), "headless:7")
 	require.NoError(t, err)
 	require.Equal(t, []string{"[2001:db8::1]:7", "[2001:db8::2]:7"}, addresses)
 }

@@ -13,23 +13,29 @@ type service struct {
 	manager *Manager
 }
 
-// serveIfRunning refuses calls before Start, when the node would misreport that
-// it is in no cluster, and after Close.
+// CheckRunning refuses peer calls before Start, when the node would misreport that it is in no cluster, and after Close.
+func (m *Manager) CheckRunning() error {
+	if !m.isStarted.Load() || m.lifetime.Err() != nil {
+		return apierror.New(apierror.Unavailable, "node %s is starting or stopping", m.config.Self.Name)
+	}
+	return nil
+}
+
 func serveIfRunning[Request, Response any](
 	ctx context.Context, m *Manager, request *Request, handler func(context.Context, *Request) (*Response, error),
 ) (*Response, error) {
-	if !m.isStarted.Load() || m.lifetime.Err() != nil {
-		return nil, apierror.New(apierror.Unavailable, "node %s is starting or stopping", m.config.Self.Name)
+	if err := m.CheckRunning(); err != nil {
+		return nil, err
 	}
 	return handler(ctx, request)
 }
 
 func (s *service) Discover(ctx context.Context, request *peerpb.DiscoverRequest) (*peerpb.DiscoverResponse, error) {
-	return serveIfRunning(ctx, s.manager, request, s.manager.serveDiscover)
+	return serveIfRunning(ctx, s.manager, request, s.manager.discoverer.serveDiscover)
 }
 
 func (s *service) Identify(ctx context.Context, request *peerpb.IdentifyRequest) (*peerpb.IdentifyResponse, error) {
-	return serveIfRunning(ctx, s.manager, request, s.manager.serveIdentify)
+	return serveIfRunning(ctx, s.manager, request, s.manager.discoverer.serveIdentify)
 }
 
 func (s *service) Vote(ctx context.Context, request *peerpb.VoteRequest) (*peerpb.VoteResponse, error) {

@@ -27,92 +27,92 @@ type successorContact struct {
 }
 
 // runSuccessorLoop makes lost nodes and survivors meet, whichever of them knows the other's address.
-func (m *Manager) runSuccessorLoop() {
+func (d *Discoverer) runSuccessorLoop() {
 	for round := 0; ; round++ {
-		if m.GetState() != nil && !m.isDetached() {
-			if _, err := m.identifyNodes(m.lifetime, m.selectUnverifiedAddresses(round)); err != nil {
-				m.config.Logger.Debug("an address did not identify itself", "error", err)
+		if d.member.GetState() != nil && !d.member.GetIdentity().IsDetached {
+			if _, err := d.identifyNodes(d.lifetime, d.selectUnverifiedAddresses(round)); err != nil {
+				d.config.Logger.Debug("an address did not identify itself", "error", err)
 			}
-			m.resolveSeeds()
+			d.resolveSeeds()
 		}
-		if !concurrent.WaitForTick(m.lifetime, successorPollCount*m.config.PollInterval) {
+		if !concurrent.WaitForTick(d.lifetime, successorPollCount*d.config.PollInterval) {
 			return
 		}
 	}
 }
 
 // selectUnverifiedAddresses returns some of the seeds that are no members, and some of the silent members.
-func (m *Manager) selectUnverifiedAddresses(round int) []string {
-	members := m.listMemberAddresses()
-	addresses := selectRotating(slices.DeleteFunc(slices.Clone(m.listSeeds()), func(seed string) bool {
-		return seed == m.config.Self.PeerAddress || slices.Contains(members, seed)
+func (d *Discoverer) selectUnverifiedAddresses(round int) []string {
+	members := d.listMemberAddresses()
+	addresses := selectRotating(slices.DeleteFunc(slices.Clone(d.listSeeds()), func(seed string) bool {
+		return seed == d.config.Self.PeerAddress || slices.Contains(members, seed)
 	}), round)
 	silent := members
-	if m.hasLeaderContact() {
+	if d.member.hasLeaderContact() {
 		silent = nil
-		for _, id := range m.host.ListDisconnectedPeers() {
-			if address := m.config.Transport.GetAddress(id); address != "" {
+		for _, id := range d.member.GetHost().ListDisconnectedPeers() {
+			if address := d.config.Transport.GetAddress(id); address != "" {
 				silent = append(silent, address)
 			}
 		}
 	}
-	if contact := m.successor.Load(); contact != nil {
+	if contact := d.successor.Load(); contact != nil {
 		addresses = append(addresses, contact.address)
 	}
 	return append(addresses, sampleAddresses(silent)...)
 }
 
 // identifyNodes exchanges identities with the members of any incarnation at addresses, and returns theirs.
-func (m *Manager) identifyNodes(ctx context.Context, addresses []string) (map[string]identity.Identity, error) {
+func (d *Discoverer) identifyNodes(ctx context.Context, addresses []string) (map[string]identity.Identity, error) {
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
-	return callInParallel(ctx, identifyTimeout, addresses, m.identifyNode)
+	return callInParallel(ctx, identifyTimeout, addresses, d.identifyNode)
 }
 
-func (m *Manager) identifyNode(ctx context.Context, address string) (identity.Identity, error) {
-	own, err := json.Marshal(m.GetIdentity())
+func (d *Discoverer) identifyNode(ctx context.Context, address string) (identity.Identity, error) {
+	own, err := json.Marshal(d.member.GetIdentity())
 	if err != nil {
 		return identity.Identity{}, err
 	}
-	response, err := m.getAnonymousClient(address).Identify(ctx, &peerpb.IdentifyRequest{Identity: own})
+	response, err := d.getAnonymousClient(address).Identify(ctx, &peerpb.IdentifyRequest{Identity: own})
 	if err != nil {
 		return identity.Identity{}, err
 	}
-	return m.receiveIdentity(response.Identity)
+	return d.receiveIdentity(response.Identity)
 }
 
-func (m *Manager) serveIdentify(_ context.Context, request *peerpb.IdentifyRequest) (*peerpb.IdentifyResponse, error) {
-	if m.GetState() == nil {
+func (d *Discoverer) serveIdentify(_ context.Context, request *peerpb.IdentifyRequest) (*peerpb.IdentifyResponse, error) {
+	if d.member.GetState() == nil {
 		return nil, newUninitializedError()
 	}
-	if _, err := m.receiveIdentity(request.Identity); err != nil {
+	if _, err := d.receiveIdentity(request.Identity); err != nil {
 		return nil, err
 	}
-	own, err := json.Marshal(m.GetIdentity())
+	own, err := json.Marshal(d.member.GetIdentity())
 	return &peerpb.IdentifyResponse{Identity: own}, err
 }
 
 // receiveIdentity decodes a peer's identity, and reports it if it has replaced this node's incarnation.
-func (m *Manager) receiveIdentity(encoded []byte) (peer identity.Identity, err error) {
+func (d *Discoverer) receiveIdentity(encoded []byte) (peer identity.Identity, err error) {
 	if err := json.Unmarshal(encoded, &peer); err != nil {
 		return peer, fmt.Errorf("decode a peer's identity: %w", err)
 	}
-	if identity.IsGivenUp(m.GetIdentity(), peer) {
-		m.successor.Store(&successorContact{address: peer.PeerAddress, time: time.Now()})
-		m.config.OnSuccessor(peer.Incarnation.ID)
+	if identity.IsGivenUp(d.member.GetIdentity(), peer) {
+		d.successor.Store(&successorContact{address: peer.PeerAddress, time: time.Now()})
+		d.config.OnSuccessor(peer.Incarnation.ID)
 	}
 	return peer, nil
 }
 
 // DescribeSuccessor returns a warning if a recovery has replaced this node's incarnation, and otherwise "".
-func (m *Manager) DescribeSuccessor() string {
-	contact := m.successor.Load()
-	if contact == nil || time.Since(contact.time) > successorReportPollCount*m.config.PollInterval {
+func (d *Discoverer) DescribeSuccessor() string {
+	contact := d.successor.Load()
+	if contact == nil || time.Since(contact.time) > successorReportPollCount*d.config.PollInterval {
 		return ""
 	}
 	return fmt.Sprintf("the cluster was recovered at %.300s without this directory of node %s: to join it, stop the node, "+
-		"run `lagbound reset`, and name that address in --join", contact.address, m.config.Self.Name)
+		"run `lagbound reset`, and name that address in --join", contact.address, d.config.Self.Name)
 }
 
-func (m *Manager) getAnonymousClient(address string) peerpb.ClusterClient {
-	return peerpb.NewClusterClient(m.config.Transport.GetForeignConnection(address, 0))
+func (d *Discoverer) getAnonymousClient(address string) peerpb.ClusterClient {
+	return peerpb.NewClusterClient(d.config.Transport.GetForeignConnection(address, 0))
 }

@@ -48,7 +48,7 @@ func (m *Manager) Refresh(ctx context.Context) (*State, error) {
 // returned unchanged. The returned state may include later updates. A new schema
 // version, restore state or request ID is on every responsive node when Update returns.
 func (m *Manager) Update(ctx context.Context, mutate func(*State) error) (*State, error) {
-	ctx = m.discardUnorderedHistory(ctx)
+	ctx = discardUnorderedHistory(ctx, m.localCopy.requestLearnedAt.Load())
 	searchContext, cancel := context.WithTimeout(ctx, RefreshTimeout)
 	defer cancel()
 	if _, err := m.Refresh(searchContext); err != nil {

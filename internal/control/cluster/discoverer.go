@@ -1,0 +1,79 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/control/cluster/identity"
+	"github.com/lagbound/lagbound/internal/replication/host"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// ErrJoinRefused reports that the cluster will not admit this node, such as
+// when a live node has its name. Restarting does not help.
+var ErrJoinRefused = errors.New("the cluster refused the node")
+
+// discoveryMember is the node for which a Discoverer works. Its states are nil until it has joined a cluster.
+type discoveryMember interface {
+	GetState() *State
+	GetEncodedState() *encodedState
+	getAcceptedState() *State
+	GetIdentity() identity.Identity
+	GetHost() *host.Host
+	CheckAttached() error
+	hasLeaderContact() bool
+	adoptBytes(ctx context.Context, data []byte) error
+}
+
+// discoveryConfig configures a Discoverer. cluster.Config describes the fields that it shares.
+type discoveryConfig struct {
+	Self         Node
+	Join         []string
+	RetiredState *State
+	LookupHost   func(ctx context.Context, name string) ([]string, error)
+	Transport    *transport.Transport
+	Logger       *slog.Logger
+	PollInterval time.Duration
+	OnSuccessor  func(incarnationID uint64)
+	// Fail stops the node, and returns its argument.
+	Fail func(error) error
+}
+
+// Discoverer finds a cluster to join, the members' addresses, and successors. It is safe for concurrent use.
+type Discoverer struct {
+	config   discoveryConfig
+	member   discoveryMember
+	lifetime context.Context
+
+	addresses addressBook
+	// resolvedSeeds holds the addresses of the names in Config.Join, or nil.
+	resolvedSeeds atomic.Pointer[[]string]
+	successor     atomic.Pointer[successorContact]
+	// lastDiscoveryWarning is when a failed discovery was last considered for a warning.
+	lastDiscoveryWarning atomic.Pointer[time.Time]
+}
+
+// newDiscoverer returns a Discoverer that works until lifetime ends.
+func newDiscoverer(lifetime context.Context, member discoveryMember, config discoveryConfig) *Discoverer {
+	return &Discoverer{config: config, member: member, lifetime: lifetime}
+}
+
+// Run does the background work, and returns once the lifetime has ended.
+func (d *Discoverer) Run() {
+	var loops sync.WaitGroup
+	loops.Go(d.runDiscoveryLoop)
+	loops.Go(d.runSuccessorLoop)
+	if d.config.LookupHost != nil {
+		loops.Go(d.runResolverLoop)
+	}
+	loops.Wait()
+}
+
+func (d *Discoverer) getClientByAddress(address string) peerpb.ClusterClient {
+	return peerpb.NewClusterClient(d.config.Transport.GetConnectionByAddress(address))
+}
