@@ -28,7 +28,7 @@ func TestForkRunsBesideItsOriginals(t *testing.T) {
 			startNodes(t, append(c.GetNodes()[1:], copies...)...)
 			c.putRecords("original", 10)
 			c.waitUntilNotReady(copies[0], "--moved-from "+c.nodes[0].PeerAddress)
-			c.requireUnavailable(copies[0])
+			c.requireNoReadOrWrite(copies[0])
 			require.Contains(t, requireSuccess(t, "status", "--endpoints", copies[0].GRPCAddress), "lagbound fork")
 			requireFailure(t, "fork takes only copies", "fork", "--endpoints", c.nodes[1].GRPCAddress)
 
@@ -69,7 +69,7 @@ func TestCopyOfASingleNodeServesOnlyAfterAFork(t *testing.T) {
 		copied.Kill()
 		startNodes(t, copied)
 		c.waitUntilNotReady(copied, "unrecorded peer address")
-		c.requireUnavailable(copied)
+		c.requireNoReadOrWrite(copied)
 	}
 	status, body := c.sendRequest(http.MethodPost, copied.GetURL("/v1/fork"), "", `{"without": ["n9"]}`)
 	require.Equal(t, http.StatusNotFound, status, body)

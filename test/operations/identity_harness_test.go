@@ -111,8 +111,8 @@ func (c *testCluster) waitUntilNotReady(node *localcluster.Node, expected string
 	})
 }
 
-// requireUnavailable requires that node neither reads nor writes a record.
-func (c *testCluster) requireUnavailable(node *localcluster.Node) {
+// requireNoReadOrWrite requires that node neither reads nor writes a record.
+func (c *testCluster) requireNoReadOrWrite(node *localcluster.Node) {
 	c.t.Helper()
 	for method, request := range map[string]string{http.MethodGet: "", http.MethodPut: "{}"} {
 		status, body := 0, ""
@@ -132,7 +132,7 @@ func (c *testCluster) requireStopped(lost ...*localcluster.Node) {
 		c.waitUntilNotReady(node, "run `lagbound reset`")
 	}
 	for _, node := range lost {
-		c.requireUnavailable(node)
+		c.requireNoReadOrWrite(node)
 		require.Empty(c.t, listRetired(c.t, node, ""))
 		require.Equal(c.t, 1, strings.Count(readFile(c.t, node.LogPath), successorMessage))
 	}

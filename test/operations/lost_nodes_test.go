@@ -147,7 +147,7 @@ func TestRebootedLostMajorityServesNothingWithoutAnyContact(t *testing.T) {
 	startNodes(t, lost...)
 	for _, node := range lost {
 		c.waitUntilNotReady(node, survivor.Name)
-		c.requireUnavailable(node)
+		c.requireNoReadOrWrite(node)
 	}
 	startNodes(t, survivor)
 	c.requireStopped(lost...)
@@ -208,7 +208,7 @@ func TestLostNodeReturnsThroughItsOwnJoin(t *testing.T) {
 				resetAndJoin(t, survivor, returning)
 			}
 			require.Len(t, c.connectTo(returning).readVersions("b", 10), 10)
-			c.requireUnavailable(c.nodes[2])
+			c.requireNoReadOrWrite(c.nodes[2])
 		})
 	}
 }

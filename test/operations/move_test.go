@@ -33,7 +33,7 @@ func TestUndeclaredCopyDoesNotDisplaceItsUnreachableOriginal(t *testing.T) {
 	restartWithJoin(t, copied, c.nodes...)
 	c.putRecords("b", 10)
 	waitForLog(t, copied, "still not ready.*--moved-from "+original.PeerAddress)
-	c.requireUnavailable(copied)
+	c.requireNoReadOrWrite(copied)
 	startNodes(t, original)
 	c.requireHealthy(20)
 	c.requireNoRetiredData()
