@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 )
@@ -25,6 +25,6 @@ func (c *Coordinator) newAdminContext(ctx context.Context, subject string, messa
 	if id == 0 {
 		id = rand.Uint64()
 	}
-	ctx = cluster.WithRequestID(ctx, cluster.NewRequestID(subject, id), table.State)
-	return cluster.WithPause(ctx, inflight.FindRecentPause(ctx)), nil
+	ctx = metadata.WithRequestID(ctx, metadata.NewRequestID(subject, id), table.State)
+	return metadata.WithPause(ctx, inflight.FindRecentPause(ctx)), nil
 }

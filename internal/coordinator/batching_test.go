@@ -10,7 +10,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/routing"
 )
 
@@ -18,8 +18,8 @@ func TestOnlyConcurrentQueriesOfALargeClusterWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var batcher queryBatcher
 		joinBatch := func(nodeCount int) (*queryBatch, bool) {
-			state := &cluster.State{
-				ReplicaCount: 3, Nodes: make([]cluster.Node, nodeCount), Shards: make([]cluster.Shard, nodeCount),
+			state := &metadata.State{
+				ReplicaCount: 3, Nodes: make([]metadata.Node, nodeCount), Shards: make([]metadata.Shard, nodeCount),
 			}
 			return batcher.joinBatch(state, func() []routing.Assignment { return nil })
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -64,9 +64,9 @@ func (n *stubNode) Write(context.Context, *peerpb.WriteRequest) (*peerpb.WriteRe
 func newStubCoordinator(b *testing.B, operations []*lagboundv1.Operation) *Coordinator {
 	schema, err := record.NewSchema(64, vector.L2, record.DefaultFieldTypes)
 	require.NoError(b, err)
-	node, state := &stubNode{}, &cluster.State{Schema: schema}
+	node, state := &stubNode{}, &metadata.State{Schema: schema}
 	for i, keyRange := range record.FullRange.Divide(3) {
-		state.Shards = append(state.Shards, cluster.Shard{ID: uint64(i + 1), Range: keyRange, Target: []transport.NodeID{1}})
+		state.Shards = append(state.Shards, metadata.Shard{ID: uint64(i + 1), Range: keyRange, Target: []transport.NodeID{1}})
 		result := &peerpb.ShardWriteResult{}
 		for _, message := range operations {
 			if keyRange.Contains(record.NewKey(message.Id).Hash()) {

@@ -10,7 +10,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/version"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 )
 
 const schemaRefreshTimeout = time.Second
@@ -35,7 +35,7 @@ func (c *Coordinator) refreshSchema(ctx context.Context, cause error) (*record.S
 
 // encodeWithCurrentSchema is encodeOperations, repeated if schema was stale.
 func (c *Coordinator) encodeWithCurrentSchema(
-	ctx context.Context, state *cluster.State, messages []*lagboundv1.Operation, size int,
+	ctx context.Context, state *metadata.State, messages []*lagboundv1.Operation, size int,
 ) []operation {
 	schema, protectsEmbeddings := state.Schema, state.IsActive(version.RecordFormat)
 	operations := encodeOperations(schema, messages, size, protectsEmbeddings)

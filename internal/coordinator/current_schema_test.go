@@ -12,19 +12,19 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 )
 
 // staleCluster has an old copy of the state until a Refresh succeeds.
 type staleCluster struct {
 	Cluster
-	local         atomic.Pointer[cluster.State]
+	local         atomic.Pointer[metadata.State]
 	isPartitioned bool
 }
 
-func (c *staleCluster) GetState() *cluster.State { return c.local.Load() }
+func (c *staleCluster) GetState() *metadata.State { return c.local.Load() }
 
-func (c *staleCluster) Refresh(context.Context) (*cluster.State, error) {
+func (c *staleCluster) Refresh(context.Context) (*metadata.State, error) {
 	if c.isPartitioned {
 		return nil, errors.New("no metadata leader")
 	}
@@ -37,7 +37,7 @@ func TestStaleSchemaNeverDropsOrMisreportsAField(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 3)
 		oldState := f.cluster.GetState()
-		_, err := f.cluster.Update(t.Context(), func(state *cluster.State) error {
+		_, err := f.cluster.Update(t.Context(), func(state *metadata.State) error {
 			state.Schema.Version++
 			return state.Schema.AddField("size", "int64")
 		})

@@ -20,7 +20,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -28,7 +28,7 @@ import (
 // fakeMetadata is the metadata that all coordinators of a test share.
 type fakeMetadata struct {
 	mutex  sync.Mutex
-	state  atomic.Pointer[cluster.State]
+	state  atomic.Pointer[metadata.State]
 	leader atomic.Uint64
 }
 
@@ -39,15 +39,15 @@ type fakeCluster struct {
 	self transport.NodeID
 }
 
-func (c fakeCluster) GetState() *cluster.State { return c.state.Load() }
+func (c fakeCluster) GetState() *metadata.State { return c.state.Load() }
 
-func (c fakeCluster) Refresh(context.Context) (*cluster.State, error) { return c.state.Load(), nil }
+func (c fakeCluster) Refresh(context.Context) (*metadata.State, error) { return c.state.Load(), nil }
 
-func (fakeCluster) PublishAndWait(context.Context, time.Duration) []cluster.Node { return nil }
+func (fakeCluster) PublishAndWait(context.Context, time.Duration) []metadata.Node { return nil }
 
 func (c fakeCluster) IsLeader() bool { return c.leader.Load() == uint64(c.self) }
 
-func (c fakeCluster) Update(_ context.Context, mutate func(*cluster.State) error) (*cluster.State, error) {
+func (c fakeCluster) Update(_ context.Context, mutate func(*metadata.State) error) (*metadata.State, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	next := c.state.Load().Clone()
@@ -115,15 +115,15 @@ func newFixture(t *testing.T, nodeCount int) *fixture {
 	schema, err := record.NewSchema(4, vector.L2, record.DefaultFieldTypes)
 	require.NoError(t, err)
 	f := &fixture{t: t, data: newFakeData(), metadata: &fakeMetadata{}, transports: map[transport.NodeID]*transport.Transport{}}
-	state := &cluster.State{Version: 1, ClusterID: 7, Schema: schema, LagBound: 5e9, ReplicaCount: min(3, nodeCount)}
+	state := &metadata.State{Version: 1, ClusterID: 7, Schema: schema, LagBound: 5e9, ReplicaCount: min(3, nodeCount)}
 	for i, keyRange := range record.FullRange.Divide(nodeCount) {
 		id := transport.NodeID(i + 1)
 		var members []transport.NodeID
 		for j := range min(3, nodeCount) {
 			members = append(members, transport.NodeID((i+j)%nodeCount+1))
 		}
-		state.Nodes = append(state.Nodes, cluster.Node{ID: id, Name: fmt.Sprint("n", i+1), GRPCAddress: fmt.Sprint("address", i+1)})
-		state.Shards = append(state.Shards, cluster.Shard{ID: uint64(id), Range: keyRange, Target: members, Members: members, PreferredLeader: id})
+		state.Nodes = append(state.Nodes, metadata.Node{ID: id, Name: fmt.Sprint("n", i+1), GRPCAddress: fmt.Sprint("address", i+1)})
+		state.Shards = append(state.Shards, metadata.Shard{ID: uint64(id), Range: keyRange, Target: members, Members: members, PreferredLeader: id})
 		f.data.shards = append(f.data.shards, &fakeShard{id: uint64(id), keyRange: keyRange, leader: id, term: 1, members: members})
 	}
 	f.metadata.state.Store(state)
@@ -133,7 +133,7 @@ func newFixture(t *testing.T, nodeCount int) *fixture {
 	return f
 }
 
-func (f *fixture) startTransports(nodes []cluster.Node) {
+func (f *fixture) startTransports(nodes []metadata.Node) {
 	addresses := map[transport.NodeID]string{}
 	listeners := map[string]*bufconn.Listener{}
 	dial := func(ctx context.Context, address string) (net.Conn, error) {

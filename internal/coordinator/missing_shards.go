@@ -7,7 +7,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 )
 
 // missingShardLister names the key ranges and shards that one response omits.
@@ -29,10 +29,10 @@ func (l *missingShardLister) listIDs(ctx context.Context, missingRanges []record
 		l.ranges = append(l.ranges, &lagboundv1.HashRange{FirstHash: merged.First, LastHash: merged.Last})
 	}
 	c := l.coordinator
-	failure := c.outages.findFailure(uint64(cluster.MetadataGroup))
+	failure := c.outages.findFailure(uint64(metadata.MetadataGroup))
 	if failure == nil || !hasResult {
 		if failure = c.confirmShards(ctx); failure != nil && ctx.Err() == nil {
-			c.outages.recordFailure(uint64(cluster.MetadataGroup), failure,
+			c.outages.recordFailure(uint64(metadata.MetadataGroup), failure,
 				func(ctx context.Context) bool { return c.confirmShards(ctx) == nil })
 		}
 	}

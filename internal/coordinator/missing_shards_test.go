@@ -12,7 +12,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -20,10 +20,10 @@ import (
 // outdatedCluster learns of leaderState only through Refresh, which fails if that is nil.
 type outdatedCluster struct {
 	fakeCluster
-	leaderState *cluster.State
+	leaderState *metadata.State
 }
 
-func (c outdatedCluster) Refresh(context.Context) (*cluster.State, error) {
+func (c outdatedCluster) Refresh(context.Context) (*metadata.State, error) {
 	if c.leaderState == nil {
 		return nil, apierror.New(apierror.Unavailable, "the metadata leader is unreachable")
 	}
@@ -32,7 +32,7 @@ func (c outdatedCluster) Refresh(context.Context) (*cluster.State, error) {
 }
 
 // countWithoutShards returns the missing shards of a partial count.
-func (f *fixture) countWithoutShards(leaderState *cluster.State, unavailableIDs ...uint64) ([]uint64, error) {
+func (f *fixture) countWithoutShards(leaderState *metadata.State, unavailableIDs ...uint64) ([]uint64, error) {
 	f.retryTimeout, f.cluster = time.Millisecond, outdatedCluster{fakeCluster{f.metadata, f.data, 1}, leaderState}
 	f.change(func(data *fakeData) {
 		data.refuse = func(_ transport.NodeID, shard *fakeShard) *apierror.Error {
@@ -47,9 +47,9 @@ func (f *fixture) countWithoutShards(leaderState *cluster.State, unavailableIDs 
 }
 
 func TestMissingShardsIncludeTheChildOfAnUnknownSplit(t *testing.T) {
-	for name, splitShard := range map[string]func(*cluster.State){
-		"reserved": func(state *cluster.State) { state.Shards[2].SplitID = 4 },
-		"recorded": func(state *cluster.State) {
+	for name, splitShard := range map[string]func(*metadata.State){
+		"reserved": func(state *metadata.State) { state.Shards[2].SplitID = 4 },
+		"recorded": func(state *metadata.State) {
 			child, halves := state.Shards[2], state.Shards[2].Range.Divide(2)
 			state.Shards[2].Range, child.Range, child.ID = halves[0], halves[1], 4
 			state.Shards = append(state.Shards, child)
@@ -124,7 +124,7 @@ func TestFeedNamesTheChildOfAnUnknownSplitOrMarksItsList(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				f := newFixture(t, 3)
-				var state *cluster.State
+				var state *metadata.State
 				if name == "confirmed" {
 					state = f.metadata.state.Load().Clone()
 					state.Version, state.Shards[0].SplitID = state.Version+1, 4

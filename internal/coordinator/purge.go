@@ -6,18 +6,18 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/purge"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 )
 
 // A purge that is being canceled may still delete, so it counts as running.
-var purgeStates = map[cluster.PurgeState]lagboundv1.PurgeState{
-	cluster.PurgeRunning:   lagboundv1.PurgeState_PURGE_STATE_RUNNING,
-	cluster.PurgeCanceling: lagboundv1.PurgeState_PURGE_STATE_RUNNING,
-	cluster.PurgeDone:      lagboundv1.PurgeState_PURGE_STATE_DONE,
-	cluster.PurgeCanceled:  lagboundv1.PurgeState_PURGE_STATE_CANCELED,
+var purgeStates = map[metadata.PurgeState]lagboundv1.PurgeState{
+	metadata.PurgeRunning:   lagboundv1.PurgeState_PURGE_STATE_RUNNING,
+	metadata.PurgeCanceling: lagboundv1.PurgeState_PURGE_STATE_RUNNING,
+	metadata.PurgeDone:      lagboundv1.PurgeState_PURGE_STATE_DONE,
+	metadata.PurgeCanceled:  lagboundv1.PurgeState_PURGE_STATE_CANCELED,
 }
 
 // CreatePurge starts a purge, or with dry_run counts what it would delete.
@@ -56,7 +56,7 @@ func (c *Coordinator) CreatePurge(ctx context.Context, message *lagboundv1.Creat
 			"this node was paused, so the purge request may be outdated; send it again if it still applies")
 	}
 	// The idempotency key deduplicates nothing, because the metadata does not keep the purge ID for a repeated attempt.
-	subject := cluster.PurgeSubjectPrefix + string(filter.Encode())
+	subject := metadata.PurgeSubjectPrefix + string(filter.Encode())
 	ctx, err = c.newAdminContext(request.WithAdminKeys(ctx, nil), subject, message)
 	if err != nil {
 		return nil, err

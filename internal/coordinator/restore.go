@@ -10,7 +10,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -29,7 +29,7 @@ const (
 )
 
 // getVersionLimit returns the version at which a shard is sealed, and refuses restored records.
-func getVersionLimit(restore cluster.Restore) uint64 {
+func getVersionLimit(restore metadata.Restore) uint64 {
 	return restore.VersionFloor + restoreVersionGap
 }
 
@@ -46,11 +46,11 @@ func (c *Coordinator) validateBackupID(backupID string) error {
 
 // updateRestore commits mutate, and returns the restore as mutate left it. For a repeated
 // request of newAdminContext, it returns the current restore.
-func (c *Coordinator) updateRestore(ctx context.Context, mutate func(*cluster.State) error) (restore cluster.Restore, err error) {
+func (c *Coordinator) updateRestore(ctx context.Context, mutate func(*metadata.State) error) (restore metadata.Restore, err error) {
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
 	isRepeated := true
-	current, err := c.cluster.Update(ctx, func(state *cluster.State) error {
+	current, err := c.cluster.Update(ctx, func(state *metadata.State) error {
 		err := mutate(state)
 		restore, isRepeated = state.Restore, false
 		return err
@@ -65,7 +65,7 @@ func (c *Coordinator) updateRestore(ctx context.Context, mutate func(*cluster.St
 }
 
 // findRestore returns the current state, if the restore of backupID has begun in it.
-func (c *Coordinator) findRestore(ctx context.Context, backupID string) (*cluster.State, error) {
+func (c *Coordinator) findRestore(ctx context.Context, backupID string) (*metadata.State, error) {
 	if err := c.validateBackupID(backupID); err != nil {
 		return nil, err
 	}
@@ -121,7 +121,7 @@ func (c *Coordinator) FinishRestore(ctx context.Context, message *lagboundv1.Fin
 	if found.Restore.Done {
 		return response, nil
 	}
-	restore, err := c.updateRestore(ctx, func(state *cluster.State) error {
+	restore, err := c.updateRestore(ctx, func(state *metadata.State) error {
 		if state.Restore != found.Restore {
 			return newConcurrentRestoreError(message.BackupId)
 		}
@@ -148,12 +148,12 @@ func checkRestoredCount(storedCount, expectedCount uint64) error {
 }
 
 // sealRestore seals every shard, and marks the restore as done if they still hold recordCount records.
-func (c *Coordinator) sealRestore(ctx context.Context, restore cluster.Restore, recordCount uint64) error {
+func (c *Coordinator) sealRestore(ctx context.Context, restore metadata.Restore, recordCount uint64) error {
 	totals, err := c.sealShards(ctx, restore)
 	if err != nil {
 		return err
 	}
-	_, err = c.updateRestore(ctx, func(state *cluster.State) error {
+	_, err = c.updateRestore(ctx, func(state *metadata.State) error {
 		if state.Restore != restore {
 			return newConcurrentRestoreError(restore.BackupID)
 		}
@@ -164,7 +164,7 @@ func (c *Coordinator) sealRestore(ctx context.Context, restore cluster.Restore, 
 }
 
 // sealShards makes every shard refuse the records of restore, also delayed ones.
-func (c *Coordinator) sealShards(ctx context.Context, restore cluster.Restore) (*peerpb.RestoreResponse, error) {
+func (c *Coordinator) sealShards(ctx context.Context, restore metadata.Restore) (*peerpb.RestoreResponse, error) {
 	return c.stepRestore(ctx, record.FullRange, &peerpb.RestoreRequest{VersionFloor: getVersionLimit(restore)}, nil)
 }
 

@@ -7,7 +7,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/purge"
 )
 
@@ -23,7 +23,7 @@ func (c *Coordinator) AbortRestore(ctx context.Context, message *lagboundv1.Abor
 		return nil, err
 	}
 	response, isRepeated := &lagboundv1.AbortRestoreResponse{}, true
-	restore, err := c.updateRestore(adminContext, func(state *cluster.State) (err error) {
+	restore, err := c.updateRestore(adminContext, func(state *metadata.State) (err error) {
 		isRepeated = false
 		response.Aborted, err = c.beginAbort(ctx, state, message)
 		return err
@@ -32,7 +32,7 @@ func (c *Coordinator) AbortRestore(ctx context.Context, message *lagboundv1.Abor
 		response.Aborted = restore.BackupID == "" || restore.BackupID == message.BackupId && restore.Aborting
 	}
 	for err == nil && response.Aborted && restore.Aborting {
-		restore, err = c.updateRestore(ctx, func(state *cluster.State) error { return c.advanceAbort(ctx, state) })
+		restore, err = c.updateRestore(ctx, func(state *metadata.State) error { return c.advanceAbort(ctx, state) })
 		if restore.Aborting && !concurrent.Sleep(ctx, abortPollInterval) {
 			err = apierror.New(apierror.OutcomeUnknown, "the restored records are still being deleted; repeat the request")
 		}
@@ -45,7 +45,7 @@ func (c *Coordinator) AbortRestore(ctx context.Context, message *lagboundv1.Abor
 
 // beginAbort records the abort before any record is deleted, so that no concurrent FinishRestore succeeds.
 func (c *Coordinator) beginAbort(
-	ctx context.Context, state *cluster.State, message *lagboundv1.AbortRestoreRequest,
+	ctx context.Context, state *metadata.State, message *lagboundv1.AbortRestoreRequest,
 ) (isAborted bool, err error) {
 	switch {
 	case state.GetRestoringBackupID() != message.BackupId:
@@ -63,7 +63,7 @@ func (c *Coordinator) beginAbort(
 }
 
 // advanceAbort ends the restore in state if the sealed shards are empty, and otherwise keeps a purge running.
-func (c *Coordinator) advanceAbort(ctx context.Context, state *cluster.State) error {
+func (c *Coordinator) advanceAbort(ctx context.Context, state *metadata.State) error {
 	if !state.Restore.Aborting || purge.FindActiveJob(state) != nil {
 		return nil
 	}
@@ -77,11 +77,11 @@ func (c *Coordinator) advanceAbort(ctx context.Context, state *cluster.State) er
 	}
 	// The delete of a restored record would have exceeded the limit.
 	if totals.MaxVersion == getVersionLimit(state.Restore) {
-		state.SkippedVersions = cluster.SkippedVersions{After: max(state.Restore.MinVersion, 1) - 1, Last: totals.MaxVersion}
+		state.SkippedVersions = metadata.SkippedVersions{After: max(state.Restore.MinVersion, 1) - 1, Last: totals.MaxVersion}
 	}
 	if state.Restore.CreatedExpiry {
-		state.Expiry = cluster.Expiry{}
+		state.Expiry = metadata.Expiry{}
 	}
-	state.Restore = cluster.Restore{}
+	state.Restore = metadata.Restore{}
 	return nil
 }

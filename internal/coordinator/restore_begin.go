@@ -9,7 +9,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/purge"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
@@ -30,7 +30,7 @@ func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.Begi
 	}
 	// A failed `lagbound restore` may have left an abort unfinished.
 	if c.cluster.GetState().Restore.Aborting {
-		if _, err := c.updateRestore(ctx, func(state *cluster.State) error { return c.advanceAbort(ctx, state) }); err != nil {
+		if _, err := c.updateRestore(ctx, func(state *metadata.State) error { return c.advanceAbort(ctx, state) }); err != nil {
 			return nil, err
 		}
 	}
@@ -42,7 +42,7 @@ func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.Begi
 	// The reservation and the confirmation each call every shard, so each has its own timeout.
 	reserveContext, cancelReserve := context.WithTimeout(ctx, metadataTimeout)
 	defer cancelReserve()
-	restore, err := c.updateRestore(reserveContext, func(state *cluster.State) error {
+	restore, err := c.updateRestore(reserveContext, func(state *metadata.State) error {
 		switch {
 		case !state.HasRequest(adminContext):
 			return c.reserveCluster(reserveContext, state, message)
@@ -55,19 +55,19 @@ func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.Begi
 		return nil, err
 	}
 	if restore.Done {
-		if _, err := c.updateRestore(adminContext, func(*cluster.State) error { return nil }); err != nil {
+		if _, err := c.updateRestore(adminContext, func(*metadata.State) error { return nil }); err != nil {
 			return nil, err
 		}
 		return &lagboundv1.BeginRestoreResponse{Done: true}, nil
 	}
-	confirmContext, cancelConfirm := context.WithTimeout(ctx, cluster.ReservationTimeout)
+	confirmContext, cancelConfirm := context.WithTimeout(ctx, metadata.ReservationTimeout)
 	defer cancelConfirm()
-	restore, err = c.updateRestore(adminContext, func(state *cluster.State) error {
+	restore, err = c.updateRestore(adminContext, func(state *metadata.State) error {
 		return c.confirmRestore(confirmContext, state, message.BackupId)
 	})
 	if err != nil {
 		// If this fails too, the metadata leader releases the reservation.
-		_, _ = c.updateRestore(context.WithoutCancel(ctx), func(state *cluster.State) error {
+		_, _ = c.updateRestore(context.WithoutCancel(ctx), func(state *metadata.State) error {
 			state.ReleaseReservation(message.BackupId)
 			return nil
 		})
@@ -83,7 +83,7 @@ func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.Begi
 		return &lagboundv1.BeginRestoreResponse{Done: true, Resumed: true}, nil
 	}
 	// A recovery from a node without the confirmation would release a reservation that has records.
-	if err := c.publishRestore(ctx, cluster.ReservationTimeout); err != nil {
+	if err := c.publishRestore(ctx, metadata.ReservationTimeout); err != nil {
 		return nil, err
 	}
 	return &lagboundv1.BeginRestoreResponse{}, nil
@@ -100,7 +100,7 @@ func (c *Coordinator) publishRestore(ctx context.Context, timeout time.Duration)
 
 // reserveCluster starts a restore in state, unless that of the same backup is in progress,
 // or has finished and no write has followed it.
-func (c *Coordinator) reserveCluster(ctx context.Context, state *cluster.State, message *lagboundv1.BeginRestoreRequest) error {
+func (c *Coordinator) reserveCluster(ctx context.Context, state *metadata.State, message *lagboundv1.BeginRestoreRequest) error {
 	switch id := state.GetRestoringBackupID(); {
 	case id == "":
 	case state.Restore.Aborting:
@@ -139,7 +139,7 @@ func (c *Coordinator) reserveCluster(ctx context.Context, state *cluster.State, 
 	if err := c.publishRestore(ctx, livenessTimeout); err != nil {
 		return err
 	}
-	state.Restore = cluster.Restore{BackupID: message.BackupId, VersionFloor: message.MaxVersion, Unconfirmed: true}
+	state.Restore = metadata.Restore{BackupID: message.BackupId, VersionFloor: message.MaxVersion, Unconfirmed: true}
 	raiseRestoredVersions(state, totals.MaxVersion)
 	return nil
 }
@@ -150,14 +150,14 @@ func newNotEmptyError(recordCount uint64) error {
 
 // confirmRestore makes the shards accept the records of backupID, unless they are known to hold all of them.
 // It runs inside an update, which commits only if state is still the one that the nodes have confirmed.
-func (c *Coordinator) confirmRestore(ctx context.Context, state *cluster.State, backupID string) error {
+func (c *Coordinator) confirmRestore(ctx context.Context, state *metadata.State, backupID string) error {
 	restore := &state.Restore
 	if state.GetRestoringBackupID() != backupID || restore.Aborting {
 		return newConcurrentRestoreError(backupID)
 	}
 	if restore.Unconfirmed {
 		// Each node checks its own copy of the state before a write.
-		if err := c.publishRestore(ctx, cluster.ReservationTimeout); err != nil {
+		if err := c.publishRestore(ctx, metadata.ReservationTimeout); err != nil {
 			return err
 		}
 	}
@@ -185,7 +185,7 @@ func (c *Coordinator) confirmRestore(ctx context.Context, state *cluster.State, 
 
 // raiseRestoredVersions makes the restore in state store only versions above those that were given out.
 // shardVersion is the highest version of any shard.
-func raiseRestoredVersions(state *cluster.State, shardVersion uint64) {
+func raiseRestoredVersions(state *metadata.State, shardVersion uint64) {
 	if shardVersion == 0 {
 		return
 	}

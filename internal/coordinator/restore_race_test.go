@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 )
 
 // observedCluster calls onPublish before the nodes confirm a state.
@@ -18,7 +18,7 @@ type observedCluster struct {
 	onPublish func()
 }
 
-func (c observedCluster) PublishAndWait(ctx context.Context, timeout time.Duration) []cluster.Node {
+func (c observedCluster) PublishAndWait(ctx context.Context, timeout time.Duration) []metadata.Node {
 	c.onPublish()
 	return c.Cluster.PublishAndWait(ctx, timeout)
 }
@@ -45,12 +45,12 @@ type slowCluster struct {
 	storeDuration time.Duration
 }
 
-func (c slowCluster) PublishAndWait(_ context.Context, timeout time.Duration) []cluster.Node {
+func (c slowCluster) PublishAndWait(_ context.Context, timeout time.Duration) []metadata.Node {
 	if !c.GetState().Restore.Unconfirmed {
 		return nil
 	}
 	if time.Sleep(min(timeout, c.storeDuration)); timeout < c.storeDuration {
-		return []cluster.Node{{Name: "slow"}}
+		return []metadata.Node{{Name: "slow"}}
 	}
 	return nil
 }
@@ -63,6 +63,6 @@ func TestRestoreWaitsForANodeWithASlowDisk(t *testing.T) {
 		schema := describeSchema(f.metadata.state.Load().Schema)
 		_, err := f.BeginRestore(t.Context(), &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: schema})
 		require.NoError(t, err)
-		require.Equal(t, cluster.Restore{BackupID: "b1"}, f.metadata.state.Load().Restore)
+		require.Equal(t, metadata.Restore{BackupID: "b1"}, f.metadata.state.Load().Restore)
 	})
 }

@@ -13,7 +13,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -121,7 +121,7 @@ func TestRestoreLoadsAgainIfRecordsAreLostAfterTheComparison(t *testing.T) {
 		}
 		require.ErrorContains(t, f.finishWithFault(loseRecords), "holds only 27 records")
 		f.requireBegin(false, false, "b1")
-		require.Equal(t, cluster.Restore{BackupID: "b1", VersionFloor: testVersionLimit}, f.metadata.state.Load().Restore)
+		require.Equal(t, metadata.Restore{BackupID: "b1", VersionFloor: testVersionLimit}, f.metadata.state.Load().Restore)
 	})
 }
 
@@ -130,7 +130,7 @@ func TestBeginRestoreIsRefusedDuringAPurge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 3)
 		state := f.metadata.state.Load().Clone()
-		state.Purges = []cluster.Purge{{ID: 7, State: cluster.PurgeRunning}}
+		state.Purges = []metadata.Purge{{ID: 7, State: metadata.PurgeRunning}}
 		request := &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: describeSchema(state.Schema)}
 		require.ErrorContains(t, f.reserveCluster(t.Context(), state, request), "purge 7 is running")
 	})
@@ -145,7 +145,7 @@ func TestRestoredVersionsExceedWritesBeforeTheConfirmation(t *testing.T) {
 		require.NoError(t, f.reserveCluster(t.Context(), state, request))
 		f.backups.raiseVersion(state.Shards[1].Range, 9)
 		require.NoError(t, f.confirmRestore(t.Context(), state, "b1"))
-		expected := cluster.Restore{BackupID: "b1", MinVersion: 10, VersionFloor: 10}
+		expected := metadata.Restore{BackupID: "b1", MinVersion: 10, VersionFloor: 10}
 		require.Equal(t, expected, state.Restore)
 
 		// A resumed restore keeps its versions, although its records have raised those of the shards.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/purge"
 )
 
@@ -58,13 +58,13 @@ func (c *Coordinator) ClearExpiry(ctx context.Context, message *lagboundv1.Clear
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.purges.SetExpiry(ctx, cluster.Expiry{}); err != nil {
+	if _, err := c.purges.SetExpiry(ctx, metadata.Expiry{}); err != nil {
 		return nil, err
 	}
 	return &lagboundv1.ClearExpiryResponse{}, nil
 }
 
-func describeExpiry(expiry cluster.Expiry) *lagboundv1.Expiry {
+func describeExpiry(expiry metadata.Expiry) *lagboundv1.Expiry {
 	if expiry.Field == "" {
 		return nil
 	}
@@ -81,7 +81,7 @@ func describeExpiry(expiry cluster.Expiry) *lagboundv1.Expiry {
 }
 
 // addSchemaStatus sets the indexes and the expiry schedule of response.
-func (c *Coordinator) addSchemaStatus(ctx context.Context, state *cluster.State, response *lagboundv1.StatusResponse) {
+func (c *Coordinator) addSchemaStatus(ctx context.Context, state *metadata.State, response *lagboundv1.StatusResponse) {
 	indexes, warnings := c.schemaChanges.DescribeIndexes(ctx, state)
 	// The nodes' reports may have given the same warnings.
 	warnings = slices.DeleteFunc(warnings, func(warning string) bool { return slices.Contains(response.Warnings, warning) })

@@ -9,7 +9,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/purge"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -31,7 +31,7 @@ func (c *Coordinator) collectReports(ctx context.Context) (nodeReports, *routing
 
 // refreshState returns a state that includes every update committed before the call, and makes it the
 // node's copy. It fails early on an isolated node, so that the client tries another.
-func (c *Coordinator) refreshState(ctx context.Context) (*cluster.State, error) {
+func (c *Coordinator) refreshState(ctx context.Context) (*metadata.State, error) {
 	ctx, stop, err := c.router.GuardIsolation(ctx)
 	if err != nil {
 		return nil, err
@@ -101,7 +101,7 @@ func describeSchema(schema *record.Schema) *lagboundv1.Schema {
 	return message
 }
 
-func describePurges(jobs []cluster.Purge) (purges []*lagboundv1.PurgeStatus) {
+func describePurges(jobs []metadata.Purge) (purges []*lagboundv1.PurgeStatus) {
 	finishedCount := 0
 	for _, job := range slices.Backward(jobs) {
 		state := purgeStates[job.State]
@@ -119,7 +119,7 @@ func describePurges(jobs []cluster.Purge) (purges []*lagboundv1.PurgeStatus) {
 }
 
 // describeNode takes a nil report for an unreachable node.
-func describeNode(member cluster.Node, report *peerpb.NodeReport) *lagboundv1.NodeStatus {
+func describeNode(member metadata.Node, report *peerpb.NodeReport) *lagboundv1.NodeStatus {
 	node := &lagboundv1.NodeStatus{
 		Name: member.Name, Zone: member.Zone, GrpcAddress: member.GRPCAddress, HttpAddress: member.HTTPAddress,
 		State:            lagboundv1.NodeState_NODE_STATE_LIVE,

@@ -9,7 +9,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/rundir"
 	"github.com/lagbound/lagbound/internal/base/version"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/host"
 )
 
@@ -122,10 +122,10 @@ func (n *node) requiresBranch() bool {
 }
 
 // checkStartIsConfirmed returns an error that names what the node waits for, and the command that ends the wait.
-func (n *node) checkStartIsConfirmed(state *cluster.State) error {
+func (n *node) checkStartIsConfirmed(state *metadata.State) error {
 	switch status := n.host.GetConfirmationStatus(); {
 	case status.RequiresRecovery:
-		return errors.New("the node " + cluster.RecoveryAdvice)
+		return errors.New("the node " + metadata.RecoveryAdvice)
 	case len(status.Awaited) > 0:
 		return errors.New("the node " + state.DescribeWait(status.Awaited, status.Awaited))
 	case status.IsPending:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/index/builder"
 )
 
@@ -62,11 +63,11 @@ func (d *dataDirectory) getPath(name string) string { return d.fs.PathJoin(d.roo
 
 // ReadClusterState returns the state in the data directory at root, without locking it,
 // or nil if that node has not joined a cluster.
-func ReadClusterState(root string) (*cluster.State, error) {
+func ReadClusterState(root string) (*metadata.State, error) {
 	return (&dataDirectory{fs: vfs.Default, root: root}).readClusterState()
 }
 
 // readClusterState returns nil if the current data has not joined a cluster.
-func (d *dataDirectory) readClusterState() (*cluster.State, error) {
+func (d *dataDirectory) readClusterState() (*metadata.State, error) {
 	return cluster.ReadStoredState(d.fs, d.getPath(clusterName))
 }

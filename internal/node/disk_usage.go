@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/lagbound/lagbound/internal/base/diskspace"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 )
 
@@ -24,7 +24,7 @@ func (n *node) isLogTooLarge(byteCount int64) bool {
 
 // lacksDiskSpace exempts the metadata, whose entries are few.
 func (n *node) lacksDiskSpace(group membership.GroupID, pendingBytes int64) bool {
-	return group != cluster.MetadataGroup && n.disk.IsExhaustedAfter(pendingBytes)
+	return group != metadata.MetadataGroup && n.disk.IsExhaustedAfter(pendingBytes)
 }
 
 func (n *node) maintainReserve(ctx context.Context) {

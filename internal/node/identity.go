@@ -14,6 +14,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -158,7 +159,7 @@ func (d *dataDirectory) findRetiredNodeID(path string) transport.NodeID {
 
 // wasReplacedIn reports whether the retired data at path is that of a node which has left the incarnation
 // with the given state. Any other data may be the last copy of a shard, also if a fork has the same node ID.
-func (d *dataDirectory) wasReplacedIn(state *cluster.State, path string) bool {
+func (d *dataDirectory) wasReplacedIn(state *metadata.State, path string) bool {
 	// Without readable metadata, the data can only be of the first incarnation if there has been no other.
 	incarnationID := state.ClusterID
 	if stored, _ := cluster.ReadStoredState(d.fs, d.fs.PathJoin(path, clusterName)); stored != nil {
@@ -169,7 +170,7 @@ func (d *dataDirectory) wasReplacedIn(state *cluster.State, path string) bool {
 
 // readRetiredState returns the metadata in the data that the node has last set aside by itself.
 // It returns nil if that is unreadable, or if Reset has run since.
-func (d *dataDirectory) readRetiredState() *cluster.State {
+func (d *dataDirectory) readRetiredState() *metadata.State {
 	names, _ := d.fs.List(d.root) // Without the state, the node still has its --join.
 	var latestName, latestTime string
 	for _, name := range names {
@@ -187,7 +188,7 @@ func (d *dataDirectory) readRetiredState() *cluster.State {
 }
 
 // hasRetiredStore reports whether an earlier identity still has its store. Unless state is nil, it must have replaced that identity.
-func (d *dataDirectory) hasRetiredStore(state *cluster.State) bool {
+func (d *dataDirectory) hasRetiredStore(state *metadata.State) bool {
 	names, _ := d.fs.List(d.root)
 	return slices.ContainsFunc(names, func(name string) bool {
 		if !strings.HasPrefix(name, retiredPrefix) {
@@ -202,7 +203,7 @@ func (d *dataDirectory) hasRetiredStore(state *cluster.State) bool {
 // pruneRetired deletes the data of the earlier identities that state has replaced,
 // except for the newest one's Raft log, which is the evidence if a restored disk ever voted.
 // extraNames are further parts of the newest one to delete.
-func (d *dataDirectory) pruneRetired(state *cluster.State, extraNames ...string) error {
+func (d *dataDirectory) pruneRetired(state *metadata.State, extraNames ...string) error {
 	names, err := d.fs.List(d.root)
 	names = slices.DeleteFunc(names, func(name string) bool {
 		return !strings.HasPrefix(name, retiredPrefix) || !d.wasReplacedIn(state, d.fs.PathJoin(d.root, name))

@@ -6,7 +6,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/diskspace"
 	"github.com/lagbound/lagbound/internal/base/version"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/frontend/metrics"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -23,7 +23,7 @@ func (n *node) completeReport(report *peerpb.NodeReport) {
 	report.DiskCapacityBytes = uint64(n.disk.GetCapacity(int64(report.DiskBytes)))
 	report.SpareDiskBytes = new(uint64(max(n.disk.GetSpareBytes(diskspace.ClientWrites), 0)))
 	report.RecordBytes = n.store.EstimateLiveBytes(1)
-	groups := []membership.GroupID{cluster.MetadataGroup}
+	groups := []membership.GroupID{metadata.MetadataGroup}
 	for _, replica := range report.Replicas {
 		groups = append(groups, membership.GroupID(replica.GetShard().GetId()))
 	}
@@ -45,7 +45,7 @@ func (n *node) getMetricsState() (metrics.NodeState, error) {
 	if state := n.cluster.GetState(); state != nil {
 		result.LagBound, result.ReplicaCount, result.ShardCount = state.LagBound, state.ReplicaCount, len(state.Shards)
 		for _, job := range state.Purges {
-			if job.State == cluster.PurgeRunning {
+			if job.State == metadata.PurgeRunning {
 				result.RunningPurges[job.ID] = job.DeletedCount
 			}
 		}

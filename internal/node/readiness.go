@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 )
@@ -33,7 +33,7 @@ func (n *node) checkReady() error {
 		}
 		return err
 	}
-	if n.isAwaitingVote(cluster.MetadataGroup, state.Metadata) {
+	if n.isAwaitingVote(metadata.MetadataGroup, state.Metadata) {
 		return errors.New("the replica of the metadata is recovering")
 	}
 	for _, assigned := range state.Shards {
@@ -49,7 +49,7 @@ func (n *node) checkReady() error {
 }
 
 // isAwaitingVote reports whether the node should be a voter of a group, and is not.
-func (n *node) isAwaitingVote(id membership.GroupID, assigned cluster.Shard) bool {
+func (n *node) isAwaitingVote(id membership.GroupID, assigned metadata.Shard) bool {
 	self := n.transport.NodeID()
 	if !slices.Contains(assigned.Target, self) {
 		return false

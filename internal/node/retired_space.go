@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -25,7 +25,7 @@ func (n *node) reclaimRetiredSpace(ctx context.Context) {
 			continue
 		}
 		reports := n.fetchReports(ctx, state)
-		if slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool {
+		if slices.ContainsFunc(state.Shards, func(shard metadata.Shard) bool {
 			return !isHeldByMajority(state, shard, n.transport.NodeID(), reports)
 		}) {
 			continue
@@ -36,7 +36,7 @@ func (n *node) reclaimRetiredSpace(ctx context.Context) {
 }
 
 // fetchReports returns a report, or nil, for each node of state.
-func (n *node) fetchReports(ctx context.Context, state *cluster.State) []*peerpb.NodeReport {
+func (n *node) fetchReports(ctx context.Context, state *metadata.State) []*peerpb.NodeReport {
 	ctx, cancel := context.WithTimeout(ctx, peerReportTimeout)
 	defer cancel()
 	reports := make([]*peerpb.NodeReport, len(state.Nodes))
@@ -54,7 +54,7 @@ func (n *node) fetchReports(ctx context.Context, state *cluster.State) []*peerpb
 // isHeldByMajority reports whether a majority of the replica count has applied every entry of shard that
 // an earlier identity of self can have. The proof is a membership that adds self, whose entry was appended
 // after that identity had stopped, or one that has no departed node.
-func isHeldByMajority(state *cluster.State, shard cluster.Shard, self transport.NodeID, reports []*peerpb.NodeReport) bool {
+func isHeldByMajority(state *metadata.State, shard metadata.Shard, self transport.NodeID, reports []*peerpb.NodeReport) bool {
 	holderCount := 0
 	for _, report := range reports {
 		for _, replica := range report.GetReplicas() {

@@ -6,15 +6,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 func TestRetiredDataNeedsAMajorityThatIsNewerThanItsRetirement(t *testing.T) {
 	const retired, self = 3, 4
-	state := &cluster.State{ReplicaCount: 3, RetiredNodes: []transport.NodeID{retired}}
-	shard := cluster.Shard{ID: 7, ObservedIndex: 10, Range: record.Range{Last: 99}}
+	state := &metadata.State{ReplicaCount: 3, RetiredNodes: []transport.NodeID{retired}}
+	shard := metadata.Shard{ID: 7, ObservedIndex: 10, Range: record.Range{Last: 99}}
 	newReport := func(node uint64) *peerpb.NodeReport {
 		return &peerpb.NodeReport{Node: node, Replicas: []*peerpb.ReplicaReport{{Shard: &peerpb.ShardInfo{
 			Id: shard.ID, Range: peerpb.NewRange(shard.Range), AppliedIndex: 10,

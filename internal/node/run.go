@@ -20,6 +20,8 @@ import (
 	"github.com/lagbound/lagbound/internal/base/process"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/discovery"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 )
 
@@ -132,7 +134,7 @@ func (n *node) handleFailure(err error, hasStarted bool) error {
 		logger.Info("the node was decommissioned, and stops")
 		n.removeRunDirectory()
 		return nil
-	case errors.Is(err, cluster.ErrJoinRefused), errors.Is(err, safefile.ErrUnsupportedVersion):
+	case errors.Is(err, discovery.ErrJoinRefused), errors.Is(err, safefile.ErrUnsupportedVersion):
 		return err
 	case errors.Is(err, replica.ErrStaleDisk), errors.Is(err, replica.ErrCorrupt), errors.Is(err, safefile.ErrCorrupt):
 		if n.hasOnlyCopy(err) {
@@ -178,9 +180,9 @@ func (n *node) hasOnlyCopy(failure error) bool {
 }
 
 // isSoleVoter reports whether state has a shard whose only voter is this node, as a recovery can leave it.
-func (n *node) isSoleVoter(state *cluster.State) bool {
+func (n *node) isSoleVoter(state *metadata.State) bool {
 	self := state.FindNodeByName(n.config.Name)
-	return self != nil && slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool {
+	return self != nil && slices.ContainsFunc(state.Shards, func(shard metadata.Shard) bool {
 		return len(shard.Members) == 1 && shard.Members[0] == self.ID
 	})
 }

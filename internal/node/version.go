@@ -4,7 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lagbound/lagbound/internal/base/version"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 )
 
 // loadClusterVersion raises the gate to the stored cluster version, before any part of the node writes a file.
@@ -17,7 +17,7 @@ func (n *node) loadClusterVersion() error {
 }
 
 // adoptClusterVersion raises the gate. A new or restored directory has missed the first step of the finalization.
-func (n *node) adoptClusterVersion(state *cluster.State) error {
+func (n *node) adoptClusterVersion(state *metadata.State) error {
 	if state.GetClusterVersion() == version.Current {
 		if err := n.directory.requireCurrentRelease(n.directory.fs); err != nil {
 			return err

@@ -18,6 +18,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/storage/store"
 	"github.com/lagbound/lagbound/test/clustertest"
@@ -75,7 +76,7 @@ func markSplitIncomplete(t *testing.T, directory string) {
 func setParentID(t *testing.T, encoded []byte) []byte {
 	reader, err := gzip.NewReader(bytes.NewReader(encoded[1:]))
 	require.NoError(t, err)
-	var state cluster.State
+	var state metadata.State
 	require.NoError(t, json.NewDecoder(reader).Decode(&state))
 	for i := range state.Shards {
 		// The child has the highest ID, and its range follows its parent's.

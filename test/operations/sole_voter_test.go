@@ -13,7 +13,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/node"
 )
 
@@ -126,7 +126,7 @@ func TestFormerSoleVoterIsSetAsideAfterItCommittedAloneOnAnOutdatedDisk(t *testi
 				c.recoverWithout(survivor, lost...)
 			}
 			// The learners on the vacant node IDs use up replica IDs, as they will on the outdated directory.
-			waitForState(t, survivor, func(shard cluster.Shard) bool { return len(shard.Learners) == 2 })
+			waitForState(t, survivor, func(shard metadata.Shard) bool { return len(shard.Learners) == 2 })
 			c.replaceDisks(lost...)
 			c.requireHealthy(10)
 			waitForRecordedRepair(t, c.nodes...)
@@ -174,7 +174,7 @@ func waitForRecordedRepair(t *testing.T, processes ...*localcluster.Node) {
 }
 
 // waitForState waits until isExpected holds for every shard in the stored metadata of process.
-func waitForState(t *testing.T, process *localcluster.Node, isExpected func(cluster.Shard) bool) {
+func waitForState(t *testing.T, process *localcluster.Node, isExpected func(metadata.Shard) bool) {
 	waitUntil(t, func(t *assert.CollectT) {
 		state, err := node.ReadClusterState(process.DataDirectory)
 		require.NoError(t, err)

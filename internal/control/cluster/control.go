@@ -8,6 +8,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/placement"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -54,7 +55,7 @@ func (l *liveness) runPlanner(model *placement.Cluster) {
 
 // recordPoll counts at most maxStep since the previous poll, so that a pause of
 // the leader is not taken for downtime of the others.
-func (l *liveness) recordPoll(now time.Time, maxStep time.Duration, nodes []Node, reports map[transport.NodeID]*peerpb.NodeReport) {
+func (l *liveness) recordPoll(now time.Time, maxStep time.Duration, nodes []metadata.Node, reports map[transport.NodeID]*peerpb.NodeReport) {
 	step := min(now.Sub(l.lastPoll), maxStep)
 	downtimes := make(map[transport.NodeID]time.Duration, len(nodes))
 	l.stableDuration += step
@@ -83,7 +84,7 @@ func (m *Manager) runControlLoop() {
 		interval := m.config.PollInterval
 		if m.IsLeader() {
 			m.runControlStep(&observed)
-			if m.GetState().hasPendingChanges() {
+			if m.GetState().HasPendingChanges() {
 				interval /= busyPollFactor
 			}
 		} else {
@@ -98,37 +99,30 @@ func (m *Manager) runControlLoop() {
 	}
 }
 
-func (s *State) hasPendingChanges() bool {
-	return slices.ContainsFunc(s.listGroups(), func(shard *Shard) bool {
-		return shard.SplitID != 0 || shard.ParentID != 0 ||
-			!slices.Equal(shard.Members, slices.Sorted(slices.Values(shard.Target)))
-	})
-}
-
 func (m *Manager) runControlStep(observed *liveness) {
 	polled := m.GetState()
-	responses := m.pollNodes(m.lifetime, listNodeIDs(polled.Nodes), true)
+	responses := m.PollNodes(m.lifetime, metadata.ListNodeIDs(polled.Nodes), true)
 	previouslyOutdated := observed.outdatedStates
 	reports := m.extractLiveReports(observed, polled, responses)
 
-	replicasByShard := groupReplicas(extractReports(responses))
+	replicasByShard := metadata.GroupReplicas(extractReports(responses))
 	for id, response := range responses {
 		if response.StateVersion < polled.Version {
 			m.startPublishing(id)
 		}
 	}
-	replicasByShard[uint64(MetadataGroup)] = listMetadataReplicas(responses)
+	replicasByShard[uint64(metadata.MetadataGroup)] = metadata.ListMetadataReplicas(responses)
 
-	m.updateInBackground("update the placement", func(state *State) error {
+	m.updateInBackground("update the placement", func(state *metadata.State) error {
 		// state may be newer than the poll, which then does not show that any node can store it.
 		observed.outdatedStates.addNodesBelow(state.Version, responses, previouslyOutdated)
-		state.observeReplicas(replicasByShard)
-		state.removeDrainedNodes(reports)
-		model := newModel(state, reports, func(id transport.NodeID) time.Duration { return observed.downtimes[id] })
+		state.ObserveReplicas(replicasByShard)
+		state.RemoveDrainedNodes(reports)
+		model := metadata.NewModel(state, reports, func(id transport.NodeID) time.Duration { return observed.downtimes[id] })
 		model.ReplaceAfter = m.config.ReplaceAfter
 		model.Stable = observed.stableDuration >= stablePollCount*m.config.PollInterval
 		observed.runPlanner(model)
-		state.applyModel(model)
+		state.ApplyModel(model)
 		return nil
 	})
 	state := m.GetState()
@@ -138,18 +132,18 @@ func (m *Manager) runControlStep(observed *liveness) {
 
 // requestSplits asks the leaders of shards with a reserved SplitID to split. The
 // request names the range, so it can be repeated until the split is observed.
-func (m *Manager) requestSplits(state *State, replicasByShard map[uint64][]reportedReplica) {
+func (m *Manager) requestSplits(state *metadata.State, replicasByShard map[uint64][]metadata.ReportedReplica) {
 	var ids []uint64
 	for _, shard := range state.Shards {
-		if shard.SplitID != 0 && findLeader(replicasByShard[shard.ID]) != 0 {
+		if shard.SplitID != 0 && metadata.FindLeader(replicasByShard[shard.ID]) != 0 {
 			ids = append(ids, shard.ID)
 		}
 	}
-	_, err := callInParallel(m.lifetime, callTimeout, ids, func(ctx context.Context, id uint64) (*peerpb.SplitResponse, error) {
+	_, err := concurrent.CallInParallel(m.lifetime, callTimeout, ids, func(ctx context.Context, id uint64) (*peerpb.SplitResponse, error) {
 		failpoint.Reach("cluster/split-reserved")
 		shard := state.FindShard(id)
 		request := &peerpb.SplitRequest{Range: peerpb.NewRange(shard.Range), NewShardId: shard.SplitID}
-		return m.requestSplit(ctx, findLeader(replicasByShard[id]), request)
+		return m.requestSplit(ctx, metadata.FindLeader(replicasByShard[id]), request)
 	})
 	if err != nil {
 		m.config.Logger.Info("a shard did not split yet", "error", err)
@@ -171,38 +165,17 @@ func (m *Manager) requestSplit(
 	return response, err
 }
 
-func (m *Manager) logDecisions(previous, state *State) {
+func (m *Manager) logDecisions(previous, state *metadata.State) {
 	if previous == state {
 		return
 	}
-	for _, shard := range state.listGroups() {
-		before := findElement(previous.listGroups(), func(other **Shard) bool { return (*other).ID == shard.ID })
+	for _, shard := range state.ListGroups() {
+		before := metadata.FindElement(previous.ListGroups(), func(other **metadata.Shard) bool { return (*other).ID == shard.ID })
 		if before == nil {
 			m.config.Logger.Info("a split created a shard", "shard", shard.ID, "range", shard.Range.String())
 		} else if !slices.Equal((*before).Target, shard.Target) {
 			m.config.Logger.Info("a group has a new target", "group", shard.ID,
-				"from", previous.listNames((*before).Target), "to", state.listNames(shard.Target))
+				"from", previous.ListNames((*before).Target), "to", state.ListNames(shard.Target))
 		}
 	}
-}
-
-func (s *State) listNames(ids []transport.NodeID) (names []string) {
-	for _, id := range ids {
-		if node := s.FindNode(id); node != nil {
-			names = append(names, node.Name)
-		}
-	}
-	return names
-}
-
-// ListNamesOrIDs returns the name of each node in ids, or its ID if it is no member.
-func (s *State) ListNamesOrIDs(ids []transport.NodeID) []string {
-	names := make([]string, len(ids))
-	for i, id := range ids {
-		names[i] = id.String()
-		if node := s.FindNode(id); node != nil {
-			names[i] = node.Name
-		}
-	}
-	return names
 }

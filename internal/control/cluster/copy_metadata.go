@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -17,14 +18,14 @@ func (m *Manager) GetCopyMetadata() host.CopyMetadata { return copyMetadata{m} }
 
 func (c copyMetadata) ListMembers() (nodes []transport.NodeID, replicaCount int) {
 	if state := c.manager.GetState(); state != nil {
-		return listNodeIDs(state.Nodes), state.ReplicaCount
+		return metadata.ListNodeIDs(state.Nodes), state.ReplicaCount
 	}
 	return nil, 0
 }
 
 // ExcludeNewerNodes leaves it to discovery, or to the metadata leader, to deliver a newer state.
 func (c copyMetadata) ExcludeNewerNodes(ctx context.Context, nodes []transport.NodeID) []transport.NodeID {
-	responses := c.manager.pollNodes(ctx, nodes, false)
+	responses := c.manager.PollNodes(ctx, nodes, false)
 	state := c.manager.GetState()
 	if state == nil || c.manager.applyTargets(state) != nil {
 		return nil
@@ -47,8 +48,8 @@ func (c copyMetadata) ListAssignedGroups() map[membership.GroupID][]transport.No
 		return nil
 	}
 	votersByGroup := map[membership.GroupID][]transport.NodeID{}
-	for _, shard := range state.listGroups() {
-		if !shard.hasReplica(self) && !slices.Contains(shard.Target, self) {
+	for _, shard := range state.ListGroups() {
+		if !shard.HasReplica(self) && !slices.Contains(shard.Target, self) {
 			continue
 		}
 		voters := slices.Clone(shard.Members)

@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/placement"
-	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -34,16 +35,16 @@ func (m *Manager) Decommission(ctx context.Context, name string) error {
 				return err
 			}
 		}
-		waitForEvent(ctx, changed, m.config.PollInterval)
+		concurrent.WaitForEvent(ctx, changed, m.config.PollInterval)
 	}
 }
 
 // checkHungDisks polls the nodes. It returns an error if hung disks prevent the decommission
 // of the member called name, or prevent this node from learning of its end.
-func (m *Manager) checkHungDisks(ctx context.Context, observed *liveness, state *State, name string) error {
-	responses := m.pollNodes(ctx, listNodeIDs(state.Nodes), false)
+func (m *Manager) checkHungDisks(ctx context.Context, observed *liveness, state *metadata.State, name string) error {
+	responses := m.PollNodes(ctx, metadata.ListNodeIDs(state.Nodes), false)
 	reports, liveReports := extractReports(responses), m.extractLiveReports(observed, state, responses)
-	hungIDs := slices.DeleteFunc(listNodeIDs(state.Nodes), func(id transport.NodeID) bool {
+	hungIDs := slices.DeleteFunc(metadata.ListNodeIDs(state.Nodes), func(id transport.NodeID) bool {
 		return reports[id] == liveReports[id]
 	})
 	if slices.Contains(hungIDs, m.config.Self.ID) {
@@ -54,7 +55,7 @@ func (m *Manager) checkHungDisks(ctx context.Context, observed *liveness, state 
 	err := m.newReportedModel(state, liveReports).CheckDecommission(id)
 	if err != nil && m.newReportedModel(state, reports).CheckDecommission(id) == nil {
 		return apierror.New(apierror.OutcomeUnknown, "the decommission has started, but the disk of %s is full or hung: %v",
-			strings.Join(state.listNames(hungIDs), ", "), err)
+			strings.Join(state.ListNames(hungIDs), ", "), err)
 	}
 	return nil
 }
@@ -63,7 +64,7 @@ func (m *Manager) startDecommission(ctx context.Context, name string) (id transp
 	reports := m.CollectReports(ctx)
 	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
 	defer cancel()
-	_, err = m.Update(ctx, func(state *State) error {
+	_, err = m.Update(ctx, func(state *metadata.State) error {
 		node := state.FindNodeByName(name)
 		if node == nil && slices.Contains(state.DecommissionedNames, name) {
 			return nil
@@ -81,20 +82,4 @@ func (m *Manager) startDecommission(ctx context.Context, name string) (id transp
 		return nil
 	})
 	return id, err
-}
-
-// removeDrainedNodes ends the decommissioning of nodes that hold no replica.
-func (s *State) removeDrainedNodes(reports map[transport.NodeID]*peerpb.NodeReport) {
-	s.Nodes = slices.DeleteFunc(s.Nodes, func(node Node) bool {
-		// A shard that was split off and not yet observed may have any members.
-		isDrained := node.Decommissioning && len(reports[node.ID].GetReplicas()) == 0 &&
-			!slices.ContainsFunc(s.listGroups(), func(shard *Shard) bool {
-				return shard.NextReplicaID == 0 || shard.hasReplica(node.ID) || slices.Contains(shard.Target, node.ID)
-			})
-		if isDrained {
-			s.DecommissionedNodes = append(s.DecommissionedNodes, node.ID)
-			s.DecommissionedNames = append(s.DecommissionedNames, node.Name)
-		}
-		return isDrained
-	})
 }

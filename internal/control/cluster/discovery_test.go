@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"context"
 	"testing"
 	"testing/synctest"
 
@@ -9,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -26,7 +26,7 @@ func TestNewNodeAtAMembersAddressFollowsItsOwnJoin(t *testing.T) {
 
 		for range 3 {
 			_, err := c.nodes[0].getClientByAddress("n2:1").Discover(c.newContext(), &peerpb.DiscoverRequest{
-				Node: newDescriptor(c.nodes[0].self), StateVersion: c.nodes[0].getStateVersion(), IncarnationId: c.nodes[0].getIncarnationID(),
+				Node: metadata.NewDescriptor(c.nodes[0].self), StateVersion: c.nodes[0].getStateVersion(), IncarnationId: c.nodes[0].getIncarnationID(),
 			})
 			require.NoError(t, err)
 			staging.requireUndisturbed()
@@ -70,15 +70,4 @@ func TestEmptyNodePrefersASuccessorToALostNodeInItsJoin(t *testing.T) {
 		c.start().waitUntil(func(t *assert.CollectT) { require.NotNil(t, emptied.GetState()) })
 		require.Equal(t, survivor.getIncarnationID(), emptied.getIncarnationID())
 	})
-}
-
-func TestSilentSeedMatchesAMembersResolvedHostName(t *testing.T) {
-	d := &Discoverer{lifetime: t.Context()}
-	d.config.LookupHost = func(_ context.Context, name string) ([]string, error) {
-		return map[string][]string{"n1": {"192.0.2.1"}, "n1.example": {"192.0.2.1"}, "n2": {"192.0.2.2"}}[name], nil
-	}
-	state := &State{Nodes: []Node{{PeerAddress: "n1.example:1"}}}
-	for seed, expected := range map[string]bool{"n1:1": true, "192.0.2.1:1": true, "n1:2": false, "n2:1": false} {
-		require.Equal(t, expected, d.isMemberAddress(t.Context(), state, seed), seed)
-	}
 }

@@ -7,7 +7,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -30,12 +32,12 @@ func compareBallots(a, b *peerpb.Ballot) int {
 
 // chooseState runs one ballot among nodes, and delivers the chosen state, which
 // is proposal unless an earlier ballot may have chosen another.
-func (p *proposer) chooseState(ctx context.Context, nodes []Node, proposal *encodedState) error {
+func (p *proposer) chooseState(ctx context.Context, nodes []metadata.Node, proposal *metadata.EncodedState) error {
 	m := p.manager
 	for _, node := range nodes {
 		m.config.Transport.SetAddress(node.ID, node.PeerAddress)
 	}
-	ids := listNodeIDs(nodes)
+	ids := metadata.ListNodeIDs(nodes)
 	p.highestRound++
 	request := &peerpb.VoteRequest{Ballot: &peerpb.Ballot{Round: p.highestRound, Proposer: rand.Uint64()}}
 	newest, err := p.collectVotes(ctx, ids, request)
@@ -43,17 +45,17 @@ func (p *proposer) chooseState(ctx context.Context, nodes []Node, proposal *enco
 		return err
 	}
 	if len(newest.GetAcceptedState()) > 0 {
-		if proposal, err = decodeState(newest.AcceptedState); err != nil {
+		if proposal, err = metadata.DecodeState(newest.AcceptedState); err != nil {
 			return err
 		}
 	}
 	failpoint.Reach("cluster/init-prepared")
-	if _, err := p.collectVotes(ctx, ids, &peerpb.VoteRequest{Ballot: request.Ballot, State: proposal.data}); err != nil {
+	if _, err := p.collectVotes(ctx, ids, &peerpb.VoteRequest{Ballot: request.Ballot, State: proposal.Data}); err != nil {
 		return err
 	}
 	failpoint.Reach("cluster/init-accepted")
 	// A node that misses the state, or is not in it, gets it through discovery.
-	_, err = callInParallel(ctx, voteTimeout, ids, func(ctx context.Context, id transport.NodeID) (*peerpb.PublishResponse, error) {
+	_, err = concurrent.CallInParallel(ctx, voteTimeout, ids, func(ctx context.Context, id transport.NodeID) (*peerpb.PublishResponse, error) {
 		return m.getClient(id).Publish(ctx, newPublishRequest(proposal))
 	})
 	return err
@@ -62,7 +64,7 @@ func (p *proposer) chooseState(ctx context.Context, nodes []Node, proposal *enco
 // collectVotes succeeds if every node grants request. It returns the acceptor
 // with the newest accepted ballot.
 func (p *proposer) collectVotes(ctx context.Context, ids []transport.NodeID, request *peerpb.VoteRequest) (newest *peerpb.Acceptor, err error) {
-	responses, err := callInParallel(ctx, voteTimeout, ids, func(ctx context.Context, id transport.NodeID) (*peerpb.VoteResponse, error) {
+	responses, err := concurrent.CallInParallel(ctx, voteTimeout, ids, func(ctx context.Context, id transport.NodeID) (*peerpb.VoteResponse, error) {
 		return p.manager.getClient(id).Vote(ctx, request)
 	})
 	for _, response := range responses {
@@ -83,7 +85,7 @@ func (p *proposer) collectVotes(ctx context.Context, ids []transport.NodeID, req
 
 func (m *Manager) serveVote(_ context.Context, request *peerpb.VoteRequest) (*peerpb.VoteResponse, error) {
 	if len(request.State) > 0 {
-		if _, err := decodeState(request.State); err != nil {
+		if _, err := metadata.DecodeState(request.State); err != nil {
 			return nil, err
 		}
 	}
@@ -110,11 +112,11 @@ func (m *Manager) serveVote(_ context.Context, request *peerpb.VoteRequest) (*pe
 	return &peerpb.VoteResponse{Acceptor: next}, nil
 }
 
-// getAcceptedState returns the first state that this node has voted for, or nil.
-func (m *Manager) getAcceptedState() *State {
+// GetAcceptedState returns the first state that this node has voted for, or nil.
+func (m *Manager) GetAcceptedState() *metadata.State {
 	m.localCopy.mutex.Lock()
 	defer m.localCopy.mutex.Unlock()
-	accepted, err := decodeState(m.localCopy.file.GetAcceptor().GetAcceptedState())
+	accepted, err := metadata.DecodeState(m.localCopy.file.GetAcceptor().GetAcceptedState())
 	if err != nil {
 		return nil // serveVote stores only a state that decodes, so there is none.
 	}

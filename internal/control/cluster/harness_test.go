@@ -23,6 +23,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/safefile/crashtest"
 	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -54,10 +55,10 @@ type testCluster struct {
 
 type testNode struct {
 	cluster      *testCluster
-	self         Node
+	self         metadata.Node
 	join         []string
 	movedFrom    string
-	retiredState *State
+	retiredState *metadata.State
 	fs           *vfs.MemFS
 
 	postponesFinalization bool
@@ -105,7 +106,7 @@ func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 // addNode returns a stopped node whose only seed is the first node.
 func (c *testCluster) addNode() *testNode {
 	name := fmt.Sprintf("n%d", len(c.nodes)+1)
-	self := Node{Name: name, PeerAddress: name + ":1", MemoryLimit: 512 << 20, BuildVersion: version.Current}
+	self := metadata.Node{Name: name, PeerAddress: name + ":1", MemoryLimit: 512 << 20, BuildVersion: version.Current}
 	node := &testNode{cluster: c, self: self, join: []string{"n1:1"}}
 	node.wipe()
 	c.nodes = append(c.nodes, node)
@@ -155,7 +156,7 @@ func (c *testCluster) waitUntil(check func(t *assert.CollectT)) {
 
 // waitUntilSettled waits until the running nodes have the same state, which
 // describes them correctly, and they alone hold exactly their target replicas.
-func (c *testCluster) waitUntilSettled() (state *State) {
+func (c *testCluster) waitUntilSettled() (state *metadata.State) {
 	c.t.Helper()
 	c.waitUntil(func(t *assert.CollectT) {
 		running := c.listRunningNodes()
@@ -167,8 +168,8 @@ func (c *testCluster) waitUntilSettled() (state *State) {
 			require.Equal(t, state, node.GetState())
 			recorded := state.FindNode(node.self.ID)
 			require.NotNil(t, recorded)
-			require.Equal(t, node.self.inheritFrom(recorded), *recorded)
-			for _, shard := range state.listGroups() {
+			require.Equal(t, node.self.InheritFrom(recorded), *recorded)
+			for _, shard := range state.ListGroups() {
 				isPresent := node.host.GetGroup(membership.GroupID(shard.ID)) != nil
 				require.Equal(t, slices.Contains(shard.Target, node.self.ID), isPresent, "group %d on %s", shard.ID, node.self.Name)
 				if isPresent {
@@ -176,7 +177,7 @@ func (c *testCluster) waitUntilSettled() (state *State) {
 				}
 			}
 		}
-		for _, shard := range state.listGroups() {
+		for _, shard := range state.ListGroups() {
 			require.ElementsMatch(t, shard.Target, shard.Members, "group %d", shard.ID)
 			require.Len(t, shard.Target, replicaCounts[shard.ID], "group %d", shard.ID)
 			require.Empty(t, shard.Learners)
@@ -233,7 +234,7 @@ func (n *testNode) start() *testNode {
 	}
 	manager, err := Open(Config{
 		FS: fileSystem, Directory: "/cluster", Self: n.self, Join: n.join, Transport: peers, Logger: logger, LocalData: data,
-		OnState: func(state *State) error {
+		OnState: func(state *metadata.State) error {
 			assert.Greater(t, state.Version, deliveredVersion.Swap(state.Version))
 			return nil
 		},
@@ -255,7 +256,7 @@ func (n *testNode) start() *testNode {
 		StageSnapshot: func(
 			group membership.GroupID, state membership.AppliedState, stream io.Reader,
 		) (host.StagedSnapshot, error) {
-			if group == MetadataGroup {
+			if group == metadata.MetadataGroup {
 				return manager.StageSnapshot(state, stream)
 			}
 			return data.stageSnapshot(uint64(group), state, stream)

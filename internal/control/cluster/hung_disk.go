@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -27,7 +28,7 @@ type outdatedStates map[transport.NodeID]outdatedState
 
 // addPoll returns the entries after a poll of the nodes of polled, which came step after the previous one.
 func (s outdatedStates) addPoll(
-	polled *State, responses map[transport.NodeID]*peerpb.PollResponse, step time.Duration,
+	polled *metadata.State, responses map[transport.NodeID]*peerpb.PollResponse, step time.Duration,
 ) outdatedStates {
 	next, newestVersion := outdatedStates{}, polled.Version
 	for _, response := range responses {
@@ -63,7 +64,7 @@ func (s outdatedStates) addNodesBelow(
 
 // extractLiveReports records a poll in observed, and returns the reports of the nodes whose disk is not hung.
 func (m *Manager) extractLiveReports(
-	observed *liveness, polled *State, responses map[transport.NodeID]*peerpb.PollResponse,
+	observed *liveness, polled *metadata.State, responses map[transport.NodeID]*peerpb.PollResponse,
 ) map[transport.NodeID]*peerpb.NodeReport {
 	now, maxStep := time.Now(), 2*m.config.PollInterval+pollTimeout
 	reports, previous := extractReports(responses), observed.outdatedStates
@@ -84,7 +85,7 @@ func (m *Manager) extractLiveReports(
 // reportUnstoredDecommission stops this node if data, a published state that it could not
 // store, has decommissioned it. No later change waits for it, so it must not serve on.
 func (m *Manager) reportUnstoredDecommission(data []byte) {
-	if state, err := decodeState(data); err == nil && slices.Contains(state.DecommissionedNodes, m.config.Self.ID) {
+	if state, err := metadata.DecodeState(data); err == nil && slices.Contains(state.DecommissionedNodes, m.config.Self.ID) {
 		m.reportDeparture(state.State)
 	}
 }

@@ -13,6 +13,8 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/test/testtier"
 )
@@ -36,7 +38,7 @@ func (n *testNode) delayPlanUntilNextState() {
 	time.Sleep(2 * n.cluster.pollInterval)
 	changed := n.localCopy.watch()
 	go func() {
-		waitForEvent(n.lifetime, changed, testTimeout)
+		concurrent.WaitForEvent(n.lifetime, changed, testTimeout)
 		<-n.updateToken
 	}()
 }
@@ -130,7 +132,7 @@ func TestNewLeaderMovesNoReplicaBackToAHungDisk(t *testing.T) {
 		_, err := healthy.Update(c.newContext(), incrementPurgeID)
 		require.NoError(t, err)
 		isInTarget := func() bool {
-			return slices.ContainsFunc(healthy.GetState().listGroups(), func(group *Shard) bool {
+			return slices.ContainsFunc(healthy.GetState().ListGroups(), func(group *metadata.Shard) bool {
 				return slices.Contains(group.Target, hung.self.ID)
 			})
 		}

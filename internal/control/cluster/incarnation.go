@@ -17,6 +17,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/control/cluster/identity"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -32,30 +33,6 @@ type localIncarnation struct {
 	// detachedID, if not 0, isolates a node whose peer address is not recordedAddress.
 	detachedID      uint64
 	recordedAddress string
-}
-
-// GetIncarnation returns the incarnation that has committed s.
-func (s *State) GetIncarnation() identity.Incarnation {
-	if len(s.Incarnations) == 0 {
-		return identity.Incarnation{ID: s.ClusterID}
-	}
-	return s.Incarnations[len(s.Incarnations)-1]
-}
-
-// isPending reports whether s lacks the incarnation of transition, which may be zero.
-func (s *State) isPending(transition identity.Transition) bool {
-	return transition.ID != 0 && transition.ID != s.GetIncarnation().ID
-}
-
-// getRecordedAddress returns the peer address of the member id, or "" if it has none.
-func (s *State) getRecordedAddress(id transport.NodeID, transition identity.Transition) string {
-	if s.isPending(transition) {
-		return transition.PeerAddresses[id]
-	}
-	if node := s.FindNode(id); node != nil {
-		return node.PeerAddress
-	}
-	return ""
 }
 
 func readTransition(fileSystem vfs.FS, directory string) (transition identity.Transition, err error) {
@@ -76,15 +53,15 @@ func ReadRecordedAddress(fileSystem vfs.FS, directory string, id transport.NodeI
 		return "", err
 	}
 	transition, err := readTransition(fileSystem, directory)
-	return state.getRecordedAddress(id, transition), err
+	return state.GetRecordedAddress(id, transition), err
 }
 
 // loadIncarnation precedes the first use of the stored state, which may be nil.
-func (m *Manager) loadIncarnation(state *encodedState) (err error) {
+func (m *Manager) loadIncarnation(state *metadata.EncodedState) (err error) {
 	local := &localIncarnation{}
 	if state != nil {
 		local.transition, err = readTransition(m.config.FS, m.config.Directory)
-		local.recordedAddress = state.getRecordedAddress(m.config.Self.ID, local.transition)
+		local.recordedAddress = state.GetRecordedAddress(m.config.Self.ID, local.transition)
 	}
 	if identity.IsDetached(m.config.Self.PeerAddress, local.recordedAddress, m.config.MovedFrom) {
 		local.detachedID = rand.Uint64() | 1
@@ -94,11 +71,11 @@ func (m *Manager) loadIncarnation(state *encodedState) (err error) {
 }
 
 // getIncarnation returns the incarnation that this node is in while it has state.
-func (m *Manager) getIncarnation(state *State) identity.Incarnation {
+func (m *Manager) getIncarnation(state *metadata.State) identity.Incarnation {
 	return m.incarnation.Load().resolve(state)
 }
 
-func (l *localIncarnation) resolve(state *State) identity.Incarnation {
+func (l *localIncarnation) resolve(state *metadata.State) identity.Incarnation {
 	switch {
 	case l.detachedID != 0:
 		return identity.Incarnation{ID: l.detachedID}
@@ -154,7 +131,7 @@ func (m *Manager) EnterIncarnation(_ context.Context, previousID uint64, transit
 	defer m.localCopy.mutex.Unlock()
 	state := m.GetState()
 	if state == nil {
-		return newUninitializedError()
+		return metadata.NewUninitializedError()
 	}
 	if id := m.getIncarnation(state).ID; id != previousID && id != transition.ID {
 		return fmt.Errorf("node %s is in incarnation %016x, expected %016x", m.config.Self.Name, id, previousID)
@@ -178,13 +155,13 @@ func (m *Manager) EnterIncarnation(_ context.Context, previousID uint64, transit
 	return err
 }
 
-// describeUnfinishedCommand returns a warning if a recovery or a fork has begun and not finished, and otherwise "".
-func (m *Manager) describeUnfinishedCommand(state *State) string {
+// DescribeUnfinishedCommand returns a warning if a recovery or a fork has begun and not finished, and otherwise "".
+func (m *Manager) DescribeUnfinishedCommand(state *metadata.State) string {
 	transition := m.incarnation.Load().transition
-	if state.isPending(transition) && transition.IsFork() {
+	if state.IsPending(transition) && transition.IsFork() {
 		return "a fork is unfinished; if it was interrupted, repeat `lagbound fork` with the same arguments"
 	}
-	return state.describeUnfinishedRecovery(func(id transport.NodeID) bool {
-		return state.isBeingRecovered(id) || slices.Contains(transition.LostNodes, id) || m.host.IsBanned(id)
+	return state.DescribeUnfinishedRecovery(func(id transport.NodeID) bool {
+		return state.IsBeingRecovered(id) || slices.Contains(transition.LostNodes, id) || m.host.IsBanned(id)
 	})
 }

@@ -12,6 +12,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/control/cluster/identity"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/test/testtier"
 )
@@ -36,7 +37,7 @@ func (c *testCluster) waitUntilRecorded() {
 	c.waitUntil(func(t *assert.CollectT) {
 		running := c.listRunningNodes()
 		for _, node := range running {
-			require.True(t, node.hasLeaderContact())
+			require.True(t, node.HasLeaderContact())
 			require.Equal(t, running[0].getIncarnationID(), node.GetState().GetIncarnation().ID)
 			for _, peer := range running {
 				recorded := node.GetState().FindNode(peer.self.ID)
@@ -232,12 +233,12 @@ func TestAnonymousCallerInstallsNoMetadataOrAddress(t *testing.T) {
 		c.nodes[1].crash()
 		state := member.GetState().Clone()
 		state.Version += 1000
-		encoded, err := encodeState(state)
+		encoded, err := metadata.EncodeState(state)
 		require.NoError(t, err)
 		client := caller.start().getClientByAddress("n1:1")
 		_, err = client.Publish(c.newContext(), newPublishRequest(encoded))
 		require.ErrorContains(t, err, "belongs to cluster")
-		_, err = client.Discover(c.newContext(), &peerpb.DiscoverRequest{Node: newDescriptor(caller.self)})
+		_, err = client.Discover(c.newContext(), &peerpb.DiscoverRequest{Node: metadata.NewDescriptor(caller.self)})
 		require.NoError(t, err)
 		require.Equal(t, "n2:1", member.config.Transport.GetAddress(caller.self.ID))
 	})
@@ -267,11 +268,11 @@ func TestRecoveryResumesIfOnlyOneSurvivorHasEnteredItsIncarnation(t *testing.T) 
 				first, second := c.nodes[0].start(), c.nodes[1].start()
 				originalID := first.getIncarnationID()
 				interrupted := identity.Recover.PlanTransition(
-					[]identity.Identity{first.GetIdentity(), second.GetIdentity()}, listNodeIDs(first.GetState().Nodes[2:]), 7)
+					[]identity.Identity{first.GetIdentity(), second.GetIdentity()}, metadata.ListNodeIDs(first.GetState().Nodes[2:]), 7)
 				require.NoError(t, first.EnterIncarnation(c.newContext(), originalID, interrupted))
 				first.crash()
 				first.start()
-				_, err := first.serveJoin(c.newContext(), &peerpb.JoinRequest{Node: newDescriptor(c.addNode().self)})
+				_, err := first.serveJoin(c.newContext(), &peerpb.JoinRequest{Node: metadata.NewDescriptor(c.addNode().self)})
 				requireCode(t, err, apierror.Unavailable, "repeat `lagbound recover n3 n4 n5")
 				c.requireUndisturbed()
 

@@ -11,11 +11,12 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/placement"
-	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 const (
@@ -61,8 +62,8 @@ func parseInitRequest(request *lagboundv1.InitRequest) (*initOptions, error) {
 	switch {
 	case replicaCount > maxReplicaCount:
 		return nil, apierror.New(apierror.InvalidArgument, "replicas is %d, expected 1 to %d", replicaCount, maxReplicaCount)
-	case nodeCount > maxNodeCount:
-		return nil, apierror.New(apierror.InvalidArgument, "expect_nodes is %d, expected at most %d", nodeCount, maxNodeCount)
+	case nodeCount > metadata.MaxNodeCount:
+		return nil, apierror.New(apierror.InvalidArgument, "expect_nodes is %d, expected at most %d", nodeCount, metadata.MaxNodeCount)
 	case nodeCount < replicaCount:
 		return nil, apierror.New(apierror.InvalidArgument, "replicas is %d, but expect_nodes is %d, and each replica needs its own node", replicaCount, nodeCount)
 	case request.GetShards() > placement.MaxShardCount:
@@ -114,7 +115,7 @@ func (m *Manager) Init(ctx context.Context, request *lagboundv1.InitRequest) (cr
 			refusal = apierror.From(err, apierror.Unavailable)
 		}
 		if refusal.Code != apierror.Unavailable || m.lifetime.Err() != nil ||
-			!waitForEvent(ctx, nil, initRetryInterval+rand.N(initRetryInterval<<min(proposer.conflictCount, 5))) {
+			!concurrent.WaitForEvent(ctx, nil, initRetryInterval+rand.N(initRetryInterval<<min(proposer.conflictCount, 5))) {
 			return false, refusal
 		}
 	}
@@ -133,12 +134,14 @@ func (m *Manager) createCluster(ctx context.Context, proposer *proposer, cluster
 	if !m.isStarted.Load() {
 		return apierror.New(apierror.Unavailable, "node %s is starting", m.config.Self.Name)
 	}
-	nodes, hasAnswered, hasFoundCluster := m.discoverer.collectReachableNodes(ctx)
+	nodes, hasAnswered, hasFoundCluster := m.discoverer.CollectReachableNodes(ctx)
 	if hasFoundCluster {
 		return apierror.New(apierror.Unavailable, "the cluster exists already, but node %s has not joined it yet", m.config.Self.Name)
 	}
 	// Shorter names first, so that n2 precedes n10.
-	slices.SortFunc(nodes, func(a, b Node) int { return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name)) })
+	slices.SortFunc(nodes, func(a, b metadata.Node) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
 	for i := 1; i < len(nodes); i++ {
 		if nodes[i].Name == nodes[i-1].Name {
 			return apierror.New(apierror.InvalidArgument, "the nodes at %s and %s both have the name %s; give each its own --name",
@@ -148,18 +151,18 @@ func (m *Manager) createCluster(ctx context.Context, proposer *proposer, cluster
 	if len(nodes) < options.expectedNodeCount {
 		return apierror.New(apierror.Unavailable, "found %d nodes, expected %d; check that the others run, and their --join", len(nodes), options.expectedNodeCount)
 	}
-	if err := m.discoverer.checkSeedQuorum(ctx, hasAnswered); err != nil {
+	if err := m.discoverer.CheckSeedQuorum(ctx, hasAnswered); err != nil {
 		return err
 	}
-	proposal, err := encodeState(newInitialState(clusterID, nodes, options))
+	proposal, err := metadata.EncodeState(newInitialState(clusterID, nodes, options))
 	if err != nil {
 		return err
 	}
 	return proposer.chooseState(ctx, nodes, proposal)
 }
 
-func newInitialState(clusterID uint64, nodes []Node, options *initOptions) *State {
-	state := &State{
+func newInitialState(clusterID uint64, nodes []metadata.Node, options *initOptions) *metadata.State {
+	state := &metadata.State{
 		Version: 1, ClusterID: clusterID, Schema: options.schema, LagBound: options.lagBound, ReplicaCount: options.replicaCount,
 		Nodes: nodes, InitialNodeCount: len(nodes), NextShardID: 1, NextPurgeID: 1,
 	}
@@ -167,15 +170,15 @@ func newInitialState(clusterID uint64, nodes []Node, options *initOptions) *Stat
 		state.ClusterVersion = version.Current
 	}
 	for _, keyRange := range record.FullRange.Divide(cmp.Or(options.shardCount, len(nodes))) {
-		state.Shards = append(state.Shards, Shard{ID: state.allocateShardID(), Range: keyRange})
+		state.Shards = append(state.Shards, metadata.Shard{ID: state.AllocateShardID(), Range: keyRange})
 	}
-	model := newModel(state, nil, nil)
+	model := metadata.NewModel(state, nil, nil)
 	for i := range model.Shards {
 		model.Shards[i].RecordCount = estimateRecordCount(options.expectedRecordCounts, i, len(model.Shards))
 	}
 	model.PlaceInitially()
-	state.applyModel(model)
-	for _, shard := range state.listGroups() {
+	state.ApplyModel(model)
+	for _, shard := range state.ListGroups() {
 		// The first initial node campaigns at once.
 		shard.InitialNodes = slices.Clone(shard.Target)
 		if index := slices.Index(shard.InitialNodes, shard.PreferredLeader); index > 0 {
@@ -197,11 +200,6 @@ func estimateRecordCount(counts []uint64, shardIndex, shardCount int) uint64 {
 	return uint64(min(sum, math.MaxUint32))
 }
 
-func (s *State) allocateShardID() uint64 {
-	s.NextShardID++
-	return s.NextShardID - 1
-}
-
 // checkSchema accepts an existing schema that has gained fields since init.
 func checkSchema(existing, requested *record.Schema) error {
 	if existing.Dimensions != requested.Dimensions || existing.Metric != requested.Metric {
@@ -217,7 +215,7 @@ func checkSchema(existing, requested *record.Schema) error {
 }
 
 // checkExplicitOptions ignores the counts of shards and nodes, which change after init.
-func checkExplicitOptions(existing *State, request *lagboundv1.InitRequest) error {
+func checkExplicitOptions(existing *metadata.State, request *lagboundv1.InitRequest) error {
 	if count := int(request.GetReplicas()); count != 0 && count != existing.ReplicaCount {
 		return apierror.New(apierror.InvalidArgument, "replicas is %d, but the cluster exists already with %d", count, existing.ReplicaCount)
 	}
@@ -233,26 +231,18 @@ func (m *Manager) waitUntilServing(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		replicas := groupReplicas(m.CollectReports(ctx))
+		replicas := metadata.GroupReplicas(m.CollectReports(ctx))
 		isMajorityEnough := time.Since(start) > replicaTimeout
-		unready := findElement(state.Shards, func(shard *Shard) bool {
-			servingCount := len(listServingNodes(replicas[shard.ID]))
-			return findLeader(replicas[shard.ID]) == 0 ||
+		unready := metadata.FindElement(state.Shards, func(shard *metadata.Shard) bool {
+			servingCount := len(metadata.ListServingNodes(replicas[shard.ID]))
+			return metadata.FindLeader(replicas[shard.ID]) == 0 ||
 				(servingCount < len(shard.Members) && (!isMajorityEnough || 2*servingCount <= len(shard.Members)))
 		})
 		if unready == nil {
 			return nil
 		}
-		if !waitForEvent(ctx, nil, initRetryInterval) {
+		if !concurrent.WaitForEvent(ctx, nil, initRetryInterval) {
 			return apierror.New(apierror.Unavailable, "the cluster exists, but shard %d does not serve yet", unready.ID)
 		}
 	}
-}
-
-func listNodeIDs(nodes []Node) []transport.NodeID {
-	ids := make([]transport.NodeID, len(nodes))
-	for i, node := range nodes {
-		ids[i] = node.ID
-	}
-	return ids
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -19,9 +20,9 @@ func TestInitPlacesUnevenShardsByTheirExpectedRecords(t *testing.T) {
 		random.Shuffle(len(counts), func(i, j int) { counts[i], counts[j] = counts[j], counts[i] })
 		options, err := parseInitRequest(&lagboundv1.InitRequest{Shards: 12, ExpectedRecordCounts: counts})
 		require.NoError(t, err)
-		var nodes []Node
+		var nodes []metadata.Node
 		for id := transport.NodeID(1); id <= 7; id++ {
-			nodes = append(nodes, Node{ID: id, Name: fmt.Sprint("n", id), MemoryLimit: 128 << 20})
+			nodes = append(nodes, metadata.Node{ID: id, Name: fmt.Sprint("n", id), MemoryLimit: 128 << 20})
 		}
 		recordCounts := map[transport.NodeID]uint64{}
 		for i, shard := range newInitialState(1, nodes, options).Shards {

@@ -13,13 +13,6 @@ import (
 // The metadata files hold only committed values, which have one history per cluster.
 // The epoch of their stamps is therefore the cluster's ID.
 
-func (s *encodedState) getStamp() lineage.Stamp {
-	if s == nil {
-		return lineage.Stamp{}
-	}
-	return lineage.Stamp{Epoch: s.ClusterID, Counter: s.Version}
-}
-
 func (v *registerValue) getStamp() lineage.Stamp {
 	return lineage.Stamp{Epoch: v.state.ClusterID, Counter: v.stampCounter}
 }
@@ -27,7 +20,7 @@ func (v *registerValue) getStamp() lineage.Stamp {
 // checkLineage returns safefile.ErrCorrupt if a file that Open loaded is older than
 // the Raft log, or belongs to another cluster.
 func (m *Manager) checkLineage() error {
-	err := m.checkStamp(localCopyFormat, lineage.OwnerClusterState, m.localCopy.loaded.getStamp())
+	err := m.checkStamp(localCopyFormat, lineage.OwnerClusterState, m.localCopy.loaded.GetStamp())
 	// Without a register the node has no metadata replica, and a snapshot creates one.
 	if stored := m.register.Load(); stored != nil {
 		err = cmp.Or(err, m.checkStamp(registerFormat, lineage.OwnerClusterRegister, stored.value.Load().getStamp()))

@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -54,11 +55,11 @@ func TestRegisterLineageSurvivesALowerIndex(t *testing.T) {
 		checkVersion1 := func(recoveredVersion uint64) error {
 			state := value.state.Clone()
 			state.RecoveredVersion = recoveredVersion
-			encoded, err := encodeState(state)
+			encoded, err := metadata.EncodeState(state)
 			require.NoError(t, err)
 			applied, err := value.applied.MarshalBinary()
 			require.NoError(t, err)
-			content := append(wire.AppendBytes(nil, applied), encoded.data...)
+			content := append(wire.AppendBytes(nil, applied), encoded.Data...)
 			return checkFile(safefile.Format{Name: registerFormat.Name, Version: 1}, content)
 		}
 		require.ErrorIs(t, checkVersion1(0), safefile.ErrMixedFiles)

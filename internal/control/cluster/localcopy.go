@@ -17,6 +17,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -29,7 +30,7 @@ var errClosed = errors.New("the cluster manager is closed or has failed")
 // localCopy is the newest committed state that this node has seen.
 type localCopy struct {
 	// current has been stored and delivered to OnState.
-	current atomic.Pointer[encodedState]
+	current atomic.Pointer[metadata.EncodedState]
 	// changed is closed and replaced after each change of current.
 	changed atomic.Pointer[chan struct{}]
 	// requestLearnedAt is when the RequestIDs of current last changed.
@@ -39,7 +40,7 @@ type localCopy struct {
 	mutex sync.Mutex
 	file  *peerpb.LocalCopy
 	// loaded is the state that Open read, until Start delivers it.
-	loaded   *encodedState
+	loaded   *metadata.EncodedState
 	isClosed bool
 }
 
@@ -58,7 +59,7 @@ func (m *Manager) getPath(format safefile.Format) string {
 }
 
 // readLocalCopy returns a nil state if the node has not joined a cluster.
-func readLocalCopy(fileSystem vfs.FS, directory string) (file *peerpb.LocalCopy, state *encodedState, err error) {
+func readLocalCopy(fileSystem vfs.FS, directory string) (file *peerpb.LocalCopy, state *metadata.EncodedState, err error) {
 	file = &peerpb.LocalCopy{}
 	content, err := safefile.ReadBytes(fileSystem, fileSystem.PathJoin(directory, localCopyFormat.Name), localCopyFormat)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -68,14 +69,14 @@ func readLocalCopy(fileSystem vfs.FS, directory string) (file *peerpb.LocalCopy,
 		err = proto.Unmarshal(content, file)
 	}
 	if err == nil && len(file.State) > 0 {
-		state, err = decodeState(file.State)
+		state, err = metadata.DecodeState(file.State)
 	}
 	return file, state, err
 }
 
 // ReadStoredState returns a state from a Config.Directory without opening a Manager,
 // or nil if the node has not joined a cluster. It fails only if no copy is readable.
-func ReadStoredState(fileSystem vfs.FS, directory string) (*State, error) {
+func ReadStoredState(fileSystem vfs.FS, directory string) (*metadata.State, error) {
 	_, state, copyErr := readLocalCopy(fileSystem, directory)
 	if state != nil {
 		return state.State, nil
@@ -126,10 +127,10 @@ func (m *Manager) deliverStoredState() error {
 	return nil
 }
 
-// adoptBytes is adoptState for an encoded state, but waits for the disk only until ctx ends.
+// AdoptBytes is adoptState for an encoded state, but waits for the disk only until ctx ends.
 // An adoption that has started continues.
-func (m *Manager) adoptBytes(ctx context.Context, data []byte) error {
-	state, err := decodeState(data)
+func (m *Manager) AdoptBytes(ctx context.Context, data []byte) error {
+	state, err := metadata.DecodeState(data)
 	if err != nil {
 		return err
 	}
@@ -155,7 +156,7 @@ func (m *Manager) adoptBytes(ctx context.Context, data []byte) error {
 }
 
 // adoptState makes a committed state the local copy, unless that is newer.
-func (m *Manager) adoptState(state *encodedState) error {
+func (m *Manager) adoptState(state *metadata.EncodedState) error {
 	local := &m.localCopy
 	local.mutex.Lock()
 	defer local.mutex.Unlock()
@@ -166,7 +167,7 @@ func (m *Manager) adoptState(state *encodedState) error {
 	case previous != nil && previous.Version >= state.Version:
 		return nil
 	// During a transition, the survivors still exchange the states of the incarnations that it replaces.
-	case previous != nil && !previous.isPending(m.incarnation.Load().transition) &&
+	case previous != nil && !previous.IsPending(m.incarnation.Load().transition) &&
 		previous.GetIncarnation().ID != state.GetIncarnation().ID:
 		return fmt.Errorf("the state is of incarnation %016x, but this node is in incarnation %016x",
 			state.GetIncarnation().ID, previous.GetIncarnation().ID)
@@ -175,7 +176,7 @@ func (m *Manager) adoptState(state *encodedState) error {
 	case state.FindNode(m.config.Self.ID) == nil && m.getDepartureError(state.State) == nil:
 		return fmt.Errorf("state version %d does not list node %s", state.Version, m.config.Self.Name)
 	}
-	err := m.writeLocalCopyLocked(&peerpb.LocalCopy{State: state.data, Bootstrapped: local.file.Bootstrapped})
+	err := m.writeLocalCopyLocked(&peerpb.LocalCopy{State: state.Data, Bootstrapped: local.file.Bootstrapped})
 	if err == nil {
 		failpoint.Reach("cluster/state-stored")
 		m.updateTransport(previous, state.State)
@@ -193,8 +194,8 @@ func (m *Manager) adoptState(state *encodedState) error {
 	return nil
 }
 
-func (m *Manager) deliverStateLocked(state *encodedState) error {
-	m.host.GetWitness().WitnessStamp(lineage.OwnerClusterState, state.getStamp())
+func (m *Manager) deliverStateLocked(state *metadata.EncodedState) error {
+	m.host.GetWitness().WitnessStamp(lineage.OwnerClusterState, state.GetStamp())
 	if err := m.config.OnState(state.State); err != nil {
 		return fmt.Errorf("apply cluster state version %d: %w", state.Version, err)
 	}
@@ -214,8 +215,8 @@ func (m *Manager) deliverStateLocked(state *encodedState) error {
 // bootstrapReplicasLocked creates the replicas that init assigned to this node.
 // It runs only for the node's first state, so a replica that the node loses
 // later is never re-created empty.
-func (m *Manager) bootstrapReplicasLocked(state *encodedState) error {
-	for _, shard := range state.listGroups() {
+func (m *Manager) bootstrapReplicasLocked(state *metadata.EncodedState) error {
+	for _, shard := range state.ListGroups() {
 		if !slices.Contains(shard.InitialNodes, m.config.Self.ID) {
 			continue
 		}
@@ -231,12 +232,12 @@ func (m *Manager) bootstrapReplicasLocked(state *encodedState) error {
 		}
 		failpoint.Reach("cluster/replica-bootstrapped")
 	}
-	return m.writeLocalCopyLocked(&peerpb.LocalCopy{State: state.data, Bootstrapped: true})
+	return m.writeLocalCopyLocked(&peerpb.LocalCopy{State: state.Data, Bootstrapped: true})
 }
 
 // updateTransport applies only the addresses that changed since previous,
 // because the transport may have learned newer ones from the nodes themselves.
-func (m *Manager) updateTransport(previous, state *State) {
+func (m *Manager) updateTransport(previous, state *metadata.State) {
 	local, peers := m.incarnation.Load(), m.config.Transport
 	peers.SetClusterID(local.resolve(state).ID)
 	peers.AllowPreviousRelease(state.AllowsPreviousRelease())
@@ -249,7 +250,7 @@ func (m *Manager) updateTransport(previous, state *State) {
 			previousAddresses[node.ID] = node.PeerAddress
 		}
 	}
-	isPending := state.isPending(local.transition)
+	isPending := state.IsPending(local.transition)
 	for _, node := range state.Nodes {
 		switch {
 		case node.ID == m.config.Self.ID:
@@ -268,7 +269,7 @@ func (m *Manager) updateTransport(previous, state *State) {
 }
 
 // getDepartureError returns why this node is no longer a member, or nil.
-func (m *Manager) getDepartureError(state *State) error {
+func (m *Manager) getDepartureError(state *metadata.State) error {
 	switch id := m.config.Self.ID; {
 	case slices.Contains(state.RetiredNodes, id):
 		return fmt.Errorf("%w: node ID %016x is retired, because another data directory joined under its name",
@@ -279,7 +280,7 @@ func (m *Manager) getDepartureError(state *State) error {
 	return nil
 }
 
-func (m *Manager) reportDeparture(state *State) {
+func (m *Manager) reportDeparture(state *metadata.State) {
 	if err := m.getDepartureError(state); err != nil {
 		m.config.Logger.Warn("this node is no longer a member of the cluster", "reason", m.fail(err))
 	}

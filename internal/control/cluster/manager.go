@@ -22,16 +22,15 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/control/cluster/discovery"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/control/cluster/recovery"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
-
-// MetadataGroup is the Raft group of the metadata. Data shards have IDs from 1,
-// and a shard's ID is its group's ID.
-const MetadataGroup = membership.MetadataGroup
 
 const (
 	defaultReplaceAfter = 15 * time.Minute
@@ -54,14 +53,14 @@ type Config struct {
 	FS        vfs.FS
 	Directory string
 	// Self describes this node. Decommissioning and Copyset are ignored.
-	Self Node
+	Self metadata.Node
 	// Join lists peer addresses. It may name this node and nodes that are down.
 	Join []string
 	// MovedFrom declares that this node has left the given peer address for that of Self.
 	MovedFrom string
 	// RetiredState, if not nil, is from the data that this node has set aside by itself. The members
 	// in it extend Join for as long as they are in its incarnation.
-	RetiredState *State
+	RetiredState *metadata.State
 	// LookupHost resolves the names in Join. If it is nil, each name is one node.
 	LookupHost func(ctx context.Context, name string) ([]string, error)
 	Transport  *transport.Transport
@@ -71,7 +70,7 @@ type Config struct {
 	// OnState is called serially, with the stored state during Start and with
 	// each newer one, before GetState returns it. It must not call Refresh or
 	// Update. An error goes to OnFailure.
-	OnState func(*State) error
+	OnState func(*metadata.State) error
 	// BootstrapShard creates an empty initial replica durably and starts its
 	// group, unless the node has the replica. It is called after OnState, only on
 	// the nodes that init assigned, and never again once all calls have succeeded.
@@ -110,8 +109,8 @@ type Manager struct {
 	publisher       publisher
 	// incarnation changes only under localCopy.mutex.
 	incarnation atomic.Pointer[localIncarnation]
-	discoverer  *Discoverer
-	recoverer   *Recoverer
+	discoverer  *discovery.Discoverer
+	recoverer   *recovery.Recoverer
 
 	// leaderHint is the node last known to lead the metadata group.
 	leaderHint atomic.Uint64
@@ -119,7 +118,7 @@ type Manager struct {
 	lastLeaderContact atomic.Pointer[time.Time]
 	// updateToken admits one Update at a time, so that they do not conflict.
 	updateToken chan struct{}
-	// adoptionToken admits one goroutine of adoptBytes at a time, so that a hung disk does not accumulate them.
+	// adoptionToken admits one goroutine of AdoptBytes at a time, so that a hung disk does not accumulate them.
 	adoptionToken chan struct{}
 
 	lifetime    context.Context
@@ -131,7 +130,7 @@ type Manager struct {
 // Open loads the stored state and registers the peer service. Its error may
 // match safefile.ErrCorrupt.
 func Open(config Config) (*Manager, error) {
-	if err := validateNode(config.Self); err != nil {
+	if err := metadata.ValidateNode(config.Self); err != nil {
 		return nil, err
 	}
 	if err := safefile.CreateDirectory(config.FS, config.Directory); err != nil {
@@ -149,12 +148,12 @@ func Open(config Config) (*Manager, error) {
 		return nil, err
 	}
 	m.lifetime, m.cancel = context.WithCancel(context.Background())
-	m.discoverer = newDiscoverer(m.lifetime, m, discoveryConfig{
+	m.discoverer = discovery.New(m.lifetime, m, discovery.Config{
 		Self: config.Self, Join: config.Join, RetiredState: config.RetiredState, LookupHost: config.LookupHost,
 		Transport: config.Transport, Logger: config.Logger, PollInterval: config.PollInterval,
 		OnSuccessor: config.OnSuccessor, Fail: m.fail,
 	})
-	m.recoverer = newRecoverer(m, recoveryConfig{
+	m.recoverer = recovery.New(m, recovery.Config{
 		Self: config.Self, Transport: config.Transport, Discoverer: m.discoverer, Logger: config.Logger,
 		LocalData: config.LocalData, ExtractShards: config.ExtractShards,
 	})
@@ -199,7 +198,7 @@ func (m *Manager) Close() {
 
 // GetState returns the local copy of the state, or nil until this node is in an
 // initialized cluster.
-func (m *Manager) GetState() *State {
+func (m *Manager) GetState() *metadata.State {
 	if current := m.localCopy.current.Load(); current != nil {
 		return current.State
 	}
@@ -207,10 +206,10 @@ func (m *Manager) GetState() *State {
 }
 
 // GetEncodedState is GetState with the bytes that nodes exchange.
-func (m *Manager) GetEncodedState() *encodedState { return m.localCopy.current.Load() }
+func (m *Manager) GetEncodedState() *metadata.EncodedState { return m.localCopy.current.Load() }
 
 // GetStoredState returns the newer of the local copy and the metadata replica's state. The node must be in a cluster.
-func (m *Manager) GetStoredState() *encodedState {
+func (m *Manager) GetStoredState() *metadata.EncodedState {
 	newest := m.GetEncodedState()
 	if stored := m.register.Load(); stored != nil && stored.value.Load().state.Version > newest.Version {
 		return stored.value.Load().state
@@ -222,7 +221,7 @@ func (m *Manager) GetStoredState() *encodedState {
 func (m *Manager) GetHost() *host.Host { return m.host }
 
 // GetDiscoverer returns what this node knows of nodes outside its metadata.
-func (m *Manager) GetDiscoverer() *Discoverer { return m.discoverer }
+func (m *Manager) GetDiscoverer() *discovery.Discoverer { return m.discoverer }
 
 // Recover continues the groups that have lost their majority, in a successor of the cluster's incarnation.
 func (m *Manager) Recover(ctx context.Context, request *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
@@ -245,7 +244,7 @@ func (m *Manager) getMetadataGroup() *host.Group {
 	if !m.isStarted.Load() {
 		return nil
 	}
-	return m.host.GetGroup(MetadataGroup)
+	return m.host.GetGroup(metadata.MetadataGroup)
 }
 
 func (m *Manager) getStateVersion() uint64 {
@@ -267,42 +266,4 @@ func (m *Manager) getClientByAddress(address string) peerpb.ClusterClient {
 func (m *Manager) fail(err error) error {
 	m.failureOnce.Do(func() { m.config.OnFailure(fmt.Errorf("node %s: %w", m.config.Self.Name, err)) })
 	return err
-}
-
-// waitForEvent returns after duration or when event fires. It returns false if
-// ctx has ended.
-func waitForEvent(ctx context.Context, event <-chan struct{}, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-	case <-event:
-	case <-timer.C:
-	}
-	return ctx.Err() == nil
-}
-
-// callInParallel calls function for each key, and returns the successful results.
-func callInParallel[K comparable, V any](
-	ctx context.Context, timeout time.Duration, keys []K, function func(context.Context, K) (V, error),
-) (results map[K]V, lastErr error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	results = make(map[K]V, len(keys))
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for _, key := range keys {
-		calls.Go(func() {
-			result, err := function(ctx, key)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err == nil {
-				results[key] = result
-			} else {
-				lastErr = fmt.Errorf("%v: %w", key, err)
-			}
-		})
-	}
-	calls.Wait()
-	return results, lastErr
 }

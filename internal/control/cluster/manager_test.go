@@ -15,13 +15,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/control/cluster/discovery"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
-func incrementPurgeID(state *State) error {
+func incrementPurgeID(state *metadata.State) error {
 	state.NextPurgeID++
 	return nil
 }
@@ -71,7 +73,7 @@ func TestRepeatedSwapLearnsItsOutcome(t *testing.T) {
 		first, isApplied, err := node.swapState(ctx, base, base.Clone())
 		require.NoError(t, err)
 		require.True(t, isApplied)
-		request := &peerpb.ExchangeRequest{StateVersion: base.Version, State: node.localCopy.current.Load().data}
+		request := &peerpb.ExchangeRequest{StateVersion: base.Version, State: node.localCopy.current.Load().Data}
 		second, err := c.nodes[2].Update(ctx, incrementPurgeID)
 		require.NoError(t, err)
 
@@ -84,10 +86,10 @@ func TestRepeatedSwapLearnsItsOutcome(t *testing.T) {
 		require.False(t, isApplied)
 
 		refusal := errors.New("refused")
-		_, err = node.Update(ctx, func(state *State) error { return errors.Join(incrementPurgeID(state), refusal) })
+		_, err = node.Update(ctx, func(state *metadata.State) error { return errors.Join(incrementPurgeID(state), refusal) })
 		require.ErrorIs(t, err, refusal)
-		_, err = node.Update(ctx, func(state *State) error {
-			state.Purges = []Purge{{Filter: make([]byte, maxStateBytes)}}
+		_, err = node.Update(ctx, func(state *metadata.State) error {
+			state.Purges = []metadata.Purge{{Filter: make([]byte, metadata.MaxStateBytes)}}
 			return nil
 		})
 		requireCode(t, err, apierror.CapacityExceeded, "above the limit")
@@ -116,18 +118,18 @@ func TestNodeRestartsWithoutMetadataLeader(t *testing.T) {
 
 func TestShardWithoutALeaderHasAWarning(t *testing.T) {
 	nodes := []transport.NodeID{1, 2, 3}
-	state := &State{ReplicaCount: len(nodes)}
+	state := &metadata.State{ReplicaCount: len(nodes)}
 	reports := map[transport.NodeID]*peerpb.NodeReport{}
 	for i, id := range nodes {
-		state.Nodes = append(state.Nodes, Node{ID: id, Zone: id.String()})
-		state.Shards = append(state.Shards, Shard{ID: uint64(i + 1), Members: nodes, Target: nodes})
+		state.Nodes = append(state.Nodes, metadata.Node{ID: id, Zone: id.String()})
+		state.Shards = append(state.Shards, metadata.Shard{ID: uint64(i + 1), Members: nodes, Target: nodes})
 		reports[id] = &peerpb.NodeReport{}
 	}
 	// Shard 2 names a leader that does not confirm it, and no node has shard 3.
 	reports[1].Replicas = []*peerpb.ReplicaReport{
 		{Shard: &peerpb.ShardInfo{Id: 1, Leader: 1}}, {Shard: &peerpb.ShardInfo{Id: 2, Leader: 2}},
 	}
-	require.Equal(t, []string{"shards without a leader: 2, 3"}, newModel(state, reports, nil).GetWarnings())
+	require.Equal(t, []string{"shards without a leader: 2, 3"}, metadata.NewModel(state, reports, nil).GetWarnings())
 }
 
 func TestAllAddressesChange(t *testing.T) {
@@ -173,7 +175,7 @@ func TestLiveNodeKeepsItsName(t *testing.T) {
 		duplicate := c.addNode()
 		duplicate.self.Name = "n2"
 		err := duplicate.start().waitForFailure()
-		require.ErrorIs(t, err, ErrJoinRefused)
+		require.ErrorIs(t, err, discovery.ErrJoinRefused)
 		require.ErrorContains(t, err, "the name n2 belongs to the live node at n2:1")
 		require.Empty(t, c.waitUntilSettled().RetiredNodes)
 
@@ -184,21 +186,21 @@ func TestLiveNodeKeepsItsName(t *testing.T) {
 
 func TestReplacementKeepsEveryMajority(t *testing.T) {
 	state := newTestState(t, 3)
-	require.NoError(t, state.admitNode(newJoiningNode(11, "n1"), 1, nil))
-	requireCode(t, state.Clone().admitNode(newJoiningNode(12, "n2"), 2, nil), apierror.Unavailable, "start n2 on its previous data directory")
-	requireCode(t, state.Clone().admitNode(newJoiningNode(21, "n1"), 1, nil), apierror.Unavailable, "has just joined")
-	for _, shard := range state.listGroups() {
+	require.NoError(t, state.AdmitNode(newJoiningNode(11, "n1"), 1, nil))
+	requireCode(t, state.Clone().AdmitNode(newJoiningNode(12, "n2"), 2, nil), apierror.Unavailable, "start n2 on its previous data directory")
+	requireCode(t, state.Clone().AdmitNode(newJoiningNode(21, "n1"), 1, nil), apierror.Unavailable, "has just joined")
+	for _, shard := range state.ListGroups() {
 		require.ElementsMatch(t, []transport.NodeID{11, 2, 3}, shard.Target)
 		shard.Members = shard.Target
 	}
-	require.NoError(t, state.admitNode(newJoiningNode(12, "n2"), 2, nil))
+	require.NoError(t, state.AdmitNode(newJoiningNode(12, "n2"), 2, nil))
 }
 
 // An empty directory may be a wrong mount, and the node that is down may never return.
 func TestReplacementWaitsForALiveMajority(t *testing.T) {
 	state := newTestState(t, 3)
-	requireCode(t, state.Clone().admitNode(newJoiningNode(11, "n1"), 1, []transport.NodeID{1, 2}), apierror.Unavailable, "1 live replicas of 3")
-	require.NoError(t, state.admitNode(newJoiningNode(11, "n1"), 1, []transport.NodeID{1}))
+	requireCode(t, state.Clone().AdmitNode(newJoiningNode(11, "n1"), 1, []transport.NodeID{1, 2}), apierror.Unavailable, "1 live replicas of 3")
+	require.NoError(t, state.AdmitNode(newJoiningNode(11, "n1"), 1, []transport.NodeID{1}))
 }
 
 func (c *testCluster) waitForCopysets(copysetCount int) {
@@ -262,12 +264,12 @@ func TestLostLeaderIsReplacedAndCleansUpOnReturn(t *testing.T) {
 		leader.crash()
 		state := c.waitUntilSettled()
 		require.Len(t, state.Metadata.Members, 3)
-		require.False(t, slices.ContainsFunc(state.listGroups(), func(shard *Shard) bool { return shard.hasReplica(leader.self.ID) }))
+		require.False(t, slices.ContainsFunc(state.ListGroups(), func(shard *metadata.Shard) bool { return shard.HasReplica(leader.self.ID) }))
 
 		leader.start()
 		c.waitUntil(func(t *assert.CollectT) {
 			state := leader.GetState()
-			require.Len(t, slices.DeleteFunc(slices.Clone(state.Shards), func(shard Shard) bool {
+			require.Len(t, slices.DeleteFunc(slices.Clone(state.Shards), func(shard metadata.Shard) bool {
 				return !slices.Contains(shard.Target, leader.self.ID)
 			}), 3)
 		})
@@ -297,7 +299,7 @@ func TestDecommissionOfTheLeader(t *testing.T) {
 // suspendPublishing stops the leader's publish loop from updating one node that is not a metadata voter.
 func (c *testCluster) suspendPublishing() (leader, stale *testNode) {
 	leader = c.waitForLeader()
-	stale = c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return !leader.GetState().Metadata.hasReplica(node.self.ID) })]
+	stale = c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return !leader.GetState().Metadata.HasReplica(node.self.ID) })]
 	// The leader publishes nothing to a node that has a call in flight.
 	c.waitUntil(func(t *assert.CollectT) {
 		leader.publisher.mutex.Lock()
@@ -314,7 +316,7 @@ func TestSchemaChangeReachesEveryNodeBeforeUpdateReturns(t *testing.T) {
 		c := newTestCluster(t, 6).initialize()
 		leader, stale := c.suspendPublishing()
 		c.waitUntil(func(t *assert.CollectT) {
-			expected, err := leader.Update(c.newContext(), func(state *State) error {
+			expected, err := leader.Update(c.newContext(), func(state *metadata.State) error {
 				state.Schema.Version++
 				return nil
 			})

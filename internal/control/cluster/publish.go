@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -37,7 +39,7 @@ func (m *Manager) runPublishLoop() {
 }
 
 // publishToMembers also tells the nodes that have left since previous.
-func (m *Manager) publishToMembers(previous, state *State) {
+func (m *Manager) publishToMembers(previous, state *metadata.State) {
 	for _, node := range state.Nodes {
 		m.startPublishing(node.ID)
 	}
@@ -79,7 +81,7 @@ func (m *Manager) startPublishing(node transport.NodeID) {
 	})
 }
 
-func (m *Manager) publishState(client peerpb.ClusterClient, state *encodedState) {
+func (m *Manager) publishState(client peerpb.ClusterClient, state *metadata.EncodedState) {
 	ctx, cancel := context.WithTimeout(m.lifetime, updateTimeout)
 	defer cancel()
 	_, err := client.Publish(ctx, newPublishRequest(state))
@@ -87,7 +89,7 @@ func (m *Manager) publishState(client peerpb.ClusterClient, state *encodedState)
 }
 
 func (m *Manager) publishToMember(
-	ctx context.Context, node transport.NodeID, state *encodedState,
+	ctx context.Context, node transport.NodeID, state *metadata.EncodedState,
 ) (*peerpb.PublishResponse, error) {
 	send := func(ctx context.Context, client peerpb.ClusterClient) (*peerpb.PublishResponse, error) {
 		return client.Publish(ctx, newPublishRequest(state))
@@ -95,7 +97,7 @@ func (m *Manager) publishToMember(
 	return callWithRelay(ctx, m, node, send)
 }
 
-func (m *Manager) logPublishFailure(state *encodedState, err error) {
+func (m *Manager) logPublishFailure(state *metadata.EncodedState, err error) {
 	if err != nil {
 		m.config.Logger.Debug("a node did not take the cluster state", "version", state.Version, "error", err)
 	}
@@ -104,31 +106,26 @@ func (m *Manager) logPublishFailure(state *encodedState, err error) {
 // PublishAndWait sends the local copy to every node, and returns those that have not
 // stored it within timeout. The leader sends it to them again. It omits the vacant IDs of lost nodes:
 // no process has one, and a successor joins with a later state.
-func (m *Manager) PublishAndWait(ctx context.Context, timeout time.Duration) (unconfirmed []Node) {
+func (m *Manager) PublishAndWait(ctx context.Context, timeout time.Duration) (unconfirmed []metadata.Node) {
 	state := m.localCopy.current.Load()
 	nodes := state.ListNonVacantNodes()
-	responses, err := callInParallel(ctx, timeout, listNodeIDs(nodes), func(ctx context.Context, id transport.NodeID) (*peerpb.PublishResponse, error) {
+	responses, err := concurrent.CallInParallel(ctx, timeout, metadata.ListNodeIDs(nodes), func(ctx context.Context, id transport.NodeID) (*peerpb.PublishResponse, error) {
 		if id == m.config.Self.ID {
 			return &peerpb.PublishResponse{}, nil
 		}
 		return m.publishToMember(ctx, id, state)
 	})
 	m.logPublishFailure(state, err)
-	return slices.DeleteFunc(nodes, func(node Node) bool { return responses[node.ID] != nil })
+	return slices.DeleteFunc(nodes, func(node metadata.Node) bool { return responses[node.ID] != nil })
 }
 
-// ListNonVacantNodes returns Nodes without the lost nodes that a recovery has left for replacement.
-func (s *State) ListNonVacantNodes() []Node {
-	return slices.DeleteFunc(slices.Clone(s.Nodes), func(node Node) bool { return s.isVacant(node.ID) })
-}
-
-func newPublishRequest(state *encodedState) *peerpb.PublishRequest {
-	return &peerpb.PublishRequest{StateVersion: state.Version, State: state.data}
+func newPublishRequest(state *metadata.EncodedState) *peerpb.PublishRequest {
+	return &peerpb.PublishRequest{StateVersion: state.Version, State: state.Data}
 }
 
 func (m *Manager) servePublish(ctx context.Context, request *peerpb.PublishRequest) (*peerpb.PublishResponse, error) {
 	if request.StateVersion > m.getStateVersion() {
-		if err := m.adoptBytes(ctx, request.State); err != nil {
+		if err := m.AdoptBytes(ctx, request.State); err != nil {
 			m.reportUnstoredDecommission(request.State)
 			return nil, err
 		}

@@ -8,16 +8,18 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/control/cluster/identity"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestRecoveryCancelsRunningPurges(t *testing.T) {
 	state := newTestState(t, 3)
-	state.Purges = []Purge{{ID: 1, State: PurgeDone}, {ID: 2, State: PurgeRunning}}
-	state.recordRecovery(identity.Recover.PlanTransition(nil, listNodeIDs(state.Nodes[1:]), 7), nil)
-	require.Equal(t, []Purge{{ID: 1, State: PurgeDone}, {ID: 2, State: PurgeCanceling}}, state.Purges)
+	state.Purges = []metadata.Purge{{ID: 1, State: metadata.PurgeDone}, {ID: 2, State: metadata.PurgeRunning}}
+	state.RecordRecovery(identity.Recover.PlanTransition(nil, metadata.ListNodeIDs(state.Nodes[1:]), 7), nil)
+	require.Equal(t, []metadata.Purge{{ID: 1, State: metadata.PurgeDone}, {ID: 2, State: metadata.PurgeCanceling}}, state.Purges)
 }
 
 func TestRecoveryThatAnotherAttemptOvertakesIsRetryable(t *testing.T) {
@@ -41,4 +43,39 @@ func TestRecoveryThatAnotherAttemptOvertakesIsRetryable(t *testing.T) {
 			c.requireUndisturbed()
 		})
 	}
+}
+
+func TestRecoveryWaitsForASurvivorWhoseRaftHasStopped(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 5).initialize()
+		c.waitUntilSettled()
+		request := &lagboundv1.RecoverRequest{}
+		for _, node := range c.nodes[2:] {
+			node.crash()
+			request.LostNodes = append(request.LostNodes, node.self.Name)
+		}
+		require.NoError(t, c.nodes[1].host.Close())
+		_, err := c.nodes[0].Recover(c.newContext(), request)
+		require.ErrorContains(t, err, c.nodes[1].self.Name+" did not")
+	})
+}
+
+func TestRecoveryReachesASurvivorThatHasJustStarted(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3)
+		c.dialDelay = 100 * time.Millisecond
+		c.initialize()
+		request := &lagboundv1.RecoverRequest{LostNodes: []string{c.nodes[2].self.Name}}
+		c.nodes[2].crash()
+		c.nodes[1].crash()
+		synctest.Wait()
+		_, err := c.nodes[0].Recover(c.newContext(), request)
+		require.ErrorContains(t, err, "nothing listens at "+c.nodes[1].self.PeerAddress)
+
+		c.nodes[1].start()
+		_, err = c.nodes[0].Recover(c.newContext(), request)
+		require.ErrorContains(t, err, "every shard and the metadata have a live majority")
+	})
 }

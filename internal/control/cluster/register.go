@@ -14,6 +14,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/snapshot"
@@ -34,7 +35,7 @@ type register struct {
 // registerValue is the durable content of a register. It is also its snapshot.
 type registerValue struct {
 	applied membership.AppliedState
-	state   *encodedState
+	state   *metadata.EncodedState
 	// stampCounter rises with each value that this node stores, also when a recovery has lowered applied.Index.
 	stampCounter uint64
 }
@@ -42,7 +43,7 @@ type registerValue struct {
 func (v *registerValue) GetState() membership.AppliedState { return v.applied }
 
 func (v *registerValue) WriteTo(writer io.Writer) (int64, error) {
-	size, err := writer.Write(v.state.data)
+	size, err := writer.Write(v.state.Data)
 	return int64(size), err
 }
 
@@ -51,11 +52,11 @@ func (v *registerValue) Close() error { return nil }
 func (r *register) Apply(commands []host.Entry, applied membership.AppliedState) ([]any, error) {
 	state := r.value.Load().state
 	for _, command := range commands {
-		proposal, err := decodeState(command.Data)
+		proposal, err := metadata.DecodeState(command.Data)
 		if err != nil {
 			return nil, fmt.Errorf("metadata log index %d: %w", command.Index, err)
 		}
-		if proposal.canReplace(state.State) {
+		if proposal.CanReplace(state.State) {
 			state = proposal
 		}
 	}
@@ -70,7 +71,7 @@ func (r *register) storeValue(value *registerValue) error {
 	m := r.manager
 	witnessed := m.host.GetWitness().GetWitnessedStamp(lineage.OwnerClusterRegister)
 	value.stampCounter = max(value.applied.Index, witnessed.Counter+1)
-	content := append(wire.AppendBytes(wire.AppendUvarints(nil, value.stampCounter), applied), value.state.data...)
+	content := append(wire.AppendBytes(wire.AppendUvarints(nil, value.stampCounter), applied), value.state.Data...)
 	if err := safefile.WriteBytes(m.config.FS, m.getPath(registerFormat), registerFormat, content); err != nil {
 		return err
 	}
@@ -120,7 +121,7 @@ func readRegister(fileSystem vfs.FS, directory string) (*registerValue, error) {
 	if err := value.applied.UnmarshalBinary(decoder.ReadBytes()); err != nil {
 		return nil, err
 	}
-	if value.state, err = decodeState(decoder.Remaining()); err != nil {
+	if value.state, err = metadata.DecodeState(decoder.Remaining()); err != nil {
 		return nil, err
 	}
 	if version == 1 {
@@ -146,11 +147,11 @@ func (m *Manager) loadRegister() error {
 }
 
 func (m *Manager) startRegister(stored *register) error {
-	_, err := m.host.StartGroup(MetadataGroup, stored, stored.value.Load().applied)
+	_, err := m.host.StartGroup(metadata.MetadataGroup, stored, stored.value.Load().applied)
 	return err
 }
 
-func (m *Manager) bootstrapRegister(initial membership.AppliedState, state *encodedState) error {
+func (m *Manager) bootstrapRegister(initial membership.AppliedState, state *metadata.EncodedState) error {
 	if m.register.Load() != nil {
 		return nil
 	}
@@ -197,11 +198,11 @@ func (m *Manager) StageSnapshot(applied membership.AppliedState, stream io.Reade
 	if m.GetState() == nil {
 		return nil, errors.New("the node has not received its first cluster state")
 	}
-	data, err := io.ReadAll(io.LimitReader(stream, maxEncodedStateBytes+1))
+	data, err := io.ReadAll(io.LimitReader(stream, metadata.MaxEncodedStateBytes+1))
 	if err != nil {
 		return nil, err
 	}
-	state, err := decodeState(data)
+	state, err := metadata.DecodeState(data)
 	if err != nil {
 		return nil, err
 	}

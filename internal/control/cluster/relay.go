@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -22,7 +23,7 @@ func callWithRelay[Response any](
 	relayed := make(chan *Response, 1)
 	sendRelayed := func() {
 		defer close(relayed)
-		relay := m.config.Transport.FindRelay(ctx, node, listNodeIDs(m.GetState().Nodes))
+		relay := m.config.Transport.FindRelay(ctx, node, metadata.ListNodeIDs(m.GetState().Nodes))
 		if relay == 0 {
 			return
 		}
@@ -31,7 +32,7 @@ func callWithRelay[Response any](
 			relayed <- response
 			cancel()
 			names := m.GetState().ListNamesOrIDs([]transport.NodeID{node, relay})
-			m.config.Logger.Log(m.lifetime, m.discoverer.getDiscoveryLogLevel(), "a node answers only through a relay",
+			m.config.Logger.Log(m.lifetime, m.discoverer.GetDiscoveryLogLevel(), "a node answers only through a relay",
 				"peer", names[0], "relay", names[1])
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/lagbound/lagbound/internal/control/cluster/discovery"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
@@ -66,7 +68,7 @@ func TestLiveNodeKeepsItsNameAfterACopyHasCalled(t *testing.T) {
 		peers := member.config.Transport
 		for _, address := range []string{"copy:1", original.PeerAddress} {
 			peers.SetAddress(original.ID, "copy:1")
-			require.True(t, member.probeNamesake(c.newContext(), original, Node{ID: 2, PeerAddress: address}), address)
+			require.True(t, member.probeNamesake(c.newContext(), original, metadata.Node{ID: 2, PeerAddress: address}), address)
 		}
 		peers.SetAddress(original.ID, "copy:1")
 		c.waitUntil(func(t *assert.CollectT) { require.Equal(t, original.PeerAddress, peers.GetAddress(original.ID)) })
@@ -78,11 +80,11 @@ func TestJoinThatNamesTwoClustersIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, other := newTestCluster(t, 3).initialize(), newTestCluster(t, 3).initialize()
 		c.connectTo(other, "other-")
-		for index := range discoveryFanout + 1 {
+		for index := range discovery.DiscoveryFanout + 1 {
 			node := c.addNode()
 			node.join = slices.Insert([]string{"n1:1", "n2:1", "n3:1"}, index, "other-n1:1")
 			err := node.start().waitForFailure()
-			require.ErrorIs(t, err, ErrJoinRefused)
+			require.ErrorIs(t, err, discovery.ErrJoinRefused)
 			require.ErrorContains(t, err, fmt.Sprintf("other-n1:1 is in %016x", other.nodes[0].GetState().ClusterID))
 		}
 		require.Len(t, c.waitUntilSettled().Nodes, 3)

@@ -1,16 +1,17 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/control/placement"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
-	"github.com/lagbound/lagbound/internal/replication/slowness"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -29,7 +30,7 @@ func (m *Manager) CollectReports(ctx context.Context) map[transport.NodeID]*peer
 	if state == nil {
 		return nil
 	}
-	responses := m.pollNodes(ctx, listNodeIDs(state.Nodes), false)
+	responses := m.PollNodes(ctx, metadata.ListNodeIDs(state.Nodes), false)
 	m.refreshIfStale(ctx, responses)
 	return extractReports(responses)
 }
@@ -41,7 +42,7 @@ func (m *Manager) refreshIfStale(ctx context.Context, responses map[transport.No
 	for _, response := range responses {
 		isStale = isStale || response.StateVersion > version
 	}
-	leader := findLeader(listMetadataReplicas(responses))
+	leader := metadata.FindLeader(metadata.ListMetadataReplicas(responses))
 	if !isStale || leader == 0 {
 		return
 	}
@@ -49,7 +50,7 @@ func (m *Manager) refreshIfStale(ctx context.Context, responses map[transport.No
 	defer cancel()
 	response, _, err := m.callExchange(ctx, leader, &peerpb.ExchangeRequest{StateVersion: version})
 	if err == nil && len(response.State) > 0 {
-		err = m.adoptBytes(ctx, response.State)
+		err = m.AdoptBytes(ctx, response.State)
 	}
 	if err != nil {
 		m.config.Logger.Debug("could not refresh the cluster state", "version", version, "error", err)
@@ -73,7 +74,7 @@ func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) [
 		warnings = append(warnings, fmt.Sprintf(
 			"only %d of the %d metadata voters are live: joins, repairs and purges wait for a majority", len(liveVoters), len(voters)))
 	}
-	for _, warning := range []string{m.describeUnfinishedCommand(state), m.discoverer.DescribeSuccessor()} {
+	for _, warning := range []string{m.DescribeUnfinishedCommand(state), m.discoverer.DescribeSuccessor()} {
 		if warning != "" {
 			warnings = append(warnings, warning)
 		}
@@ -83,37 +84,12 @@ func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) [
 	}
 	for _, node := range state.Nodes {
 		warnings = append(warnings, listNodeWarnings(node.Name, reports[node.ID])...)
-		if cause := state.getSlowCause(node.ID, reports); cause.IsMachine() {
+		if cause := state.GetSlowCause(node.ID, reports); cause.IsMachine() {
 			warnings = append(warnings, fmt.Sprintf(
 				"node %s has a much slower %s than its peers, which lead and read in its place", node.Name, cause))
 		}
 	}
-	return append(warnings, state.listWaitWarnings(reports)...)
-}
-
-// getSlowCause returns the cause that node reports. A node cannot tell silent peers
-// from its own slow network, so that cause needs at least half of its peers to be running.
-func (s *State) getSlowCause(node transport.NodeID, reports map[transport.NodeID]*peerpb.NodeReport) slowness.Cause {
-	cause := slowness.Cause(reports[node].GetSlowCause())
-	if cause != slowness.Network {
-		return cause
-	}
-	groups := slices.DeleteFunc(s.listGroups(), func(group *Shard) bool { return !group.hasReplica(node) })
-	peerCount, silentCount := 0, 0
-	for _, peer := range s.Nodes {
-		if peer.ID == node || !slices.ContainsFunc(groups, func(group *Shard) bool { return group.hasReplica(peer.ID) }) {
-			continue
-		}
-		peerCount++
-		// An unconfirmed copy answers no probe.
-		if report := reports[peer.ID]; report == nil || len(report.GetAwaitedVoters()) > 0 {
-			silentCount++
-		}
-	}
-	if 2*silentCount > peerCount {
-		return slowness.NotSlow
-	}
-	return cause
+	return append(warnings, state.ListWaitWarnings(reports)...)
 }
 
 // DescribeBlockedBackfill returns the warning for a node whose backfill is waiting.
@@ -124,7 +100,7 @@ func DescribeBlockedBackfill(name, reason string) string {
 func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string) {
 	for _, id := range report.GetFencedGroups() {
 		group := fmt.Sprintf("shard %d", id)
-		if membership.GroupID(id) == MetadataGroup {
+		if membership.GroupID(id) == metadata.MetadataGroup {
 			group = "the metadata"
 		}
 		warnings = append(warnings, fmt.Sprintf(
@@ -156,12 +132,13 @@ func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string
 	return warnings
 }
 
-func (m *Manager) pollNodes(ctx context.Context, ids []transport.NodeID, asLeader bool) map[transport.NodeID]*peerpb.PollResponse {
+// PollNodes omits the nodes that do not answer in time. asLeader tells them that this node leads the metadata group.
+func (m *Manager) PollNodes(ctx context.Context, ids []transport.NodeID, asLeader bool) map[transport.NodeID]*peerpb.PollResponse {
 	request := &peerpb.PollRequest{}
 	if asLeader {
 		request.Leader = uint64(m.config.Self.ID)
 	}
-	responses, err := callInParallel(ctx, pollTimeout, ids, func(ctx context.Context, id transport.NodeID) (*peerpb.PollResponse, error) {
+	responses, err := concurrent.CallInParallel(ctx, pollTimeout, ids, func(ctx context.Context, id transport.NodeID) (*peerpb.PollResponse, error) {
 		send := func(ctx context.Context, client peerpb.ClusterClient) (*peerpb.PollResponse, error) {
 			return client.Poll(ctx, request)
 		}
@@ -190,7 +167,7 @@ func (m *Manager) servePoll(ctx context.Context, request *peerpb.PollRequest) (r
 		return response, nil
 	}
 	if group := m.getMetadataGroup(); group != nil {
-		response.MetadataGroup = group.GetStatus().ToShardInfo(uint64(MetadataGroup), nil)
+		response.MetadataGroup = group.GetStatus().ToShardInfo(uint64(metadata.MetadataGroup), nil)
 	}
 	if response.Report, err = m.config.LocalData.GetReport(ctx, &peerpb.GetReportRequest{}); err != nil {
 		return nil, err
@@ -208,77 +185,18 @@ func extractReports(responses map[transport.NodeID]*peerpb.PollResponse) map[tra
 	return reports
 }
 
-// reportedReplica is one node's report on one shard.
-type reportedReplica struct {
-	node transport.NodeID
-	*peerpb.ReplicaReport
-}
-
-func isFenced(report *peerpb.NodeReport, group uint64) bool {
-	return slices.Contains(report.GetFencedGroups(), group)
-}
-
-// groupReplicas returns each shard's replicas, the most advanced first. It
-// omits a fenced one, whose range and members may be of a history that was lost.
-func groupReplicas(reports map[transport.NodeID]*peerpb.NodeReport) map[uint64][]reportedReplica {
-	replicasByShard := map[uint64][]reportedReplica{}
-	for node, report := range reports {
-		for _, replicaReport := range report.GetReplicas() {
-			if info := replicaReport.GetShard(); info != nil && !isFenced(report, info.Id) {
-				replicasByShard[info.Id] = append(replicasByShard[info.Id], reportedReplica{node, replicaReport})
-			}
-		}
-	}
-	for _, replicas := range replicasByShard {
-		sortReplicas(replicas)
-	}
-	return replicasByShard
-}
-
-// listMetadataReplicas returns the metadata group's replicas, the most advanced first.
-func listMetadataReplicas(responses map[transport.NodeID]*peerpb.PollResponse) (replicas []reportedReplica) {
-	for id, response := range responses {
-		if response.MetadataGroup != nil && !isFenced(response.Report, uint64(MetadataGroup)) {
-			replicas = append(replicas, reportedReplica{id, &peerpb.ReplicaReport{Shard: response.MetadataGroup}})
-		}
-	}
-	sortReplicas(replicas)
-	return replicas
-}
-
-// sortReplicas puts the most advanced first. Within one history, NextReplicaId and AppliedIndex give the same order.
-// But a former sole voter on an outdated disk can apply any number of entries without the members that were added since.
-func sortReplicas(replicas []reportedReplica) {
-	slices.SortFunc(replicas, func(a, b reportedReplica) int {
-		return cmp.Or(cmp.Compare(b.Shard.NextReplicaId, a.Shard.NextReplicaId),
-			cmp.Compare(b.Shard.AppliedIndex, a.Shard.AppliedIndex), cmp.Compare(a.node, b.node))
-	})
-}
-
-func listServingNodes(replicas []reportedReplica) (nodes []transport.NodeID) {
-	for _, replica := range replicas {
-		if replica.Serving {
-			nodes = append(nodes, replica.node)
-		}
-	}
-	return nodes
-}
-
-// findLeader returns the node that claims to lead in the highest term, or 0.
-func findLeader(replicas []reportedReplica) (leader transport.NodeID) {
-	var term uint64
-	for _, replica := range replicas {
-		if transport.NodeID(replica.Shard.Leader) == replica.node && replica.Shard.Term >= term {
-			leader, term = replica.node, replica.Shard.Term
-		}
-	}
-	return leader
-}
-
 func (m *Manager) recordLeaderContact() { m.lastLeaderContact.Store(new(time.Now())) }
 
 // HasLeaderContact reports whether the metadata leader has polled this node lately.
-func (m *Manager) hasLeaderContact() bool {
+func (m *Manager) HasLeaderContact() bool {
 	last := m.lastLeaderContact.Load()
 	return last != nil && time.Since(*last) < maxMissedPolls*m.config.PollInterval
+}
+
+// newReportedModel is NewModel for a node that does not track downtimes: it
+// counts on no node without a report.
+func (m *Manager) newReportedModel(state *metadata.State, reports map[transport.NodeID]*peerpb.NodeReport) *placement.Cluster {
+	model := metadata.NewModel(state, reports, func(transport.NodeID) time.Duration { return m.config.ReplaceAfter })
+	model.ReplaceAfter = m.config.ReplaceAfter
+	return model
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
@@ -15,8 +16,8 @@ func TestAbandonedReservationIsReleased(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
-		_, err := c.nodes[0].Update(c.newContext(), func(state *State) error {
-			state.Restore = Restore{BackupID: "b1", Unconfirmed: true}
+		_, err := c.nodes[0].Update(c.newContext(), func(state *metadata.State) error {
+			state.Restore = metadata.Restore{BackupID: "b1", Unconfirmed: true}
 			return nil
 		})
 		require.NoError(t, err)

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/lagbound/lagbound/internal/control/cluster/discovery"
 )
 
 func TestJoinNameWithSeveralAddresses(t *testing.T) {
@@ -58,15 +60,6 @@ func TestJoinDoesNotWaitForAHungMembersHostName(t *testing.T) {
 		added.join = []string{"n1:1", "n3.example:1"}
 		added.start()
 		c.waitUntil(func(t *assert.CollectT) { require.NotNil(t, added.GetState()) })
-		require.Less(t, time.Since(startedAt), slowSeedTimeout)
+		require.Less(t, time.Since(startedAt), discovery.SlowSeedTimeout)
 	})
-}
-
-func TestResolveSeedOmitsTheOnlyAddressOfAnIPVersion(t *testing.T) {
-	d := &Discoverer{config: discoveryConfig{LookupHost: func(context.Context, string) ([]string, error) {
-		return []string{"2001:db8::1", "192.0.2.1", "2001:db8::2"}, nil
-	}}}
-	addresses, err := d.resolveSeed(t.Context(), "headless:7")
-	require.NoError(t, err)
-	require.Equal(t, []string{"[2001:db8::1]:7", "[2001:db8::2]:7"}, addresses)
 }

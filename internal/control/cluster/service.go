@@ -31,11 +31,11 @@ func serveIfRunning[Request, Response any](
 }
 
 func (s *service) Discover(ctx context.Context, request *peerpb.DiscoverRequest) (*peerpb.DiscoverResponse, error) {
-	return serveIfRunning(ctx, s.manager, request, s.manager.discoverer.serveDiscover)
+	return serveIfRunning(ctx, s.manager, request, s.manager.discoverer.ServeDiscover)
 }
 
 func (s *service) Identify(ctx context.Context, request *peerpb.IdentifyRequest) (*peerpb.IdentifyResponse, error) {
-	return serveIfRunning(ctx, s.manager, request, s.manager.discoverer.serveIdentify)
+	return serveIfRunning(ctx, s.manager, request, s.manager.discoverer.ServeIdentify)
 }
 
 func (s *service) Vote(ctx context.Context, request *peerpb.VoteRequest) (*peerpb.VoteResponse, error) {

@@ -9,31 +9,32 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 // newTestState returns the first state of nodes with the IDs 1 to nodeCount.
-func newTestState(t testing.TB, nodeCount int) *State {
+func newTestState(t testing.TB, nodeCount int) *metadata.State {
 	options, err := parseInitRequest(nil)
 	require.NoError(t, err)
-	nodes := make([]Node, nodeCount)
+	nodes := make([]metadata.Node, nodeCount)
 	for i := range nodes {
-		nodes[i] = Node{ID: transport.NodeID(i + 1), Name: fmt.Sprintf("n%d", i+1), MemoryLimit: 512 << 20}
+		nodes[i] = metadata.Node{ID: transport.NodeID(i + 1), Name: fmt.Sprintf("n%d", i+1), MemoryLimit: 512 << 20}
 	}
 	return newInitialState(1, nodes, options)
 }
 
 func TestStateEncodingAndClone(t *testing.T) {
 	state := newTestState(t, 200)
-	state.Purges = []Purge{{ID: 1, Filter: []byte{1}, State: PurgeRunning}}
-	encoded, err := encodeState(state)
+	state.Purges = []metadata.Purge{{ID: 1, Filter: []byte{1}, State: metadata.PurgeRunning}}
+	encoded, err := metadata.EncodeState(state)
 	require.NoError(t, err)
 	clone := state.Clone()
 	require.Equal(t, state, clone)
 	clone.Shards[0].Target[0], clone.Metadata.Members[0], clone.Purges[0].Filter[0] = 0, 0, 0
 	clone.Schema.Fields[0].Name, clone.Nodes[0].Name = "", ""
-	decoded, err := decodeState(encoded.data)
+	decoded, err := metadata.DecodeState(encoded.Data)
 	require.NoError(t, err)
 	require.Equal(t, decoded.State, state)
 
@@ -41,19 +42,19 @@ func TestStateEncodingAndClone(t *testing.T) {
 		hash := rand.Uint64()
 		require.True(t, findShardByHash(state, hash).Range.Contains(hash))
 	}
-	_, err = decodeState(encoded.data[:len(encoded.data)-1])
+	_, err = metadata.DecodeState(encoded.Data[:len(encoded.Data)-1])
 	require.Error(t, err)
 	clone.Shards = clone.Shards[:199]
-	_, err = encodeState(clone)
+	_, err = metadata.EncodeState(clone)
 	require.ErrorContains(t, err, "cover all keys")
 }
 
 func FuzzDecodeState(f *testing.F) {
-	encoded, err := encodeState(newTestState(f, 3))
+	encoded, err := metadata.EncodeState(newTestState(f, 3))
 	require.NoError(f, err)
-	f.Add(encoded.data)
+	f.Add(encoded.Data)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if state, err := decodeState(data); err == nil {
+		if state, err := metadata.DecodeState(data); err == nil {
 			require.True(t, findShardByHash(state.State, 1<<63).Range.Contains(1<<63))
 		}
 	})
@@ -66,7 +67,7 @@ func TestObservationIgnoresOlderReports(t *testing.T) {
 		for _, node := range nodes {
 			info.Members = append(info.Members, &peerpb.Member{Node: node, Learner: node == 4})
 		}
-		state.observeReplicas(map[uint64][]reportedReplica{1: {{1, &peerpb.ReplicaReport{Shard: info}}}})
+		state.ObserveReplicas(map[uint64][]metadata.ReportedReplica{1: {{NodeID: 1, ReplicaReport: &peerpb.ReplicaReport{Shard: info}}}})
 	}
 	observe(20, 3, 2, 1, 4)
 	observe(19, 1, 2, 3)
@@ -77,7 +78,7 @@ func TestObservationIgnoresOlderReports(t *testing.T) {
 
 func TestLeaderPauseIsNotDowntime(t *testing.T) {
 	var observed liveness
-	nodes, now := []Node{{ID: 1}}, time.Now()
+	nodes, now := []metadata.Node{{ID: 1}}, time.Now()
 	observed.recordPoll(now, time.Second, nodes, nil)
 	observed.recordPoll(now.Add(time.Hour), time.Second, nodes, nil)
 	require.InDelta(t, time.Second, observed.downtimes[1], 1)
@@ -91,20 +92,20 @@ func TestInitialNodesAreClearedWhenTheLastReplicaAppears(t *testing.T) {
 	report := &peerpb.ReplicaReport{Shard: &peerpb.ShardInfo{
 		AppliedIndex: 11, NextReplicaId: 4, Members: []*peerpb.Member{{Node: 1}, {Node: 2}, {Node: 3}},
 	}}
-	shard.observeConfiguration([]reportedReplica{{1, report}, {2, report}})
+	shard.ObserveConfiguration([]metadata.ReportedReplica{{NodeID: 1, ReplicaReport: report}, {NodeID: 2, ReplicaReport: report}})
 	require.Len(t, shard.InitialNodes, 3)
-	shard.observeConfiguration([]reportedReplica{{1, report}, {2, report}, {3, report}})
+	shard.ObserveConfiguration([]metadata.ReportedReplica{{NodeID: 1, ReplicaReport: report}, {NodeID: 2, ReplicaReport: report}, {NodeID: 3, ReplicaReport: report}})
 	require.Empty(t, shard.InitialNodes)
 }
 
 // findShardByHash returns the shard whose range contains hash.
-func findShardByHash(s *State, hash uint64) *Shard {
+func findShardByHash(s *metadata.State, hash uint64) *metadata.Shard {
 	return &s.Shards[sort.Search(len(s.Shards), func(i int) bool { return s.Shards[i].Range.Last >= hash })]
 }
 
 func TestOnlyANodeThatStaysAtOneOutdatedVersionIsHung(t *testing.T) {
 	const current, trailing, hung, silent = 1, 2, 3, 4
-	state := &State{Version: 100, Nodes: []Node{{ID: current}, {ID: trailing}, {ID: hung}, {ID: silent}}}
+	state := &metadata.State{Version: 100, Nodes: []metadata.Node{{ID: current}, {ID: trailing}, {ID: hung}, {ID: silent}}}
 	var states outdatedStates
 	for version := range uint64(10) {
 		states = states.addPoll(state, map[transport.NodeID]*peerpb.PollResponse{

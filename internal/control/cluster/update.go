@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/replica"
@@ -25,16 +27,12 @@ const (
 	RefreshTimeout = 3 * time.Second
 )
 
-func newUninitializedError() error {
-	return apierror.New(apierror.Unavailable, "the node is not in an initialized cluster; run lagbound init, or check --join")
-}
-
 // Refresh returns a state at least as new as any committed before the call, and
 // makes it the local copy. It retries until ctx ends.
-func (m *Manager) Refresh(ctx context.Context) (*State, error) {
+func (m *Manager) Refresh(ctx context.Context) (*metadata.State, error) {
 	version := m.getStateVersion()
 	if version == 0 {
-		return nil, newUninitializedError()
+		return nil, metadata.NewUninitializedError()
 	}
 	if err := m.CheckAttached(); err != nil {
 		return nil, err
@@ -47,8 +45,8 @@ func (m *Manager) Refresh(ctx context.Context) (*State, error) {
 // not at all after an error other than OutcomeUnknown. Errors from mutate are
 // returned unchanged. The returned state may include later updates. A new schema
 // version, restore state or request ID is on every responsive node when Update returns.
-func (m *Manager) Update(ctx context.Context, mutate func(*State) error) (*State, error) {
-	ctx = discardUnorderedHistory(ctx, m.localCopy.requestLearnedAt.Load())
+func (m *Manager) Update(ctx context.Context, mutate func(*metadata.State) error) (*metadata.State, error) {
+	ctx = metadata.DiscardUnorderedHistory(ctx, m.localCopy.requestLearnedAt.Load())
 	searchContext, cancel := context.WithTimeout(ctx, RefreshTimeout)
 	defer cancel()
 	if _, err := m.Refresh(searchContext); err != nil {
@@ -57,7 +55,7 @@ func (m *Manager) Update(ctx context.Context, mutate func(*State) error) (*State
 	return m.commitAndPublish(ctx, mutate)
 }
 
-func (m *Manager) commitAndPublish(ctx context.Context, mutate func(*State) error) (*State, error) {
+func (m *Manager) commitAndPublish(ctx context.Context, mutate func(*metadata.State) error) (*metadata.State, error) {
 	result, mustPublish, err := m.commitUpdate(ctx, mutate)
 	if mustPublish {
 		m.PublishAndWait(ctx, pollTimeout)
@@ -66,7 +64,7 @@ func (m *Manager) commitAndPublish(ctx context.Context, mutate func(*State) erro
 }
 
 // commitUpdate is the part of Update that holds updateToken, so it waits only for a majority.
-func (m *Manager) commitUpdate(ctx context.Context, mutate func(*State) error) (_ *State, mustPublish bool, _ error) {
+func (m *Manager) commitUpdate(ctx context.Context, mutate func(*metadata.State) error) (_ *metadata.State, mustPublish bool, _ error) {
 	select {
 	case m.updateToken <- struct{}{}:
 		defer func() { <-m.updateToken }()
@@ -79,7 +77,7 @@ func (m *Manager) commitUpdate(ctx context.Context, mutate func(*State) error) (
 			return nil, false, err
 		}
 		next := base.Clone()
-		if err := next.mutateOnce(ctx, mutate); err != nil {
+		if err := next.MutateOnce(ctx, mutate); err != nil {
 			return nil, false, err
 		}
 		if reflect.DeepEqual(base, next) {
@@ -90,26 +88,26 @@ func (m *Manager) commitUpdate(ctx context.Context, mutate func(*State) error) (
 			mustPublish = hasRequest || next.Schema.Version != base.Schema.Version || next.Restore != base.Restore
 			return result, isApplied && mustPublish, err
 		}
-		waitForEvent(ctx, nil, rand.N(backoff))
+		concurrent.WaitForEvent(ctx, nil, rand.N(backoff))
 	}
 }
 
 // swapState replaces base with next if base is still the newest state.
-func (m *Manager) swapState(ctx context.Context, base, next *State) (result *State, isApplied bool, err error) {
+func (m *Manager) swapState(ctx context.Context, base, next *metadata.State) (result *metadata.State, isApplied bool, err error) {
 	updateID := rand.Uint64()
 	next.Version = base.Version + 1
-	next.UpdateIDs = appendToHistory(base.UpdateIDs, updateID, updateHistoryLength)
-	encoded, err := encodeState(next)
+	next.UpdateIDs = metadata.AppendToHistory(base.UpdateIDs, updateID, metadata.UpdateHistoryLength)
+	encoded, err := metadata.EncodeState(next)
 	if err != nil {
 		return nil, false, err
 	}
-	if result, err = m.exchangeWithLeader(ctx, &peerpb.ExchangeRequest{StateVersion: base.Version, State: encoded.data}); err != nil {
+	if result, err = m.exchangeWithLeader(ctx, &peerpb.ExchangeRequest{StateVersion: base.Version, State: encoded.Data}); err != nil {
 		return nil, false, err
 	}
 	isApplied = slices.Contains(result.UpdateIDs, updateID)
-	if !isApplied && result.Version-base.Version > updateHistoryLength {
+	if !isApplied && result.Version-base.Version > metadata.UpdateHistoryLength {
 		return nil, false, apierror.New(apierror.OutcomeUnknown,
-			"the cluster metadata changed %d times during the update, and remembers only %d", result.Version-base.Version, updateHistoryLength)
+			"the cluster metadata changed %d times during the update, and remembers only %d", result.Version-base.Version, metadata.UpdateHistoryLength)
 	}
 	return result, isApplied, nil
 }
@@ -117,7 +115,7 @@ func (m *Manager) swapState(ctx context.Context, base, next *State) (result *Sta
 // exchangeWithLeader repeats request until a metadata leader serves it, and
 // adopts the response. Repeating a swap is safe, as it names its version. Slow disks may need
 // more than callTimeout for each repetition, so a swap that may have been served is first followed by a read.
-func (m *Manager) exchangeWithLeader(ctx context.Context, request *peerpb.ExchangeRequest) (*State, error) {
+func (m *Manager) exchangeWithLeader(ctx context.Context, request *peerpb.ExchangeRequest) (*metadata.State, error) {
 	code, lastErr := apierror.Unavailable, errors.New("no leader is known")
 	attempt := request
 	for ctx.Err() == nil && m.lifetime.Err() == nil {
@@ -148,7 +146,7 @@ func (m *Manager) exchangeWithLeader(ctx context.Context, request *peerpb.Exchan
 			if len(response.State) > 0 {
 				// A hung disk must leave the caller time to try another node.
 				adoptionContext, cancel := context.WithTimeout(ctx, updateTimeout)
-				err := m.adoptBytes(adoptionContext, response.State)
+				err := m.AdoptBytes(adoptionContext, response.State)
 				cancel()
 				if err != nil {
 					return nil, apierror.From(err, code)
@@ -156,7 +154,7 @@ func (m *Manager) exchangeWithLeader(ctx context.Context, request *peerpb.Exchan
 			}
 			return m.GetState(), nil
 		}
-		waitForEvent(ctx, nil, exchangeRetryInterval)
+		concurrent.WaitForEvent(ctx, nil, exchangeRetryInterval)
 	}
 	return nil, apierror.New(code, "the metadata group, which needs a majority of its %d voters, did not answer: %v",
 		len(m.GetState().Metadata.Members), lastErr)
@@ -230,7 +228,7 @@ func (m *Manager) serveExchange(ctx context.Context, request *peerpb.ExchangeReq
 	}
 	response.Served = true
 	if state := current.value.Load().state; state.Version != request.StateVersion {
-		response.State = state.data
+		response.State = state.Data
 	}
 	return response, nil
 }
@@ -238,7 +236,7 @@ func (m *Manager) serveExchange(ctx context.Context, request *peerpb.ExchangeReq
 // proposeState returns once the request's state is applied or has lost its swap.
 func (m *Manager) proposeState(ctx context.Context, group *host.Group, request *peerpb.ExchangeRequest) error {
 	// A command that does not decode would stop every replica.
-	proposal, err := decodeState(request.State)
+	proposal, err := metadata.DecodeState(request.State)
 	if err != nil {
 		return err
 	}

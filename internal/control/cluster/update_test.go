@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
@@ -27,8 +28,8 @@ func TestUpdatesWaitForASilentNodeConcurrently(t *testing.T) {
 		measureUpdates := func(updateCount int) time.Duration {
 			start := time.Now()
 			concurrent.RunParallel(updateCount, func(i int) {
-				id := NewRequestID(fmt.Sprintf("index/%d/%d", updateCount, i), 1)
-				_, err := leader.Update(WithRequestID(c.newContext(), id, leader.GetState()), incrementPurgeID)
+				id := metadata.NewRequestID(fmt.Sprintf("index/%d/%d", updateCount, i), 1)
+				_, err := leader.Update(metadata.WithRequestID(c.newContext(), id, leader.GetState()), incrementPurgeID)
 				assert.NoError(t, err)
 			})
 			return time.Since(start)

@@ -5,11 +5,11 @@ import (
 	"strings"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -20,7 +20,7 @@ import (
 // First each member makes the previous release refuse its directory. Only then does one update
 // activate the new formats, so no node can return to a release that would misread them.
 func (m *Manager) FinalizeUpgrade(ctx context.Context) error {
-	_, err := m.Update(ctx, func(state *State) error {
+	_, err := m.Update(ctx, func(state *metadata.State) error {
 		if state.IsFinalized() {
 			return nil
 		}
@@ -28,7 +28,7 @@ func (m *Manager) FinalizeUpgrade(ctx context.Context) error {
 			return err
 		}
 		// The update commits only if state is still the newest, and so no other node has joined.
-		if err := m.prepareFinalization(ctx, listNodeIDs(state.ListNonVacantNodes())); err != nil {
+		if err := m.prepareFinalization(ctx, metadata.ListNodeIDs(state.ListNonVacantNodes())); err != nil {
 			return err
 		}
 		failpoint.Reach("cluster/finalization-prepared")
@@ -40,25 +40,6 @@ func (m *Manager) FinalizeUpgrade(ctx context.Context) error {
 		m.PublishAndWait(ctx, pollTimeout)
 	}
 	return err
-}
-
-// DescribePendingUpgrade returns nil if s is finalized. reports has the live nodes.
-func (s *State) DescribePendingUpgrade(reports map[transport.NodeID]*peerpb.NodeReport) *lagboundv1.PendingUpgrade {
-	if s.IsFinalized() {
-		return nil
-	}
-	upgrade := &lagboundv1.PendingUpgrade{Release: version.Current.GetRelease()}
-	for _, node := range s.ListNonVacantNodes() {
-		switch report := reports[node.ID]; {
-		case report == nil:
-			upgrade.DownNodes = append(upgrade.DownNodes, node.Name)
-		case report.BuildVersion < uint32(version.Current):
-			upgrade.OutdatedNodes = append(upgrade.OutdatedNodes, node.Name)
-		case report.PostponesFinalization:
-			upgrade.PostponingNodes = append(upgrade.PostponingNodes, node.Name)
-		}
-	}
-	return upgrade
 }
 
 // checkFinalizable keeps a finalization that cannot succeed from ending the rollback of some nodes.
@@ -80,7 +61,7 @@ func (m *Manager) prepareFinalization(ctx context.Context, nodes []transport.Nod
 	prepare := func(ctx context.Context, client peerpb.ClusterClient) (*peerpb.PrepareFinalizationResponse, error) {
 		return client.PrepareFinalization(ctx, request)
 	}
-	_, err := callInParallel(ctx, updateTimeout, nodes,
+	_, err := concurrent.CallInParallel(ctx, updateTimeout, nodes,
 		func(ctx context.Context, node transport.NodeID) (*peerpb.PrepareFinalizationResponse, error) {
 			return callWithRelay(ctx, m, node, prepare)
 		})
@@ -120,7 +101,7 @@ func (m *Manager) runFinalizationLoop() {
 	}
 }
 
-func (m *Manager) isFinalizationDue(state *State) bool {
+func (m *Manager) isFinalizationDue(state *metadata.State) bool {
 	if state.IsFinalized() || len(state.ListNodesBelow(version.Current)) > 0 {
 		return false
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 )
 
 func startClusterOfVersion(t *testing.T, buildVersion version.Version) *testCluster {
@@ -32,7 +33,7 @@ func (c *testCluster) requireRollbackPossible() {
 	time.Sleep(10 * time.Second)
 	for _, node := range c.listRunningNodes() {
 		require.False(c.t, node.requiresCurrentRelease.Load(), node.self.Name)
-		require.EqualValues(c.t, previousStateFormatVersion, node.localCopy.current.Load().data[0])
+		require.EqualValues(c.t, metadata.PreviousStateFormatVersion, node.localCopy.current.Load().Data[0])
 	}
 }
 
@@ -111,7 +112,7 @@ func TestVersionIsNotActivatedUntilEveryNodeHasRecordedIt(t *testing.T) {
 }
 
 func TestPreviousReleaseIsAllowedOnlyBetweenTwoUpgrades(t *testing.T) {
-	state := State{Nodes: []Node{{BuildVersion: version.Current}, {BuildVersion: version.Previous - 1}}}
+	state := metadata.State{Nodes: []metadata.Node{{BuildVersion: version.Current}, {BuildVersion: version.Previous - 1}}}
 	require.False(t, state.AllowsPreviousRelease())
 	state.Nodes[1].BuildVersion = version.Previous
 	require.True(t, state.AllowsPreviousRelease())

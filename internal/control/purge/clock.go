@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -34,15 +34,15 @@ func (m *Manager) readClusterTime(ctx context.Context) (clusterTime, error) {
 	return computeClusterTime(m.cluster.GetState().Nodes, m.cluster.CollectReports(ctx))
 }
 
-func computeClusterTime(nodes []cluster.Node, reports nodeReports) (clusterTime, error) {
-	getTime := func(node cluster.Node) int64 { return reports[node.ID].GetUnixSeconds() }
-	live := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool { return reports[node.ID] == nil })
+func computeClusterTime(nodes []metadata.Node, reports nodeReports) (clusterTime, error) {
+	getTime := func(node metadata.Node) int64 { return reports[node.ID].GetUnixSeconds() }
+	live := slices.DeleteFunc(slices.Clone(nodes), func(node metadata.Node) bool { return reports[node.ID] == nil })
 	majorityCount := len(nodes)/2 + 1
 	if len(live) < majorityCount {
 		return clusterTime{}, apierror.New(apierror.Unavailable,
 			"%d of the %d nodes reported their clocks, expected a majority", len(live), len(nodes))
 	}
-	slices.SortStableFunc(live, func(a, b cluster.Node) int { return cmp.Compare(getTime(a), getTime(b)) })
+	slices.SortStableFunc(live, func(a, b metadata.Node) int { return cmp.Compare(getTime(a), getTime(b)) })
 	for i, last := range live[majorityCount-1:] {
 		if getTime(last)-getTime(live[i]) <= maxClockSpreadSeconds {
 			return clusterTime{lower: getTime(live[len(live)-majorityCount]), upper: getTime(live[majorityCount-1])}, nil
@@ -62,7 +62,7 @@ func formatTime(unixSeconds int64) string {
 }
 
 // ListExpiryWarnings returns the conditions that stop expiry. Nodes that are down have their own warning.
-func ListExpiryWarnings(state *cluster.State, reports nodeReports) (warnings []string) {
+func ListExpiryWarnings(state *metadata.State, reports nodeReports) (warnings []string) {
 	if state.Expiry.Suspended {
 		warnings = append(warnings, "scheduled expiry is suspended: it needs an operator's confirmation; "+
 			"run `lagbound expiry set` if the schedule still applies, or else `lagbound expiry clear`")

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 )
 
 // advanceClocks adds seconds to every reported clock, and finishes the purge that is then due.
@@ -23,7 +23,7 @@ func TestNoCheckPassesWhileClocksDisagree(t *testing.T) {
 	const start, skew = 1_800_000_000, 600
 	manager, c := newClockCluster(start, start, start)
 	c.values = []int64{2 * start}
-	_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: 1})
+	_, err := manager.SetExpiry(t.Context(), metadata.Expiry{Field: "price", IntervalSeconds: 1})
 	require.NoError(t, err)
 	delete(c.reports, 3)
 	c.reports[1].UnixSeconds += skew // The clock of n2 has fallen behind.
@@ -40,7 +40,7 @@ func TestNoCheckPassesWhileClocksDisagree(t *testing.T) {
 // R109.
 func TestScheduleIsRefusedWhileClocksDisagree(t *testing.T) {
 	const start = 1_800_000_000
-	schedule := cluster.Expiry{Field: "price", IntervalSeconds: 1}
+	schedule := metadata.Expiry{Field: "price", IntervalSeconds: 1}
 	for _, skew := range []int64{-secondsPerDay, -61, 61, secondsPerDay} {
 		manager, c := newClockCluster(start, start+skew, start)
 		delete(c.reports, 3)
@@ -65,7 +65,7 @@ func TestClocksWithinAMinuteConfirmAField(t *testing.T) {
 	for _, skew := range []int64{7, 60} {
 		manager, c := newClockCluster(start, start+skew)
 		c.values = []int64{2 * start}
-		_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: 1})
+		_, err := manager.SetExpiry(t.Context(), metadata.Expiry{Field: "price", IntervalSeconds: 1})
 		require.NoError(t, err)
 		c.values = append(c.values, start+lifetime, start+lifetime)
 		for range lifetime {
@@ -80,7 +80,7 @@ func TestClocksWithinAMinuteConfirmAField(t *testing.T) {
 func TestUnconfirmedScheduleResumesAfterFastClocksAreCorrected(t *testing.T) {
 	const start = 1_800_000_000
 	manager, c := newClockCluster(start + 3600)
-	_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: 1})
+	_, err := manager.SetExpiry(t.Context(), metadata.Expiry{Field: "price", IntervalSeconds: 1})
 	require.NoError(t, err)
 	c.runExpiryAt(t, manager, start)
 	c.values = []int64{start + 2, start + secondsPerDay, start + secondsPerDay}

@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 )
 
 const (
@@ -23,8 +24,8 @@ const (
 )
 
 // NewExpiry validates a schedule, which has either intervalSeconds or dailyAt.
-func NewExpiry(field string, intervalSeconds uint64, dailyAt string) (cluster.Expiry, error) {
-	expiry := cluster.Expiry{Field: field, IntervalSeconds: int64(intervalSeconds), DailyAt: dailyAt}
+func NewExpiry(field string, intervalSeconds uint64, dailyAt string) (metadata.Expiry, error) {
+	expiry := metadata.Expiry{Field: field, IntervalSeconds: int64(intervalSeconds), DailyAt: dailyAt}
 	switch {
 	case field == "":
 		return expiry, apierror.New(apierror.InvalidArgument, "field is empty, expected the name of an int64 field")
@@ -44,17 +45,17 @@ func NewExpiry(field string, intervalSeconds uint64, dailyAt string) (cluster.Ex
 
 // SetExpiry replaces the schedule, and returns it as stored. The zero Expiry
 // removes it. A purge that is running continues.
-func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster.Expiry, error) {
+func (m *Manager) SetExpiry(ctx context.Context, expiry metadata.Expiry) (metadata.Expiry, error) {
 	// A removal needs no clocks, so that it works before a recovered cluster has the nodes to start a purge.
 	var now clusterTime
 	if expiry.Field != "" {
 		current, err := m.refreshState(ctx, cluster.RefreshTimeout)
 		if err != nil {
-			return cluster.Expiry{}, err
+			return metadata.Expiry{}, err
 		}
 		if now, err = m.readClusterTime(ctx); err != nil {
 			if current.GetRestoringBackupID() == "" {
-				return cluster.Expiry{}, err
+				return metadata.Expiry{}, err
 			}
 			// A restore checks no field, and needs a time only for NextRunAt, so it does not wait for clocks.
 			now = clusterTime{lower: time.Now().Unix(), upper: time.Now().Unix()}
@@ -62,31 +63,31 @@ func (m *Manager) SetExpiry(ctx context.Context, expiry cluster.Expiry) (cluster
 		if !expiry.AllowExpiredMajority && !expiry.Suspended {
 			check, err := m.checkNewField(ctx, current, expiry.Field, now)
 			if err != nil {
-				return cluster.Expiry{}, err
+				return metadata.Expiry{}, err
 			}
 			check.saveResult(&expiry, now)
 		}
 	}
-	state, err := m.updateState(ctx, func(state *cluster.State) error {
+	state, err := m.updateState(ctx, func(state *metadata.State) error {
 		return replaceExpiry(state, expiry, now)
 	})
 	if err != nil {
-		return cluster.Expiry{}, apierror.From(err, apierror.OutcomeUnknown)
+		return metadata.Expiry{}, apierror.From(err, apierror.OutcomeUnknown)
 	}
 	return state.Expiry, nil
 }
 
 // updateState has its own timeout, because the check that precedes it takes as long as the indexes lag.
-func (m *Manager) updateState(ctx context.Context, mutate func(*cluster.State) error) (*cluster.State, error) {
+func (m *Manager) updateState(ctx context.Context, mutate func(*metadata.State) error) (*metadata.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return m.cluster.Update(ctx, mutate)
 }
 
 // replaceExpiry keeps the results of earlier checks if the field stays the same.
-func replaceExpiry(state *cluster.State, expiry cluster.Expiry, now clusterTime) error {
+func replaceExpiry(state *metadata.State, expiry metadata.Expiry, now clusterTime) error {
 	if expiry.Field == "" {
-		state.Expiry = cluster.Expiry{}
+		state.Expiry = metadata.Expiry{}
 		return nil
 	}
 	if _, err := findExpiryField(state.Schema, expiry.Field); err != nil {
@@ -156,7 +157,7 @@ func (m *Manager) startDueExpiry(ctx context.Context) error {
 			return err
 		}
 	}
-	updated, err := m.updateState(ctx, func(state *cluster.State) error {
+	updated, err := m.updateState(ctx, func(state *metadata.State) error {
 		switch {
 		case state.Expiry != checked.Expiry || state.Restore != checked.Restore:
 			return nil // The next poll checks the new schedule or records.
@@ -180,13 +181,13 @@ func (m *Manager) startDueExpiry(ctx context.Context) error {
 
 // isScheduleAhead reports whether a clock has stepped back by more than an interval since NextRunAt was set.
 // A smaller step delays one purge, rather than repeat a due time.
-func isScheduleAhead(expiry *cluster.Expiry, unixSeconds int64) bool {
+func isScheduleAhead(expiry *metadata.Expiry, unixSeconds int64) bool {
 	return expiry.Field != "" && unixSeconds < expiry.NextRunAt-2*expiry.IntervalSeconds
 }
 
 // rewindExpiry continues a schedule that is ahead of now. Until its field is confirmed, the
 // schedule keeps NextRunAt, which computeCutoff needs.
-func rewindExpiry(expiry *cluster.Expiry, check expiryCheck, now clusterTime) {
+func rewindExpiry(expiry *metadata.Expiry, check expiryCheck, now clusterTime) {
 	if needsConfirmation(expiry) {
 		check.saveResult(expiry, now)
 	}
@@ -195,13 +196,13 @@ func rewindExpiry(expiry *cluster.Expiry, check expiryCheck, now clusterTime) {
 	}
 }
 
-func isExpiryDue(state *cluster.State, unixSeconds int64) bool {
+func isExpiryDue(state *metadata.State, unixSeconds int64) bool {
 	return unixSeconds >= state.Expiry.NextRunAt && canStartExpiry(state)
 }
 
 // canStartExpiry postpones a purge until the previous one has ended, the field's
 // index is ready and no restore is in progress.
-func canStartExpiry(state *cluster.State) bool {
+func canStartExpiry(state *metadata.State) bool {
 	expiry := &state.Expiry
 	field, _ := state.Schema.FindField(expiry.Field)
 	previous := state.FindPurge(expiry.LastPurgeID)
@@ -211,7 +212,7 @@ func canStartExpiry(state *cluster.State) bool {
 
 // startExpiry adds the purge that is due at now, if one is and check permits it.
 // Several missed due times give one purge.
-func startExpiry(state *cluster.State, check expiryCheck, now clusterTime) error {
+func startExpiry(state *metadata.State, check expiryCheck, now clusterTime) error {
 	if !isExpiryDue(state, now.lower) {
 		return nil
 	}
@@ -238,7 +239,7 @@ func newIntervalFilter(field record.Field, lower, upper int64) record.Filter {
 
 // ExcludeNonExpiring returns the filter that a purge applies. In the scheduled field and in
 // defaultExpiryField, values below 1 mean "never", so a range up to a time starts at 1 by default.
-func ExcludeNonExpiring(state *cluster.State, filter record.Filter) record.Filter {
+func ExcludeNonExpiring(state *metadata.State, filter record.Filter) record.Filter {
 	filter = slices.Clone(filter)
 	for i, condition := range filter {
 		filter[i].Alternatives = nil

@@ -9,7 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 )
 
 // indexBuildTimeout lets a schedule directly follow the AddIndex call that declares its field.
@@ -26,7 +26,7 @@ type expiryCheck struct {
 	purgeAbove int64
 }
 
-func (c expiryCheck) saveResult(expiry *cluster.Expiry, now clusterTime) {
+func (c expiryCheck) saveResult(expiry *metadata.Expiry, now clusterTime) {
 	expiry.SuspensionReason = c.refusal
 	if c.isConfirmed {
 		expiry.CheckedAt, expiry.Restored = max(expiry.CheckedAt, now.lower), false
@@ -67,7 +67,7 @@ func checkValues(
 // which excludes creation times written meanwhile. If the clocks have passed the lower bound
 // of that count, it repeats the check with a bound that allows for its duration.
 func (m *Manager) checkUnconfirmedField(
-	ctx context.Context, count CountFunc, field record.Field, expiry *cluster.Expiry, now clusterTime,
+	ctx context.Context, count CountFunc, field record.Field, expiry *metadata.Expiry, now clusterTime,
 ) (expiryCheck, error) {
 	cutoff, marginSeconds := computeCutoff(expiry, now), int64(0)
 	for {
@@ -90,7 +90,7 @@ func (m *Manager) checkUnconfirmedField(
 
 // computeCutoff returns the highest time that the cluster may have reached under expiry. A value
 // that has passed therefore does not become a future time when the clocks step back.
-func computeCutoff(expiry *cluster.Expiry, now clusterTime) int64 {
+func computeCutoff(expiry *metadata.Expiry, now clusterTime) int64 {
 	if now.upper < expiry.NextRunAt-expiry.IntervalSeconds {
 		return max(expiry.NextRunAt, expiry.CheckedAt)
 	}
@@ -98,17 +98,17 @@ func computeCutoff(expiry *cluster.Expiry, now clusterTime) int64 {
 }
 
 // isCheckRequired reports whether the values are checked at each due time of expiry.
-func isCheckRequired(expiry *cluster.Expiry) bool {
+func isCheckRequired(expiry *metadata.Expiry) bool {
 	return !expiry.AllowExpiredMajority && (expiry.Field != defaultExpiryField || expiry.Restored)
 }
 
 // needsConfirmation reports whether expiry awaits the first check that passes on some value.
-func needsConfirmation(expiry *cluster.Expiry) bool {
+func needsConfirmation(expiry *metadata.Expiry) bool {
 	return expiry.CheckedAt == 0 && isCheckRequired(expiry)
 }
 
 // checkDuePurge checks the scheduled field, whose records may have been loaded after the schedule was set.
-func (m *Manager) checkDuePurge(ctx context.Context, state *cluster.State, now clusterTime) (expiryCheck, error) {
+func (m *Manager) checkDuePurge(ctx context.Context, state *metadata.State, now clusterTime) (expiryCheck, error) {
 	expiry := state.Expiry
 	if !isCheckRequired(&expiry) {
 		return expiryCheck{}, nil
@@ -128,13 +128,13 @@ func (m *Manager) checkDuePurge(ctx context.Context, state *cluster.State, now c
 // checkNewField returns a refusal as an error. It leaves two cases to checkDuePurge: any field during a restore,
 // and the confirmed field of a schedule that is not suspended.
 func (m *Manager) checkNewField(
-	ctx context.Context, state *cluster.State, name string, now clusterTime,
+	ctx context.Context, state *metadata.State, name string, now clusterTime,
 ) (expiryCheck, error) {
 	field, err := findExpiryField(state.Schema, name)
 	if err != nil || state.GetRestoringBackupID() != "" {
 		return expiryCheck{}, err
 	}
-	var previous cluster.Expiry
+	var previous metadata.Expiry
 	if name == state.Expiry.Field {
 		previous = state.Expiry
 		if !previous.Suspended && previous.SuspensionReason == "" && !needsConfirmation(&previous) {

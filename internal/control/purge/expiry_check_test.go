@@ -11,7 +11,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/version"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 )
 
 func TestScheduledFieldIsCheckedBeforeEachPurge(t *testing.T) {
@@ -45,7 +45,7 @@ func TestScheduledFieldIsCheckedBeforeEachPurge(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			manager, c := newClockCluster(start)
-			_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
+			_, err := manager.SetExpiry(t.Context(), metadata.Expiry{Field: "price", IntervalSeconds: interval})
 			require.NoError(t, err)
 			for i, step := range steps {
 				c.values = slices.Concat(c.values, step.loaded)
@@ -71,7 +71,7 @@ func TestSlowClocksDoNotBypassTheCheck(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			manager, c := newClockCluster(start)
 			c.values = []int64{2 * start}
-			_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
+			_, err := manager.SetExpiry(t.Context(), metadata.Expiry{Field: "price", IntervalSeconds: interval})
 			require.NoError(t, err)
 			expected := []int64{2 * start, start - 2, start - 1}
 			c.values = slices.Clone(expected)
@@ -100,7 +100,7 @@ func (c *clockCluster) runExpiryAt(t *testing.T, manager *Manager, unixTimes ...
 
 func TestOneSlowClockConfirmsNoField(t *testing.T) {
 	const start, slowTime, interval = 1_800_000_000, 1_800_000_000 - maxClockSpreadSeconds, 100
-	schedule := cluster.Expiry{Field: "price", IntervalSeconds: interval}
+	schedule := metadata.Expiry{Field: "price", IntervalSeconds: interval}
 	t.Run("new field", func(t *testing.T) {
 		manager, c := newClockCluster(start, slowTime, start)
 		delete(c.reports, 3)
@@ -133,7 +133,7 @@ func TestOneFastClockDoesNotSuspendAConfirmedField(t *testing.T) {
 	manager, c := newClockCluster(start, start, start)
 	delete(c.reports, 3)
 	c.values = []int64{2 * start}
-	_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
+	_, err := manager.SetExpiry(t.Context(), metadata.Expiry{Field: "price", IntervalSeconds: interval})
 	require.NoError(t, err)
 	c.values = []int64{start + 50, start + 150, start + 250}
 	c.reports[2].UnixSeconds += maxClockSpreadSeconds
@@ -148,7 +148,7 @@ func TestOneFastClockDoesNotPostdateTheCheck(t *testing.T) {
 	manager, c := newClockCluster(start, start+maxClockSpreadSeconds, start)
 	delete(c.reports, 3)
 	c.values = []int64{2 * start}
-	_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
+	_, err := manager.SetExpiry(t.Context(), metadata.Expiry{Field: "price", IntervalSeconds: interval})
 	require.NoError(t, err)
 
 	c.reports[3] = c.reports[1]
@@ -165,7 +165,7 @@ func TestOneFastClockDoesNotPostdateTheCheck(t *testing.T) {
 
 func TestSettingAScheduleAgainConfirmsItsField(t *testing.T) {
 	const start, interval = 1_800_000_000, 100
-	schedule := cluster.Expiry{Field: "price", IntervalSeconds: interval}
+	schedule := metadata.Expiry{Field: "price", IntervalSeconds: interval}
 	manager, c := newClockCluster(start)
 	stored, err := manager.SetExpiry(t.Context(), schedule)
 	require.NoError(t, err)
@@ -182,11 +182,11 @@ func TestOneSlowClockDoesNotBackdateAConfirmedField(t *testing.T) {
 	const start = 1_800_000_000
 	manager, c := newClockCluster(start, start, start)
 	c.values = []int64{2 * start}
-	_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: 200})
+	_, err := manager.SetExpiry(t.Context(), metadata.Expiry{Field: "price", IntervalSeconds: 200})
 	require.NoError(t, err)
 	delete(c.reports, 3)
 	c.reports[2].UnixSeconds -= maxClockSpreadSeconds
-	_, err = manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: 100})
+	_, err = manager.SetExpiry(t.Context(), metadata.Expiry{Field: "price", IntervalSeconds: 100})
 	require.NoError(t, err)
 
 	c.values = append(c.values, start-50, start-50)
@@ -202,7 +202,7 @@ func TestClocksThatStepBackConfirmNoField(t *testing.T) {
 	for name, firstTime := range map[string]int64{"suspended": start + interval, "before the first due time": start} {
 		t.Run(name, func(t *testing.T) {
 			manager, c := newClockCluster(start)
-			_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
+			_, err := manager.SetExpiry(t.Context(), metadata.Expiry{Field: "price", IntervalSeconds: interval})
 			require.NoError(t, err)
 			c.values = []int64{start - 60}
 			c.runExpiryAt(t, manager, firstTime, slowTime, slowTime+interval, start+2*interval)
@@ -218,7 +218,7 @@ func TestClocksThatStepBackConfirmNoField(t *testing.T) {
 func TestUnconfirmedScheduleFromFastClocksResumesWhenSetAgain(t *testing.T) {
 	const start, interval = 1_800_000_000, 100
 	manager, c := newClockCluster(start + secondsPerDay)
-	schedule := cluster.Expiry{Field: "price", IntervalSeconds: interval}
+	schedule := metadata.Expiry{Field: "price", IntervalSeconds: interval}
 	_, err := manager.SetExpiry(t.Context(), schedule)
 	require.NoError(t, err)
 	c.runExpiryAt(t, manager, start)
@@ -233,7 +233,7 @@ func TestUnconfirmedScheduleFromFastClocksResumesWhenSetAgain(t *testing.T) {
 
 func TestScheduleWithoutACheckContinuesAfterClocksStepBack(t *testing.T) {
 	const start, interval = 1_800_000_000, 100
-	for _, schedule := range []cluster.Expiry{
+	for _, schedule := range []metadata.Expiry{
 		{Field: "expires_at", IntervalSeconds: interval},
 		{Field: "price", IntervalSeconds: interval, AllowExpiredMajority: true},
 	} {
@@ -257,7 +257,7 @@ func TestTimesWrittenDuringTheCheckConfirmNoField(t *testing.T) {
 				c.values = append(c.values, c.reports[1].UnixSeconds+lifetime)
 				return c.countByFilter(ctx, filter)
 			}
-			schedule := cluster.Expiry{Field: "price", IntervalSeconds: interval}
+			schedule := metadata.Expiry{Field: "price", IntervalSeconds: interval}
 			_, err := manager.SetExpiry(t.Context(), schedule)
 			require.Equal(t, lifetime > 0, err == nil, "lifetime %d: %v", lifetime, err)
 
@@ -280,12 +280,12 @@ func TestSettingAScheduleAgainAtASlowTimeConfirmsNoField(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			manager, c := newClockCluster(start)
 			c.values = test.initialValues
-			_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: interval})
+			_, err := manager.SetExpiry(t.Context(), metadata.Expiry{Field: "price", IntervalSeconds: interval})
 			require.NoError(t, err)
 			c.values = append(c.values, start-2, start-1)
 			c.runExpiryAt(t, manager, test.clockReadings...)
 			for _, newInterval := range []int64{interval, 1} {
-				_, err = manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: newInterval})
+				_, err = manager.SetExpiry(t.Context(), metadata.Expiry{Field: "price", IntervalSeconds: newInterval})
 				require.ErrorContains(t, err, "clear the schedule first")
 			}
 			c.runExpiryAt(t, manager, start+2*interval)
@@ -298,7 +298,7 @@ func TestSuspendedScheduleStartsNoPurgeUntilItIsSetAgain(t *testing.T) {
 	const start = 1_800_000_000
 	manager, c := newClockCluster(start)
 	c.values = []int64{start - 1, 2 * start}
-	schedule := cluster.Expiry{Field: "expires_at", IntervalSeconds: 1, Suspended: true}
+	schedule := metadata.Expiry{Field: "expires_at", IntervalSeconds: 1, Suspended: true}
 	_, err := manager.SetExpiry(t.Context(), schedule)
 	require.ErrorContains(t, err, "a suspended expiry schedule")
 

@@ -18,6 +18,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -28,7 +29,7 @@ func TestEachDueTimeStartsAtMostOnePurge(t *testing.T) {
 	require.NoError(t, err)
 	due := time.Date(2027, 1, 8, 3, 30, 0, 0, time.UTC)
 	expiry.ScheduleAfter(due.Add(-day))
-	state := &cluster.State{
+	state := &metadata.State{
 		Expiry: expiry, Schema: &record.Schema{Fields: []record.Field{{Name: "expires_at", Type: record.Int64}}},
 	}
 	requirePurgeCount := func(now time.Time, expectedCount int) {
@@ -39,7 +40,7 @@ func TestEachDueTimeStartsAtMostOnePurge(t *testing.T) {
 	requirePurgeCount(due.Add(-time.Second), 0)
 	requirePurgeCount(due, 1)
 	requirePurgeCount(due.Add(day), 1) // The first purge is still running.
-	state.Purges[0].State = cluster.PurgeDone
+	state.Purges[0].State = metadata.PurgeDone
 	requirePurgeCount(due, 1) // A new leader, whose clock may be behind.
 	requirePurgeCount(due.Add(5*day), 2)
 	require.Equal(t, due.Add(6*day).Unix(), state.Expiry.NextRunAt)
@@ -48,7 +49,7 @@ func TestEachDueTimeStartsAtMostOnePurge(t *testing.T) {
 // clockCluster is led by this process, and its nodes report the given times.
 type clockCluster struct {
 	Cluster
-	state   *cluster.State
+	state   *metadata.State
 	reports map[transport.NodeID]*peerpb.NodeReport
 	// values has one element for each record, which is the value of all its fields.
 	values []int64
@@ -58,12 +59,12 @@ type clockCluster struct {
 func newClockCluster(unixTimes ...int64) (*Manager, *clockCluster) {
 	fields := []record.Field{{ID: 0, Name: "expires_at", Type: record.Int64}, {ID: 1, Name: "price", Type: record.Int64}}
 	c := &clockCluster{
-		state:   &cluster.State{Schema: &record.Schema{Fields: fields}},
+		state:   &metadata.State{Schema: &record.Schema{Fields: fields}},
 		reports: map[transport.NodeID]*peerpb.NodeReport{},
 	}
 	for i, unixTime := range unixTimes {
 		id := transport.NodeID(i + 1)
-		c.state.Nodes = append(c.state.Nodes, cluster.Node{ID: id, Name: fmt.Sprint("n", i+1)})
+		c.state.Nodes = append(c.state.Nodes, metadata.Node{ID: id, Name: fmt.Sprint("n", i+1)})
 		c.reports[id] = &peerpb.NodeReport{UnixSeconds: unixTime}
 		if i < 5 {
 			c.state.Metadata.Members = append(c.state.Metadata.Members, id)
@@ -91,19 +92,19 @@ func (c *clockCluster) finishPurge(t *testing.T) {
 		filter, err := record.DecodeFilter(job.Filter)
 		require.NoError(t, err)
 		c.values = slices.DeleteFunc(c.values, func(value int64) bool { return filter[0].Matches(record.NewInt64(value)) })
-		job.State = cluster.PurgeDone
+		job.State = metadata.PurgeDone
 	}
 }
 
-func (c *clockCluster) GetState() *cluster.State { return c.state }
+func (c *clockCluster) GetState() *metadata.State { return c.state }
 
-func (c *clockCluster) Refresh(context.Context) (*cluster.State, error) { return c.state, nil }
+func (c *clockCluster) Refresh(context.Context) (*metadata.State, error) { return c.state, nil }
 
 func (c *clockCluster) CollectReports(context.Context) map[transport.NodeID]*peerpb.NodeReport {
 	return c.reports
 }
 
-func (c *clockCluster) Update(ctx context.Context, mutate func(*cluster.State) error) (*cluster.State, error) {
+func (c *clockCluster) Update(ctx context.Context, mutate func(*metadata.State) error) (*metadata.State, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -114,24 +115,24 @@ func TestClockOfAMinorityExpiresNoRecordEarly(t *testing.T) {
 	// The leader's clock is 400 days ahead of the other two.
 	leaderTime := time.Now().Unix()
 	trueTime := leaderTime - 400*secondsPerDay
-	manager, metadata := newClockCluster(leaderTime, trueTime, trueTime)
-	expiry, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "expires_at", IntervalSeconds: 1})
+	manager, fake := newClockCluster(leaderTime, trueTime, trueTime)
+	expiry, err := manager.SetExpiry(t.Context(), metadata.Expiry{Field: "expires_at", IntervalSeconds: 1})
 	require.NoError(t, err)
 	require.Equal(t, trueTime+1, expiry.NextRunAt)
 	require.NoError(t, manager.startDueExpiry(t.Context()))
-	require.Empty(t, metadata.state.Purges)
+	require.Empty(t, fake.state.Purges)
 
-	delete(metadata.reports, 2)
-	delete(metadata.reports, 3)
+	delete(fake.reports, 2)
+	delete(fake.reports, 3)
 	require.ErrorContains(t, manager.startDueExpiry(t.Context()), "1 of the 3")
 
-	metadata.reports[2] = &peerpb.NodeReport{UnixSeconds: trueTime + 5}
+	fake.reports[2] = &peerpb.NodeReport{UnixSeconds: trueTime + 5}
 	require.ErrorContains(t, manager.startDueExpiry(t.Context()), "to agree within 60 s")
 
-	metadata.reports[3] = metadata.reports[2]
+	fake.reports[3] = fake.reports[2]
 	require.NoError(t, manager.startDueExpiry(t.Context()))
-	require.Len(t, metadata.state.Purges, 1)
-	filter, err := record.DecodeFilter(metadata.state.Purges[0].Filter)
+	require.Len(t, fake.state.Purges, 1)
+	filter, err := record.DecodeFilter(fake.state.Purges[0].Filter)
 	require.NoError(t, err)
 	require.Zero(t, filter[0].Upper.Value.Compare(record.NewInt64(trueTime+5)))
 }
@@ -140,7 +141,7 @@ func TestWrongClocksOfMostMetadataVotersExpireNoRecordEarly(t *testing.T) {
 	const trueTime = 1_800_000_000
 	manager, c := newClockCluster(slices.Repeat([]int64{trueTime - 1}, 60)...)
 	c.values = []int64{trueTime, trueTime + 1}
-	_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "expires_at", IntervalSeconds: 1})
+	_, err := manager.SetExpiry(t.Context(), metadata.Expiry{Field: "expires_at", IntervalSeconds: 1})
 	require.NoError(t, err)
 	for id, report := range c.reports {
 		report.UnixSeconds = trueTime
@@ -155,7 +156,7 @@ func TestWrongClocksOfMostMetadataVotersExpireNoRecordEarly(t *testing.T) {
 
 func TestExpiryFieldIsRefusedIfItsRecordsCannotBeCounted(t *testing.T) {
 	manager, c := newClockCluster(1)
-	expiry := cluster.Expiry{Field: "price", IntervalSeconds: 1}
+	expiry := metadata.Expiry{Field: "price", IntervalSeconds: 1}
 	countError := errors.New("shard 1 is unavailable")
 	manager.countByFilter = func(context.Context, record.Filter) (uint64, error) { return 0, countError }
 	_, err := manager.SetExpiry(t.Context(), expiry)
@@ -165,7 +166,7 @@ func TestExpiryFieldIsRefusedIfItsRecordsCannotBeCounted(t *testing.T) {
 	require.ErrorIs(t, manager.startDueExpiry(t.Context()), countError)
 	require.Empty(t, c.state.Purges)
 
-	c.state.Expiry, c.state.Schema.Building = cluster.Expiry{}, record.Filter{{Field: 1}}.GetFieldSet()
+	c.state.Expiry, c.state.Schema.Building = metadata.Expiry{}, record.Filter{{Field: 1}}.GetFieldSet()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	_, err = manager.SetExpiry(ctx, expiry)
@@ -197,7 +198,7 @@ func TestExpiryContinuesAfterFastClocksAreCorrected(t *testing.T) {
 		fastTime := trueTime + 400*secondsPerDay
 		manager, c := newClockCluster(fastTime, fastTime, fastTime)
 		c.values = []int64{fastTime + 1}
-		expiry, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: 60})
+		expiry, err := manager.SetExpiry(t.Context(), metadata.Expiry{Field: "price", IntervalSeconds: 60})
 		require.NoError(t, err)
 		superviseExpiry := func() {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
@@ -235,7 +236,7 @@ func TestExpiryStartsWhileTheIndexesLagWithinALongBound(t *testing.T) {
 			}
 			return c.countByFilter(ctx, filter)
 		}
-		_, err := manager.SetExpiry(t.Context(), cluster.Expiry{Field: "price", IntervalSeconds: 1})
+		_, err := manager.SetExpiry(t.Context(), metadata.Expiry{Field: "price", IntervalSeconds: 1})
 		require.NoError(t, err)
 		c.reports[1].UnixSeconds++
 		require.NoError(t, manager.startDueExpiry(t.Context()))
@@ -247,7 +248,7 @@ func TestExpiryStartsWhileTheIndexesLagWithinALongBound(t *testing.T) {
 // isolatedCluster reaches no metadata leader.
 type isolatedCluster struct{ *clockCluster }
 
-func (isolatedCluster) Refresh(ctx context.Context) (*cluster.State, error) {
+func (isolatedCluster) Refresh(ctx context.Context) (*metadata.State, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
@@ -260,7 +261,7 @@ func TestRequestsToAnIsolatedNodeLeaveTimeForAnother(t *testing.T) {
 		defer cancel()
 		_, err := manager.CancelJob(ctx, 1)
 		require.ErrorContains(t, err, "UNAVAILABLE")
-		_, err = manager.SetExpiry(ctx, cluster.Expiry{Field: "price", IntervalSeconds: 1})
+		_, err = manager.SetExpiry(ctx, metadata.Expiry{Field: "price", IntervalSeconds: 1})
 		require.ErrorContains(t, err, "UNAVAILABLE")
 		require.NoError(t, ctx.Err())
 	})
@@ -269,9 +270,9 @@ func TestRequestsToAnIsolatedNodeLeaveTimeForAnother(t *testing.T) {
 // slowCluster takes longer than cluster.RefreshTimeout for each Refresh.
 type slowCluster struct{ Cluster }
 
-func (slowCluster) Refresh(ctx context.Context) (*cluster.State, error) {
+func (slowCluster) Refresh(ctx context.Context) (*metadata.State, error) {
 	time.Sleep(cluster.RefreshTimeout + time.Second)
-	return &cluster.State{Purges: []cluster.Purge{{ID: 1, State: cluster.PurgeCanceling}}}, ctx.Err()
+	return &metadata.State{Purges: []metadata.Purge{{ID: 1, State: metadata.PurgeCanceling}}}, ctx.Err()
 }
 
 func TestGetJobWaitsForSlowDisks(t *testing.T) {
@@ -280,6 +281,6 @@ func TestGetJobWaitsForSlowDisks(t *testing.T) {
 		manager.cluster = slowCluster{c}
 		job, err := manager.GetJob(t.Context(), 1)
 		require.NoError(t, err)
-		require.Equal(t, cluster.PurgeCanceling, job.State)
+		require.Equal(t, metadata.PurgeCanceling, job.State)
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -39,9 +40,9 @@ const (
 
 // Cluster is the part of *cluster.Manager that a Manager uses.
 type Cluster interface {
-	GetState() *cluster.State
-	Refresh(context.Context) (*cluster.State, error)
-	Update(context.Context, func(*cluster.State) error) (*cluster.State, error)
+	GetState() *metadata.State
+	Refresh(context.Context) (*metadata.State, error)
+	Update(context.Context, func(*metadata.State) error) (*metadata.State, error)
 	IsLeader() bool
 	CollectReports(context.Context) map[transport.NodeID]*peerpb.NodeReport
 }
@@ -80,12 +81,12 @@ func NewManager(
 // Close stops running jobs. The next metadata leader resumes them.
 func (m *Manager) Close() { m.tasks.Stop() }
 
-func isActive(job *cluster.Purge) bool {
-	return job.State == cluster.PurgeRunning || job.State == cluster.PurgeCanceling
+func isActive(job *metadata.Purge) bool {
+	return job.State == metadata.PurgeRunning || job.State == metadata.PurgeCanceling
 }
 
 // FindActiveJob returns a job that may still delete records, or nil.
-func FindActiveJob(state *cluster.State) *cluster.Purge {
+func FindActiveJob(state *metadata.State) *metadata.Purge {
 	for i := range state.Purges {
 		if job := &state.Purges[i]; isActive(job) {
 			return job
@@ -116,8 +117,8 @@ func (m *Manager) CreateJob(ctx context.Context, request JobRequest) (uint64, er
 			return 0, apierror.From(err, apierror.Unavailable)
 		}
 	}
-	var job cluster.Purge
-	_, err := m.cluster.Update(ctx, func(state *cluster.State) (err error) {
+	var job metadata.Purge
+	_, err := m.cluster.Update(ctx, func(state *metadata.State) (err error) {
 		if err := checkCutoffUnit(state, request.Filter, time.Now()); err != nil && request.MaxCount == nil {
 			return err
 		}
@@ -131,20 +132,20 @@ func (m *Manager) CreateJob(ctx context.Context, request JobRequest) (uint64, er
 	return job.ID, nil
 }
 
-func (m *Manager) logCreation(job *cluster.Purge) {
+func (m *Manager) logCreation(job *metadata.Purge) {
 	m.logger.Info("purge created", "purge_id", job.ID, "filter", job.FilterJSON)
 }
 
 // addJob appends a running job to state, and returns it.
-func addJob(state *cluster.State, filter record.Filter, filterJSON string) (cluster.Purge, error) {
+func addJob(state *metadata.State, filter record.Filter, filterJSON string) (metadata.Purge, error) {
 	job := newJob(state, filter, filterJSON)
 	if err := cmp.Or(state.CheckWritable(), checkCapacity(state, job)); err != nil {
-		return cluster.Purge{}, err
+		return metadata.Purge{}, err
 	}
 	unindexed := filter.GetFieldSet() & (state.Schema.Building | state.Schema.Dropped)
 	for _, field := range state.Schema.Fields {
 		if unindexed.Contains(field.ID) {
-			return cluster.Purge{}, apierror.New(apierror.InvalidArgument,
+			return metadata.Purge{}, apierror.New(apierror.InvalidArgument,
 				"filter names the field %q, whose index was dropped or is still being built", field.Name)
 		}
 	}
@@ -153,31 +154,31 @@ func addJob(state *cluster.State, filter record.Filter, filterJSON string) (clus
 }
 
 // AddUnfilteredJob appends a job that deletes every record to a state without an active job.
-func AddUnfilteredJob(state *cluster.State) { appendJob(state, newJob(state, nil, "{}")) }
+func AddUnfilteredJob(state *metadata.State) { appendJob(state, newJob(state, nil, "{}")) }
 
-func newJob(state *cluster.State, filter record.Filter, filterJSON string) cluster.Purge {
+func newJob(state *metadata.State, filter record.Filter, filterJSON string) metadata.Purge {
 	if len(filterJSON) > MaxFilterJSONBytes {
 		filterJSON = ""
 	}
-	return cluster.Purge{
-		ID: max(1, state.NextPurgeID), Filter: filter.Encode(), State: cluster.PurgeRunning,
+	return metadata.Purge{
+		ID: max(1, state.NextPurgeID), Filter: filter.Encode(), State: metadata.PurgeRunning,
 		FilterJSON: filterJSON, CreatedAt: time.Now().Unix(),
 	}
 }
 
 // FormatCreationTime returns an RFC 3339 time, or "" for a job that has none.
-func FormatCreationTime(job *cluster.Purge) string {
+func FormatCreationTime(job *metadata.Purge) string {
 	if job.CreatedAt == 0 {
 		return ""
 	}
 	return formatTime(job.CreatedAt)
 }
 
-func appendJob(state *cluster.State, job cluster.Purge) {
+func appendJob(state *metadata.State, job metadata.Purge) {
 	state.Purges, state.NextPurgeID = append(state.Purges, job), job.ID+1
 }
 
-func checkCapacity(state *cluster.State, added cluster.Purge) error {
+func checkCapacity(state *metadata.State, added metadata.Purge) error {
 	activeCount, filterBytes := 0, len(added.Filter)
 	for _, job := range state.Purges {
 		if !isActive(&job) {
@@ -198,26 +199,26 @@ func checkCapacity(state *cluster.State, added cluster.Purge) error {
 	return nil
 }
 
-func findJob(state *cluster.State, id uint64) (cluster.Purge, error) {
+func findJob(state *metadata.State, id uint64) (metadata.Purge, error) {
 	if job := state.FindPurge(id); job != nil {
 		return *job, nil
 	}
-	return cluster.Purge{}, apierror.New(apierror.NotFound, "purge_id \"%d\" names no purge: only the newest %d finished ones are kept", id, maxFinishedJobs)
+	return metadata.Purge{}, apierror.New(apierror.NotFound, "purge_id \"%d\" names no purge: only the newest %d finished ones are kept", id, maxFinishedJobs)
 }
 
 // GetJob returns the current state of a job.
-func (m *Manager) GetJob(ctx context.Context, id uint64) (cluster.Purge, error) {
+func (m *Manager) GetJob(ctx context.Context, id uint64) (metadata.Purge, error) {
 	if job := m.cluster.GetState().FindPurge(id); job != nil && !isActive(job) {
 		return *job, nil
 	}
 	state, err := m.refreshState(ctx, requestTimeout)
 	if err != nil {
-		return cluster.Purge{}, err
+		return metadata.Purge{}, err
 	}
 	return findJob(state, id)
 }
 
-func (m *Manager) refreshState(ctx context.Context, timeout time.Duration) (*cluster.State, error) {
+func (m *Manager) refreshState(ctx context.Context, timeout time.Duration) (*metadata.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	state, err := m.cluster.Refresh(ctx)
@@ -229,7 +230,7 @@ func (m *Manager) refreshState(ctx context.Context, timeout time.Duration) (*clu
 
 // CancelJob returns the job once it has ended in every shard, so that it can
 // delete no further record. A finished job is returned unchanged.
-func (m *Manager) CancelJob(ctx context.Context, id uint64) (cluster.Purge, error) {
+func (m *Manager) CancelJob(ctx context.Context, id uint64) (metadata.Purge, error) {
 	// Clients hedge a read, but send this request to another node only after a refusal.
 	readContext, cancelRead := context.WithTimeout(ctx, cluster.RefreshTimeout)
 	defer cancelRead()
@@ -241,7 +242,7 @@ func (m *Manager) CancelJob(ctx context.Context, id uint64) (cluster.Purge, erro
 	defer cancel()
 	// The intent is stored first, so that a job which shards ended early is never
 	// recorded as done, and so that the metadata leader finishes it if this node fails.
-	state, err := m.updateActiveJob(ctx, id, func(job *cluster.Purge) { job.State = cluster.PurgeCanceling })
+	state, err := m.updateActiveJob(ctx, id, func(job *metadata.Purge) { job.State = metadata.PurgeCanceling })
 	if err != nil {
 		return job, apierror.From(err, apierror.OutcomeUnknown)
 	}
@@ -255,8 +256,8 @@ func (m *Manager) CancelJob(ctx context.Context, id uint64) (cluster.Purge, erro
 }
 
 // updateActiveJob applies change unless the job has finished.
-func (m *Manager) updateActiveJob(ctx context.Context, id uint64, change func(*cluster.Purge)) (*cluster.State, error) {
-	return m.cluster.Update(ctx, func(state *cluster.State) error {
+func (m *Manager) updateActiveJob(ctx context.Context, id uint64, change func(*metadata.Purge)) (*metadata.State, error) {
+	return m.cluster.Update(ctx, func(state *metadata.State) error {
 		if job := state.FindPurge(id); job != nil && isActive(job) {
 			change(job)
 			dropOldestJobs(state)
@@ -266,14 +267,14 @@ func (m *Manager) updateActiveJob(ctx context.Context, id uint64, change func(*c
 }
 
 // dropOldestJobs keeps the newest maxFinishedJobs finished jobs.
-func dropOldestJobs(state *cluster.State) {
+func dropOldestJobs(state *metadata.State) {
 	excessCount := -maxFinishedJobs
 	for i := range state.Purges {
 		if !isActive(&state.Purges[i]) {
 			excessCount++
 		}
 	}
-	state.Purges = slices.DeleteFunc(state.Purges, func(job cluster.Purge) bool {
+	state.Purges = slices.DeleteFunc(state.Purges, func(job metadata.Purge) bool {
 		if isActive(&job) {
 			return false
 		}

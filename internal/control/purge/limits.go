@@ -7,6 +7,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 )
 
 // minMillisecondTime is the year 5138 in Unix seconds, and 1973 in milliseconds.
@@ -27,7 +28,7 @@ func (m *Manager) checkMaxCount(ctx context.Context, filter record.Filter, maxCo
 }
 
 // checkCutoffUnit refuses a range on an expiry field that includes now and ends at a time in milliseconds.
-func checkCutoffUnit(state *cluster.State, filter record.Filter, now time.Time) (err error) {
+func checkCutoffUnit(state *metadata.State, filter record.Filter, now time.Time) (err error) {
 	for _, field := range listExpiryFields(state) {
 		filter.VisitConditions(func(condition *record.Condition) {
 			bounds := record.Condition{Lower: condition.Lower, Upper: condition.Upper}
@@ -44,7 +45,7 @@ func checkCutoffUnit(state *cluster.State, filter record.Filter, now time.Time) 
 }
 
 // listExpiryFields returns the fields that are known to hold expiry times.
-func listExpiryFields(state *cluster.State) (fields []record.Field) {
+func listExpiryFields(state *metadata.State) (fields []record.Field) {
 	for _, name := range []string{defaultExpiryField, state.Expiry.Field} {
 		if field, found := state.Schema.FindField(name); found && field.Type == record.Int64 {
 			fields = append(fields, field)

@@ -8,7 +8,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
@@ -23,14 +23,14 @@ const (
 // jobPhase identifies one run of a job. Canceling starts a new run.
 type jobPhase struct {
 	id    uint64
-	state cluster.PurgeState
+	state metadata.PurgeState
 }
 
 // superviseJobs keeps one goroutine for each active job while this node leads.
 func (m *Manager) superviseJobs(ctx context.Context) {
 	runs := map[jobPhase]context.CancelFunc{}
 	for concurrent.WaitForTick(ctx, pollInterval) {
-		active := map[jobPhase]cluster.Purge{}
+		active := map[jobPhase]metadata.Purge{}
 		if state := m.cluster.GetState(); state != nil && m.cluster.IsLeader() {
 			for _, job := range state.Purges {
 				if isActive(&job) {
@@ -52,7 +52,7 @@ func (m *Manager) superviseJobs(ctx context.Context) {
 	}
 }
 
-func (m *Manager) startJob(ctx context.Context, job cluster.Purge) context.CancelFunc {
+func (m *Manager) startJob(ctx context.Context, job metadata.Purge) context.CancelFunc {
 	ctx, cancel := context.WithCancel(ctx)
 	m.tasks.Start(func(context.Context) {
 		for {
@@ -91,7 +91,7 @@ func (p *progress) sumCounts() (sum uint64) {
 
 // runJob steps every shard until the job has ended there, then records its final
 // state and count. Several nodes may run one job at once.
-func (m *Manager) runJob(ctx context.Context, job cluster.Purge) (*cluster.State, error) {
+func (m *Manager) runJob(ctx context.Context, job metadata.Purge) (*metadata.State, error) {
 	counts := &progress{deletedCounts: map[uint64]uint64{}}
 	reportContext, stopReports := context.WithCancel(ctx)
 	var reporter sync.WaitGroup
@@ -102,21 +102,21 @@ func (m *Manager) runJob(ctx context.Context, job cluster.Purge) (*cluster.State
 	if err != nil {
 		return nil, err
 	}
-	return m.updateActiveJob(ctx, job.ID, func(stored *cluster.Purge) {
-		if stored.State == cluster.PurgeCanceling {
-			stored.State = cluster.PurgeCanceled
+	return m.updateActiveJob(ctx, job.ID, func(stored *metadata.Purge) {
+		if stored.State == metadata.PurgeCanceling {
+			stored.State = metadata.PurgeCanceled
 		} else {
-			stored.State = cluster.PurgeDone
+			stored.State = metadata.PurgeDone
 		}
 		stored.DeletedCount, stored.Filter = counts.sumCounts(), nil
 	})
 }
 
-func (m *Manager) stepShards(ctx context.Context, job cluster.Purge, counts *progress) error {
+func (m *Manager) stepShards(ctx context.Context, job metadata.Purge, counts *progress) error {
 	step := func(ctx context.Context, client peerpb.DataClient, keyRange record.Range) (bool, *peerpb.Refusal, error) {
 		start := time.Now()
 		response, err := client.StepPurge(ctx, &peerpb.StepPurgeRequest{
-			Range: peerpb.NewRange(keyRange), PurgeId: job.ID, Filter: job.Filter, Cancel: job.State == cluster.PurgeCanceling,
+			Range: peerpb.NewRange(keyRange), PurgeId: job.ID, Filter: job.Filter, Cancel: job.State == metadata.PurgeCanceling,
 		})
 		// A step may be refused after it has deleted records.
 		if response.GetDeletedCount() > 0 {
@@ -146,7 +146,7 @@ func computeStepWeight(filterBytes, nodeCount int) int64 {
 
 // computeProgressInterval grows with the nodes and the active jobs, because each
 // update sends all of the metadata to every node. See journal/large-runs.md.
-func computeProgressInterval(state *cluster.State) time.Duration {
+func computeProgressInterval(state *metadata.State) time.Duration {
 	const nodesPerInterval, maxIntervalCount = 20, 30
 	copyCount := 0
 	for i := range state.Purges {
@@ -158,13 +158,13 @@ func computeProgressInterval(state *cluster.State) time.Duration {
 }
 
 // recordProgress stores the deleted count whenever it has grown, until ctx ends.
-func (m *Manager) recordProgress(ctx context.Context, job cluster.Purge, counts *progress) {
+func (m *Manager) recordProgress(ctx context.Context, job metadata.Purge, counts *progress) {
 	for recorded := job.DeletedCount; concurrent.Sleep(ctx, computeProgressInterval(m.cluster.GetState())); {
 		count := counts.sumCounts()
 		if count <= recorded {
 			continue
 		}
-		_, err := m.updateActiveJob(ctx, job.ID, func(stored *cluster.Purge) { stored.DeletedCount = max(stored.DeletedCount, count) })
+		_, err := m.updateActiveJob(ctx, job.ID, func(stored *metadata.Purge) { stored.DeletedCount = max(stored.DeletedCount, count) })
 		if err == nil {
 			recorded = count
 		} else if ctx.Err() == nil {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -27,7 +27,7 @@ func (s hungServer) Read(context.Context, *peerpb.ReadRequest) (*peerpb.ReadResp
 func TestLocalCallEndsWithItsContextOnAHungDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server, state := hungServer{resumed: make(chan struct{})}, newRingState(3)
-		router := NewRouter(func() *cluster.State { return state }, firstNode{}, server)
+		router := NewRouter(func() *metadata.State { return state }, firstNode{}, server)
 		defer router.Close()
 		readRecords := func() error {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)

@@ -11,7 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -39,10 +39,10 @@ func (firstNode) FindRelay(context.Context, transport.NodeID, []transport.NodeID
 }
 
 // newRingState puts shard i on nodes i, i+1 and i+2.
-func newRingState(nodeCount int) *cluster.State {
-	state := &cluster.State{}
+func newRingState(nodeCount int) *metadata.State {
+	state := &metadata.State{}
 	for i, keyRange := range record.FullRange.Divide(nodeCount) {
-		shard := cluster.Shard{ID: uint64(i + 1), Range: keyRange, PreferredLeader: transport.NodeID(i + 1)}
+		shard := metadata.Shard{ID: uint64(i + 1), Range: keyRange, PreferredLeader: transport.NodeID(i + 1)}
 		for j := range 3 {
 			shard.Target = append(shard.Target, transport.NodeID((i+j)%nodeCount+1))
 		}
@@ -51,8 +51,8 @@ func newRingState(nodeCount int) *cluster.State {
 	return state
 }
 
-func newTestRouter(t *testing.T, state *cluster.State) *Router {
-	router := NewRouter(func() *cluster.State { return state }, firstNode{}, nil)
+func newTestRouter(t *testing.T, state *metadata.State) *Router {
+	router := NewRouter(func() *metadata.State { return state }, firstNode{}, nil)
 	t.Cleanup(router.Close)
 	return router
 }

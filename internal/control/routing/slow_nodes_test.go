@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/slowness"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -38,7 +38,7 @@ func (n degradedSecondNode) Invoke(_ context.Context, _ string, _, response any,
 // newRouterWithDegradedNode returns a router whose node 2 sends report for a minute.
 func newRouterWithDegradedNode(t *testing.T, report *peerpb.NodeReport) *Router {
 	state := newRingState(4)
-	state.Nodes = []cluster.Node{{ID: 1}, {ID: 2}}
+	state.Nodes = []metadata.Node{{ID: 1}, {ID: 2}}
 	router := newTestRouter(t, state)
 	router.transport = degradedSecondNode{degradedReport: report, degradedUntil: time.Now().Add(time.Minute)}
 	return router

@@ -13,7 +13,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -23,7 +23,7 @@ func TestLimitedStepsNeedFewGoroutinesAndPassAFailingShard(t *testing.T) {
 	for i := range state.Shards {
 		state.Shards[i].Target, state.Shards[i].PreferredLeader = nodeList{1}, 1
 	}
-	router := NewRouter(func() *cluster.State { return state }, firstNode{}, peerpb.UnimplementedDataServer{})
+	router := NewRouter(func() *metadata.State { return state }, firstNode{}, peerpb.UnimplementedDataServer{})
 	defer router.Close()
 	initialCount := runtime.NumGoroutine()
 	var mutex sync.Mutex
@@ -62,7 +62,7 @@ func TestStepsOfAnUnresponsiveLeaderTakeOneTurn(t *testing.T) {
 	for i := range state.Shards {
 		state.Shards[i].Target, state.Shards[i].PreferredLeader = nodeList{1}, 1
 	}
-	router := NewRouter(func() *cluster.State { return state }, firstNode{}, peerpb.UnimplementedDataServer{})
+	router := NewRouter(func() *metadata.State { return state }, firstNode{}, peerpb.UnimplementedDataServer{})
 	defer router.Close()
 	require.False(t, router.fetchReport(t.Context(), 1))
 	// The first step blocks until the other shard's step has failed without a call.

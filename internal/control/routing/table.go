@@ -7,7 +7,7 @@ import (
 	"sort"
 
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -45,7 +45,7 @@ func mergeNodes(first, second []transport.NodeID) []transport.NodeID {
 // Table is an immutable view of all shards. A later Table has every shard
 // boundary of an earlier one, because shards split and never merge.
 type Table struct {
-	State *cluster.State
+	State *metadata.State
 	// Shards are in key order and cover all keys.
 	Shards []Shard
 }
@@ -88,7 +88,7 @@ func (t *Table) addBoundary(hash uint64) {
 }
 
 // applyState returns t updated with newer metadata. t may be nil.
-func (t *Table) applyState(state *cluster.State) *Table {
+func (t *Table) applyState(state *metadata.State) *Table {
 	next := &Table{State: state, Shards: []Shard{{Range: record.FullRange}}}
 	if t != nil {
 		next.Shards = slices.Clone(t.Shards)

@@ -13,7 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
@@ -25,8 +25,8 @@ const (
 
 // Cluster is the part of *cluster.Manager that a Manager uses.
 type Cluster interface {
-	GetState() *cluster.State
-	Update(context.Context, func(*cluster.State) error) (*cluster.State, error)
+	GetState() *metadata.State
+	Update(context.Context, func(*metadata.State) error) (*metadata.State, error)
 	IsLeader() bool
 }
 
@@ -50,10 +50,10 @@ func NewManager(metadata Cluster, router *routing.Router, logger *slog.Logger) *
 func (m *Manager) Close() { m.tasks.Stop() }
 
 // updateSchema raises the schema's version if change modifies the schema.
-func (m *Manager) updateSchema(ctx context.Context, change func(context.Context, *cluster.State) error) error {
+func (m *Manager) updateSchema(ctx context.Context, change func(context.Context, *metadata.State) error) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	_, err := m.cluster.Update(ctx, func(state *cluster.State) error {
+	_, err := m.cluster.Update(ctx, func(state *metadata.State) error {
 		previous := *state.Schema
 		err := change(ctx, state)
 		if state.Schema.Building != previous.Building || state.Schema.Dropped != previous.Dropped {
@@ -70,7 +70,7 @@ func (m *Manager) updateSchema(ctx context.Context, change func(context.Context,
 // AddIndex declares a field, or takes one whose index was dropped, and starts
 // its backfill. It does nothing if the field has an index of that type.
 func (m *Manager) AddIndex(ctx context.Context, name, typeName string) error {
-	return m.updateSchema(ctx, func(ctx context.Context, state *cluster.State) error {
+	return m.updateSchema(ctx, func(ctx context.Context, state *metadata.State) error {
 		schema := state.Schema
 		field, isDeclared := schema.FindField(name)
 		switch {
@@ -95,7 +95,7 @@ func (m *Manager) AddIndex(ctx context.Context, name, typeName string) error {
 
 // checkMemory asks the nodes whether field fits. One that does not answer is
 // left to its own backfill, which stops before memory runs out.
-func (m *Manager) checkMemory(ctx context.Context, state *cluster.State, field record.Field) error {
+func (m *Manager) checkMemory(ctx context.Context, state *metadata.State, field record.Field) error {
 	ctx, cancel := context.WithTimeout(ctx, estimateTimeout)
 	defer cancel()
 	nodes := state.ListNonVacantNodes()
@@ -122,7 +122,7 @@ func (m *Manager) checkMemory(ctx context.Context, state *cluster.State, field r
 
 // DropIndex frees a field's index. The field stays declared, and its values stored.
 func (m *Manager) DropIndex(ctx context.Context, name string) error {
-	return m.updateSchema(ctx, func(_ context.Context, state *cluster.State) error {
+	return m.updateSchema(ctx, func(_ context.Context, state *metadata.State) error {
 		field, isDeclared := state.Schema.FindField(name)
 		if !isDeclared {
 			return apierror.New(apierror.NotFound, "name %.64q names no field", name)

@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -24,7 +25,7 @@ const (
 type reports map[transport.NodeID]*peerpb.GetProgressResponse
 
 // collectReports gives an empty report for a node that has an older schema.
-func (m *Manager) collectReports(ctx context.Context, state *cluster.State) reports {
+func (m *Manager) collectReports(ctx context.Context, state *metadata.State) reports {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	responses := make([]*peerpb.GetProgressResponse, len(state.Nodes))
@@ -46,7 +47,7 @@ func (m *Manager) collectReports(ctx context.Context, state *cluster.State) repo
 }
 
 // removeOutdated removes the nodes that have an older schema.
-func (r reports) removeOutdated(state *cluster.State) {
+func (r reports) removeOutdated(state *metadata.State) {
 	maps.DeleteFunc(r, func(_ transport.NodeID, report *peerpb.GetProgressResponse) bool {
 		return report.GetSchemaVersion() < state.Schema.Version
 	})
@@ -54,7 +55,7 @@ func (r reports) removeOutdated(state *cluster.State) {
 
 // findCompleteFields returns the fields being built that are complete on every node that answered,
 // and in the checkpoints of a majority of each shard. The checkpoint of a minority may wait for its disk forever.
-func (r reports) findCompleteFields(state *cluster.State) (complete record.FieldSet) {
+func (r reports) findCompleteFields(state *metadata.State) (complete record.FieldSet) {
 	candidates := state.Schema.Building
 	for _, report := range r {
 		candidates &= record.FieldSet(report.CompleteFields | report.UnsavedFields)
@@ -67,7 +68,7 @@ func (r reports) findCompleteFields(state *cluster.State) (complete record.Field
 	return complete
 }
 
-func (r reports) isSavedByMajorities(state *cluster.State, id record.FieldID) bool {
+func (r reports) isSavedByMajorities(state *metadata.State, id record.FieldID) bool {
 	for _, shard := range state.Shards {
 		savedCount := 0
 		for _, member := range shard.Members {
@@ -101,7 +102,7 @@ func (m *Manager) superviseBackfills(ctx context.Context) {
 		if complete == 0 {
 			continue
 		}
-		err := m.updateSchema(ctx, func(_ context.Context, state *cluster.State) error {
+		err := m.updateSchema(ctx, func(_ context.Context, state *metadata.State) error {
 			if state.Schema.Version == polled.Schema.Version {
 				state.Schema.Building &^= complete
 			}
@@ -115,7 +116,7 @@ func (m *Manager) superviseBackfills(ctx context.Context) {
 
 // DescribeIndexes returns the state of each field's index, and a warning for
 // each node whose backfill is blocked.
-func (m *Manager) DescribeIndexes(ctx context.Context, state *cluster.State) (indexes []*lagboundv1.IndexStatus, warnings []string) {
+func (m *Manager) DescribeIndexes(ctx context.Context, state *metadata.State) (indexes []*lagboundv1.IndexStatus, warnings []string) {
 	schema := state.Schema
 	var collected reports
 	if schema.Building != 0 {

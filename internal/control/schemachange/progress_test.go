@@ -6,16 +6,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/control/cluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 func TestFieldNeedsTheCheckpointsOfAMajorityOfEachShard(t *testing.T) {
 	const field = 1 << 3
-	state := &cluster.State{
+	state := &metadata.State{
 		Schema: &record.Schema{Building: field},
-		Shards: []cluster.Shard{{Members: []transport.NodeID{1, 2, 3}}, {Members: []transport.NodeID{2, 3, 4}}},
+		Shards: []metadata.Shard{{Members: []transport.NodeID{1, 2, 3}}, {Members: []transport.NodeID{2, 3, 4}}},
 	}
 	saved, unsaved := &peerpb.GetProgressResponse{CompleteFields: field}, &peerpb.GetProgressResponse{UnsavedFields: field}
 	for name, test := range map[string]struct {

@@ -191,3 +191,11 @@ func (t *Transport) Close() {
 
 // NodeID returns the local node's ID.
 func (t *Transport) NodeID() NodeID { return t.config.NodeID }
+
+// ConvertIDs converts between NodeID and the other types that hold one.
+func ConvertIDs[To, From ~uint64](ids []From) (converted []To) {
+	for _, id := range ids {
+		converted = append(converted, To(id))
+	}
+	return converted
+}

@@ -1,6 +1,8 @@
-package cluster
+package metadata
 
-import "time"
+import (
+	"time"
+)
 
 // Expiry is a schedule of purges that delete the records whose Field, in Unix
 // seconds, has passed. Its zero value is no schedule.

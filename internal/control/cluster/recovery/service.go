@@ -1,4 +1,4 @@
-package cluster
+package recovery
 
 import (
 	"cmp"
@@ -9,9 +9,11 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/control/cluster/identity"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -20,6 +22,15 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/wal"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
+
+func serveIfRunning[Request, Response any](
+	ctx context.Context, c *Recoverer, request *Request, handler func(context.Context, *Request) (*Response, error),
+) (*Response, error) {
+	if err := c.member.CheckRunning(); err != nil {
+		return nil, err
+	}
+	return handler(ctx, request)
+}
 
 // recoveryService is a surviving node's part in Recover.
 type recoveryService struct {
@@ -30,35 +41,35 @@ type recoveryService struct {
 func (s *recoveryService) InspectSurvivor(
 	ctx context.Context, request *peerpb.InspectSurvivorRequest,
 ) (*peerpb.InspectSurvivorResponse, error) {
-	return serveRecoveryCall(ctx, s.recoverer, request, s.recoverer.serveInspectSurvivor)
+	return serveIfRunning(ctx, s.recoverer, request, s.recoverer.serveInspectSurvivor)
 }
 
 func (s *recoveryService) EnterIncarnation(
 	ctx context.Context, request *peerpb.EnterIncarnationRequest,
 ) (*peerpb.EnterIncarnationResponse, error) {
-	return serveRecoveryCall(ctx, s.recoverer, request, s.recoverer.serveEnterIncarnation)
+	return serveIfRunning(ctx, s.recoverer, request, s.recoverer.serveEnterIncarnation)
 }
 
 func (s *recoveryService) ForceMembership(
 	ctx context.Context, request *peerpb.ForceMembershipRequest,
 ) (*peerpb.ForceMembershipResponse, error) {
-	return serveRecoveryCall(ctx, s.recoverer, request, s.recoverer.serveForceMembership)
+	return serveIfRunning(ctx, s.recoverer, request, s.recoverer.serveForceMembership)
 }
 
 func (s *recoveryService) ReadLog(ctx context.Context, request *peerpb.ReadLogRequest) (*peerpb.ReadLogResponse, error) {
-	return serveRecoveryCall(ctx, s.recoverer, request, s.recoverer.serveReadLog)
+	return serveIfRunning(ctx, s.recoverer, request, s.recoverer.serveReadLog)
 }
 
 func (c *Recoverer) serveInspectSurvivor(
 	ctx context.Context, request *peerpb.InspectSurvivorRequest,
 ) (*peerpb.InspectSurvivorResponse, error) {
 	if c.member.GetState() == nil {
-		return nil, newUninitializedError()
+		return nil, metadata.NewUninitializedError()
 	}
-	unbanned := slices.DeleteFunc(convertIDs[transport.NodeID](request.LostNodes), c.member.GetHost().IsBanned)
-	responsive := slices.Collect(maps.Keys(c.member.pollNodes(ctx, unbanned, false)))
+	unbanned := slices.DeleteFunc(transport.ConvertIDs[transport.NodeID](request.LostNodes), c.member.GetHost().IsBanned)
+	responsive := slices.Collect(maps.Keys(c.member.PollNodes(ctx, unbanned, false)))
 	response := &peerpb.InspectSurvivorResponse{
-		ResponsiveNodes: convertIDs[uint64](responsive), HasBanned: len(unbanned) == 0,
+		ResponsiveNodes: transport.ConvertIDs[uint64](responsive), HasBanned: len(unbanned) == 0,
 		LoggedFieldTypes: map[uint32]uint32{}, ListsFields: true,
 	}
 	c.inspectStamps(request, response)
@@ -74,9 +85,9 @@ func (c *Recoverer) serveInspectSurvivor(
 
 func (c *Recoverer) inspectMetadata(response *peerpb.InspectSurvivorResponse) error {
 	newest := c.member.GetStoredState()
-	survivor, err := c.inspectGroup(MetadataGroup, func(command []byte) error {
-		proposal, err := decodeState(command)
-		if err == nil && proposal.canReplace(newest.State) {
+	survivor, err := c.inspectGroup(metadata.MetadataGroup, func(command []byte) error {
+		proposal, err := metadata.DecodeState(command)
+		if err == nil && proposal.CanReplace(newest.State) {
 			newest = proposal
 		}
 		return err
@@ -84,7 +95,7 @@ func (c *Recoverer) inspectMetadata(response *peerpb.InspectSurvivorResponse) er
 	if survivor != nil {
 		response.Replicas = append(response.Replicas, survivor)
 	}
-	response.State = newest.data
+	response.State = newest.Data
 	return err
 }
 
@@ -199,14 +210,14 @@ func (c *Recoverer) serveForceMembership(
 		return nil, err
 	}
 	last := wal.EntryID{Index: request.LastIndex, Term: request.LastTerm}
-	index, err := group.ForceMembership(last, convertIDs[transport.NodeID](request.Survivors), request.Command)
+	index, err := group.ForceMembership(last, transport.ConvertIDs[transport.NodeID](request.Survivors), request.Command)
 	if err != nil {
 		return nil, err
 	}
 	c.config.Logger.Warn("the group continues without its lost majority", "group", request.Group, "last_index", last.Index)
 	failpoint.Reach("recover/after-force")
 	for group.GetStatus().AppliedIndex < index {
-		if !waitForEvent(ctx, nil, recoveryRetryInterval) {
+		if !concurrent.WaitForEvent(ctx, nil, retryInterval) {
 			return nil, ctx.Err()
 		}
 	}

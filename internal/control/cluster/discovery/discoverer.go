@@ -1,4 +1,6 @@
-package cluster
+// Package discovery finds other nodes by their addresses: a cluster for an empty node
+// to join, members that have moved, and incarnations that have replaced a node's own.
+package discovery
 
 import (
 	"context"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/control/cluster/identity"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -18,23 +21,23 @@ import (
 // when a live node has its name. Restarting does not help.
 var ErrJoinRefused = errors.New("the cluster refused the node")
 
-// discoveryMember is the node for which a Discoverer works. Its states are nil until it has joined a cluster.
-type discoveryMember interface {
-	GetState() *State
-	GetEncodedState() *encodedState
-	getAcceptedState() *State
+// Member is the node for which a Discoverer works. Its states are nil until it has joined a cluster.
+type Member interface {
+	GetState() *metadata.State
+	GetEncodedState() *metadata.EncodedState
+	GetAcceptedState() *metadata.State
 	GetIdentity() identity.Identity
 	GetHost() *host.Host
 	CheckAttached() error
-	hasLeaderContact() bool
-	adoptBytes(ctx context.Context, data []byte) error
+	HasLeaderContact() bool
+	AdoptBytes(ctx context.Context, data []byte) error
 }
 
-// discoveryConfig configures a Discoverer. cluster.Config describes the fields that it shares.
-type discoveryConfig struct {
-	Self         Node
+// Config configures a Discoverer. cluster.Config describes the fields that it shares.
+type Config struct {
+	Self         metadata.Node
 	Join         []string
-	RetiredState *State
+	RetiredState *metadata.State
 	LookupHost   func(ctx context.Context, name string) ([]string, error)
 	Transport    *transport.Transport
 	Logger       *slog.Logger
@@ -46,8 +49,8 @@ type discoveryConfig struct {
 
 // Discoverer finds a cluster to join, the members' addresses, and successors. It is safe for concurrent use.
 type Discoverer struct {
-	config   discoveryConfig
-	member   discoveryMember
+	config   Config
+	member   Member
 	lifetime context.Context
 
 	addresses addressBook
@@ -58,8 +61,8 @@ type Discoverer struct {
 	lastDiscoveryWarning atomic.Pointer[time.Time]
 }
 
-// newDiscoverer returns a Discoverer that works until lifetime ends.
-func newDiscoverer(lifetime context.Context, member discoveryMember, config discoveryConfig) *Discoverer {
+// New returns a Discoverer that works until lifetime ends.
+func New(lifetime context.Context, member Member, config Config) *Discoverer {
 	return &Discoverer{config: config, member: member, lifetime: lifetime}
 }
 

@@ -1,4 +1,4 @@
-package cluster
+package recovery
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -23,7 +24,7 @@ func (r *recovery) collectFieldTypes(ctx context.Context) (map[uint32]uint32, er
 		client := peerpb.NewBackfillClient(r.recoverer.config.Transport.GetConnection(node))
 		return client.ListStoredFields(ctx, &peerpb.ListStoredFieldsRequest{})
 	}
-	responses, err := callInParallel(ctx, fieldScanTimeout, r.survivors, listFields)
+	responses, err := concurrent.CallInParallel(ctx, fieldScanTimeout, r.survivors, listFields)
 	types := map[uint32]uint32{}
 	for _, node := range r.survivors {
 		maps.Copy(types, r.inspections[node].GetLoggedFieldTypes())

@@ -1,11 +1,10 @@
-package cluster
+package metadata
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -17,7 +16,7 @@ func TestLowerVersionSupersedesOnlyWhatASoleVoterCommittedAlone(t *testing.T) {
 		Metadata: Shard{Members: []transport.NodeID{1}},
 	}
 	repaired := &State{Version: 12, UpdateIDs: []uint64{1, 4}, RecoveredVersion: 10, RetiredNodes: lost}
-	require.True(t, repaired.supersedes(stored))
+	require.True(t, repaired.Supersedes(stored))
 	for name, modify := range map[string]func(peer, stored *State){
 		"lagging peer":            func(peer, _ *State) { peer.UpdateIDs = []uint64{1, 2} },
 		"other metadata recovery": func(peer, _ *State) { peer.RecoveredVersion = 9 },
@@ -26,18 +25,6 @@ func TestLowerVersionSupersedesOnlyWhatASoleVoterCommittedAlone(t *testing.T) {
 	} {
 		peer, stored := repaired.Clone(), stored.Clone()
 		modify(peer, stored)
-		require.False(t, peer.supersedes(stored), name)
+		require.False(t, peer.Supersedes(stored), name)
 	}
-}
-
-func TestConfigurationOfAnOutdatedSoleVoterIsNotObserved(t *testing.T) {
-	t.Parallel()
-	outdated := &peerpb.ShardInfo{Id: 1, AppliedIndex: 40, NextReplicaId: 6, Members: []*peerpb.Member{{Node: 1}}}
-	repaired := &peerpb.ShardInfo{Id: 1, AppliedIndex: 30, NextReplicaId: 7, Members: []*peerpb.Member{{Node: 1}, {Node: 2}}}
-	state := &State{Shards: []Shard{{ID: 1}}}
-	state.observeReplicas(groupReplicas(map[transport.NodeID]*peerpb.NodeReport{
-		1: {Replicas: []*peerpb.ReplicaReport{{Shard: outdated}}},
-		2: {Replicas: []*peerpb.ReplicaReport{{Shard: repaired}}},
-	}))
-	require.Equal(t, []transport.NodeID{1, 2}, state.Shards[0].Members)
 }

@@ -1,15 +1,13 @@
-package cluster
+package recovery
 
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -24,12 +22,12 @@ func newSurvivingReplica(id uint64, keyRange record.Range, pendingShardIDs ...ui
 }
 
 // planRecovery gives node i+1 the replicas in replicasByNode[i]. The other nodes are lost.
-func planRecovery(t *testing.T, shards []Shard, replicasByNode ...[]*peerpb.SurvivingReplica) (*recoveryPlan, error) {
-	state, err := encodeState(&State{Version: 1, ClusterID: 1, Schema: &record.Schema{}, ReplicaCount: 5, Shards: shards})
+func planRecovery(t *testing.T, shards []metadata.Shard, replicasByNode ...[]*peerpb.SurvivingReplica) (*recoveryPlan, error) {
+	state, err := metadata.EncodeState(&metadata.State{Version: 1, ClusterID: 1, Schema: &record.Schema{}, ReplicaCount: 5, Shards: shards})
 	require.NoError(t, err)
 	responses := map[transport.NodeID]*peerpb.InspectSurvivorResponse{}
 	for i, replicas := range replicasByNode {
-		responses[transport.NodeID(i+1)] = &peerpb.InspectSurvivorResponse{State: state.data, Replicas: replicas, ListsFields: true}
+		responses[transport.NodeID(i+1)] = &peerpb.InspectSurvivorResponse{State: state.Data, Replicas: replicas, ListsFields: true}
 	}
 	return newRecoveryPlan(responses, nil)
 }
@@ -37,7 +35,7 @@ func planRecovery(t *testing.T, shards []Shard, replicasByNode ...[]*peerpb.Surv
 func TestRecoveryPrefersTheLaterTermToTheLongerLog(t *testing.T) {
 	longer, later := newSurvivingReplica(1, record.FullRange), newSurvivingReplica(1, record.FullRange)
 	longer.LastTerm, longer.LastIndex, later.LastTerm, later.LastIndex = 2, 90, 3, 50
-	plan, err := planRecovery(t, []Shard{{ID: 1, Range: record.FullRange}},
+	plan, err := planRecovery(t, []metadata.Shard{{ID: 1, Range: record.FullRange}},
 		[]*peerpb.SurvivingReplica{newSurvivingReplica(0, record.Range{}), longer}, []*peerpb.SurvivingReplica{later})
 	require.NoError(t, err)
 	require.Equal(t, []uint64{1}, plan.shardIDs)
@@ -46,20 +44,20 @@ func TestRecoveryPrefersTheLaterTermToTheLongerLog(t *testing.T) {
 }
 
 func TestRecoveryRequiresOneShardForEveryKey(t *testing.T) {
-	halves, metadata := record.FullRange.Divide(2), newSurvivingReplica(0, record.Range{})
-	whole, reserved := []Shard{{ID: 1, Range: record.FullRange}}, []Shard{{ID: 1, Range: record.FullRange, SplitID: 2}}
-	split := []Shard{{ID: 1, Range: halves[0]}, {ID: 2, Range: halves[1]}}
-	checkPlan := func(shards []Shard, replicas ...*peerpb.SurvivingReplica) error {
+	halves, metadataReplica := record.FullRange.Divide(2), newSurvivingReplica(0, record.Range{})
+	whole, reserved := []metadata.Shard{{ID: 1, Range: record.FullRange}}, []metadata.Shard{{ID: 1, Range: record.FullRange, SplitID: 2}}
+	split := []metadata.Shard{{ID: 1, Range: halves[0]}, {ID: 2, Range: halves[1]}}
+	checkPlan := func(shards []metadata.Shard, replicas ...*peerpb.SurvivingReplica) error {
 		_, err := planRecovery(t, shards, replicas)
 		return err
 	}
 	unsplit, splitting := newSurvivingReplica(1, record.FullRange), newSurvivingReplica(1, halves[0], 2)
-	require.NoError(t, checkPlan(reserved, metadata, unsplit))
-	require.NoError(t, checkPlan(reserved, metadata, splitting))
-	require.NoError(t, checkPlan(split, metadata, splitting))
+	require.NoError(t, checkPlan(reserved, metadataReplica, unsplit))
+	require.NoError(t, checkPlan(reserved, metadataReplica, splitting))
+	require.NoError(t, checkPlan(split, metadataReplica, splitting))
 	require.ErrorContains(t, checkPlan(whole, unsplit), "no replica of the metadata group")
-	require.ErrorContains(t, checkPlan(whole, metadata), "no replica of shard 1")
-	require.ErrorContains(t, checkPlan(whole, metadata, splitting), "a split of shard 1 was lost")
+	require.ErrorContains(t, checkPlan(whole, metadataReplica), "no replica of shard 1")
+	require.ErrorContains(t, checkPlan(whole, metadataReplica, splitting), "a split of shard 1 was lost")
 }
 
 func describePlannedExtractions(plan *recoveryPlan) (descriptions []string) {
@@ -79,32 +77,32 @@ func describePlannedExtractions(plan *recoveryPlan) (descriptions []string) {
 func TestRecoveryTakesEachKeyRangeFromItsMostRecentSurvivor(t *testing.T) {
 	lower, upper := record.FullRange.Divide(2)[0], record.FullRange.Divide(2)[1]
 	quarters := append(lower.Divide(2), upper.Divide(2)...)
-	shards := []Shard{
+	shards := []metadata.Shard{
 		{ID: 1, Range: quarters[0]}, {ID: 3, Range: quarters[1]}, {ID: 2, Range: quarters[2]}, {ID: 4, Range: quarters[3]},
 	}
-	metadata, unsplit := newSurvivingReplica(0, record.Range{}), newSurvivingReplica(1, record.FullRange)
+	metadataReplica, unsplit := newSurvivingReplica(0, record.Range{}), newSurvivingReplica(1, record.FullRange)
 	laterParent, splitting := newSurvivingReplica(1, lower), newSurvivingReplica(1, lower, 2)
 	laterParent.LastIndex, splitting.AppliedRange = 90, unsplit.AppliedRange
 	for name, test := range map[string]struct {
 		first, second *peerpb.SurvivingReplica
 		expected      []string
 	}{
-		"no other survivor": {unsplit, metadata, []string{"node 1: 1 to [1 3 2 4]"}},
+		"no other survivor": {unsplit, metadataReplica, []string{"node 1: 1 to [1 3 2 4]"}},
 		"grandchild":        {unsplit, newSurvivingReplica(4, quarters[3]), []string{"node 1: 1 to [1 3 2]"}},
 		"unsplit child":     {unsplit, newSurvivingReplica(2, upper), []string{"node 1: 1 to [1 3]", "node 2: 2 to [2 4]"}},
 		"later parent":      {unsplit, laterParent, []string{"node 1: 1 to [2 4]", "node 2: 1 to [1 3]"}},
 		"equal parent":      {unsplit, unsplit, []string{"node 2: 1 to []", "node 1: 1 to [1 3 2 4]"}},
-		"unapplied split":   {splitting, metadata, []string{"node 1: 1 to [1 3 4]"}},
+		"unapplied split":   {splitting, metadataReplica, []string{"node 1: 1 to [1 3 4]"}},
 	} {
 		plan, err := planRecovery(t, shards,
-			[]*peerpb.SurvivingReplica{metadata, test.first}, []*peerpb.SurvivingReplica{test.second})
+			[]*peerpb.SurvivingReplica{metadataReplica, test.first}, []*peerpb.SurvivingReplica{test.second})
 		require.NoError(t, err, name)
 		require.Equal(t, test.expected, describePlannedExtractions(plan), name)
 	}
 
 	diverged := newSurvivingReplica(4, quarters[3])
 	diverged.LogOnly = true
-	_, err := planRecovery(t, shards, []*peerpb.SurvivingReplica{metadata, unsplit}, []*peerpb.SurvivingReplica{diverged})
+	_, err := planRecovery(t, shards, []*peerpb.SurvivingReplica{metadataReplica, unsplit}, []*peerpb.SurvivingReplica{diverged})
 	require.ErrorContains(t, err, "no replica of shard 4", "its log does not continue the ancestor's records")
 }
 
@@ -112,7 +110,7 @@ func TestRecoveryTakesEachKeyRangeFromItsMostRecentSurvivor(t *testing.T) {
 func TestRecoveryRepeatsTheMissedSplitOfARecoveredParent(t *testing.T) {
 	halves, recovered := record.FullRange.Divide(2), newSurvivingReplica(1, record.FullRange)
 	recovered.Shard.Members = recovered.Shard.Members[:1]
-	plan, err := planRecovery(t, []Shard{{ID: 1, Range: halves[0]}, {ID: 2, Range: halves[1]}},
+	plan, err := planRecovery(t, []metadata.Shard{{ID: 1, Range: halves[0]}, {ID: 2, Range: halves[1]}},
 		[]*peerpb.SurvivingReplica{newSurvivingReplica(0, record.Range{}), recovered})
 	require.NoError(t, err)
 	require.Empty(t, plan.shardIDs)
@@ -123,26 +121,26 @@ func TestRecoveryRepeatsTheMissedSplitOfARecoveredParent(t *testing.T) {
 func TestRecoveryContinuesAReplicaThatMissedAMove(t *testing.T) {
 	outdated := newSurvivingReplica(1, record.FullRange)
 	outdated.Shard.Members, outdated.Shard.AppliedIndex = outdated.Shard.Members[:3], 50
-	listLostShards := func(shards ...Shard) []uint64 {
+	listLostShards := func(shards ...metadata.Shard) []uint64 {
 		shards[0].Members = []transport.NodeID{4, 5, 6}
 		plan, err := planRecovery(t, shards, []*peerpb.SurvivingReplica{newSurvivingReplica(0, record.Range{}), outdated}, nil, nil)
 		require.NoError(t, err)
 		return plan.shardIDs
 	}
 	halves := record.FullRange.Divide(2)
-	require.Equal(t, []uint64{1}, listLostShards(Shard{ID: 1, Range: record.FullRange, ObservedIndex: 90}))
-	require.Equal(t, []uint64{1}, listLostShards(Shard{ID: 1, Range: halves[0], ObservedIndex: 90}, Shard{ID: 2, Range: halves[1]}))
-	require.Empty(t, listLostShards(Shard{ID: 1, Range: record.FullRange, ObservedIndex: 40}), "the metadata's voters are the older ones")
+	require.Equal(t, []uint64{1}, listLostShards(metadata.Shard{ID: 1, Range: record.FullRange, ObservedIndex: 90}))
+	require.Equal(t, []uint64{1}, listLostShards(metadata.Shard{ID: 1, Range: halves[0], ObservedIndex: 90}, metadata.Shard{ID: 2, Range: halves[1]}))
+	require.Empty(t, listLostShards(metadata.Shard{ID: 1, Range: record.FullRange, ObservedIndex: 40}), "the metadata's voters are the older ones")
 }
 
 func TestRecoveryUsesOnlyTheLogOfADivergedReplica(t *testing.T) {
-	halves, metadata := record.FullRange.Divide(2), newSurvivingReplica(0, record.Range{})
+	halves, metadataReplica := record.FullRange.Divide(2), newSurvivingReplica(0, record.Range{})
 	intact := newSurvivingReplica(1, record.FullRange)
 	diverged, divergedChild := newSurvivingReplica(1, halves[0]), newSurvivingReplica(2, halves[1])
 	diverged.LogOnly, divergedChild.LogOnly = true, true
 	intact.LastIndex, diverged.FirstIndex, diverged.LastIndex = 50, 51, 90
-	shards := []Shard{{ID: 1, Range: halves[0]}, {ID: 2, Range: halves[1]}}
-	replicasByNode := [][]*peerpb.SurvivingReplica{{metadata, diverged, divergedChild}, {intact}}
+	shards := []metadata.Shard{{ID: 1, Range: halves[0]}, {ID: 2, Range: halves[1]}}
+	replicasByNode := [][]*peerpb.SurvivingReplica{{metadataReplica, diverged, divergedChild}, {intact}}
 
 	plan, err := planRecovery(t, shards, replicasByNode...)
 	require.NoError(t, err, "the copied log holds the split")
@@ -156,41 +154,6 @@ func TestRecoveryUsesOnlyTheLogOfADivergedReplica(t *testing.T) {
 	require.ErrorContains(t, err, "its log no longer holds them")
 }
 
-func TestRecoveryWaitsForASurvivorWhoseRaftHasStopped(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, 5).initialize()
-		c.waitUntilSettled()
-		request := &lagboundv1.RecoverRequest{}
-		for _, node := range c.nodes[2:] {
-			node.crash()
-			request.LostNodes = append(request.LostNodes, node.self.Name)
-		}
-		require.NoError(t, c.nodes[1].host.Close())
-		_, err := c.nodes[0].Recover(c.newContext(), request)
-		require.ErrorContains(t, err, c.nodes[1].self.Name+" did not")
-	})
-}
-
-func TestRecoveryReachesASurvivorThatHasJustStarted(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, 3)
-		c.dialDelay = 100 * time.Millisecond
-		c.initialize()
-		request := &lagboundv1.RecoverRequest{LostNodes: []string{c.nodes[2].self.Name}}
-		c.nodes[2].crash()
-		c.nodes[1].crash()
-		synctest.Wait()
-		_, err := c.nodes[0].Recover(c.newContext(), request)
-		require.ErrorContains(t, err, "nothing listens at "+c.nodes[1].self.PeerAddress)
-
-		c.nodes[1].start()
-		_, err = c.nodes[0].Recover(c.newContext(), request)
-		require.ErrorContains(t, err, "every shard and the metadata have a live majority")
-	})
-}
-
 // A leader of term 4 has committed an entry of term 2, in place of the one of term 3.
 func TestRecoveryPrefersACommittedEntryToALaterTerm(t *testing.T) {
 	committed, later := newSurvivingReplica(1, record.FullRange), newSurvivingReplica(1, record.FullRange)
@@ -198,7 +161,7 @@ func TestRecoveryPrefersACommittedEntryToALaterTerm(t *testing.T) {
 	later.LastTerm, later.LastIndex, later.CommitIndex = 3, 50, 49
 	committed.LastIndexByTerm, later.LastIndexByTerm = map[uint64]uint64{2: 50}, map[uint64]uint64{2: 49, 3: 50}
 	findSource := func() transport.NodeID {
-		plan, err := planRecovery(t, []Shard{{ID: 1, Range: record.FullRange}},
+		plan, err := planRecovery(t, []metadata.Shard{{ID: 1, Range: record.FullRange}},
 			[]*peerpb.SurvivingReplica{newSurvivingReplica(0, record.Range{}), committed}, []*peerpb.SurvivingReplica{later})
 		require.NoError(t, err)
 		return plan.logSources[1].node

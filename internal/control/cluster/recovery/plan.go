@@ -1,4 +1,4 @@
-package cluster
+package recovery
 
 import (
 	"cmp"
@@ -7,8 +7,7 @@ import (
 	"strings"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/base/version"
-	"github.com/lagbound/lagbound/internal/control/cluster/identity"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -22,7 +21,7 @@ type survivingReplica struct {
 // recoveryPlan is what Recover decides from one inspection of the surviving nodes.
 type recoveryPlan struct {
 	// state is the newest that any of them has.
-	state *State
+	state *metadata.State
 	// replicas holds each group's usable replicas, the one with the most recent log first.
 	replicas map[uint64][]survivingReplica
 	// logSources holds each group's replica with the most recent log, which may be LogOnly.
@@ -40,7 +39,7 @@ func newRecoveryPlan(
 ) (*recoveryPlan, error) {
 	plan := &recoveryPlan{replicas: map[uint64][]survivingReplica{}, logSources: map[uint64]survivingReplica{}}
 	for node, response := range responses {
-		state, err := decodeState(response.State)
+		state, err := metadata.DecodeState(response.State)
 		if err != nil {
 			return nil, err
 		}
@@ -63,7 +62,7 @@ func newRecoveryPlan(
 		plan.selectSources(id)
 		switch {
 		case len(plan.replicas[id]) == 0 || !plan.hasLostMajority(id, responses):
-		case id == uint64(MetadataGroup):
+		case id == uint64(metadata.MetadataGroup):
 			plan.isMetadataLost = true
 		default:
 			plan.shardIDs = append(plan.shardIDs, id)
@@ -116,13 +115,13 @@ func (p *recoveryPlan) checkLogSources() error {
 }
 
 func (p *recoveryPlan) getNodeName(replica survivingReplica) string {
-	return strings.Join(p.state.listNames([]transport.NodeID{replica.node}), "")
+	return strings.Join(p.state.ListNames([]transport.NodeID{replica.node}), "")
 }
 
 // isCreatedBySplit reports whether a usable replica will create shard once it applies the most recent log.
-func (p *recoveryPlan) isCreatedBySplit(shard Shard) bool {
+func (p *recoveryPlan) isCreatedBySplit(shard metadata.Shard) bool {
 	for id, replicas := range p.replicas {
-		if len(replicas) == 0 || id == uint64(MetadataGroup) {
+		if len(replicas) == 0 || id == uint64(metadata.MetadataGroup) {
 			continue
 		}
 		covers := func(replica survivingReplica) bool {
@@ -182,7 +181,7 @@ func (p *recoveryPlan) hasLostMajority(id uint64, responses map[transport.NodeID
 	voters := listVoters(replicas)
 	awaitsAllNodes := 2*len(voters) <= p.state.ReplicaCount && slices.ContainsFunc(replicas, survivingReplica.GetUnconfirmedCopy)
 	// Replicas that missed a move to the lost nodes list only the earlier voters.
-	for _, group := range p.state.listGroups() {
+	for _, group := range p.state.ListGroups() {
 		if group.ID == id && group.ObservedIndex > findNewestInfo(replicas).GetAppliedIndex() {
 			voters = append(voters, group.Members...)
 		}
@@ -194,7 +193,7 @@ func (p *recoveryPlan) hasLostMajority(id uint64, responses map[transport.NodeID
 // checkCoverage returns an error unless every key will have exactly one shard.
 func (p *recoveryPlan) checkCoverage() error {
 	const advice = "start one of the lost nodes on its disk, or restore a backup"
-	if len(p.replicas[uint64(MetadataGroup)]) == 0 {
+	if len(p.replicas[uint64(metadata.MetadataGroup)]) == 0 {
 		return apierror.New(apierror.InvalidArgument, "no replica of the metadata group survives; %s", advice)
 	}
 	for _, shard := range p.state.Shards {
@@ -215,42 +214,4 @@ func (p *recoveryPlan) checkCoverage() error {
 		}
 	}
 	return nil
-}
-
-// recordRecovery finishes transition, and retires the lost node IDs. Each name stays a member, as a node
-// that is down and has no address or replica, so that it can be replaced or decommissioned like any other.
-// groups describes each group that has a surviving replica.
-func (s *State) recordRecovery(transition identity.Transition, groups map[uint64]*peerpb.ShardInfo) {
-	lost := transition.LostNodes
-	s.Incarnations = []identity.Incarnation{transition.Incarnation}
-	// Each survivor has made the previous release refuse its directory.
-	s.ClusterVersion = version.Current
-	for i, node := range s.Nodes {
-		s.Nodes[i].BuildVersion = version.Current
-		s.Nodes[i].PeerAddress = cmp.Or(transition.PeerAddresses[node.ID], node.PeerAddress)
-	}
-	for _, shard := range s.listGroups() {
-		hasLostMember := slices.ContainsFunc(lost, shard.hasReplica)
-		if hasLostMember && groups[shard.ID] != nil {
-			// The last observation may be of entries that were lost.
-			shard.ObservedIndex, shard.InitialNodes = 0, nil
-			shard.observeConfiguration([]reportedReplica{
-				{ReplicaReport: &peerpb.ReplicaReport{Shard: groups[shard.ID]}},
-			})
-		}
-	}
-	for _, id := range lost {
-		if node := s.FindNode(id); node != nil {
-			vacant := *node
-			vacant.ID = computeVacantID(id)
-			vacant.PeerAddress, vacant.GRPCAddress, vacant.HTTPAddress = "", "", ""
-			s.replaceNode(node, vacant)
-		}
-	}
-	s.beginRecovery(lost)
-}
-
-// canReplace reports whether s, as a command of the metadata group, replaces current.
-func (s *State) canReplace(current *State) bool {
-	return s.Version == current.Version+1 || (s.Version == s.RecoveredVersion && s.Version > current.Version)
 }

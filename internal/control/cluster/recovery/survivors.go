@@ -1,4 +1,4 @@
-package cluster
+package recovery
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/control/cluster/identity"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -26,13 +27,13 @@ func (r *recovery) locateSurvivors(ctx context.Context) error {
 			known = append(known, address)
 		}
 	}
-	c.config.Discoverer.resolveSeeds()
+	c.config.Discoverer.ResolveSeeds()
 	cause := ""
-	for _, addresses := range [][]string{known, c.config.Discoverer.listSeeds()} {
+	for _, addresses := range [][]string{known, c.config.Discoverer.ListSeeds()} {
 		if len(r.listUnlocated()) == 0 {
 			break
 		}
-		peers, err := c.config.Discoverer.identifyNodes(ctx, addresses)
+		peers, err := c.config.Discoverer.IdentifyNodes(ctx, addresses)
 		if err != nil && cause == "" {
 			cause = ": " + err.Error()
 		}
@@ -66,7 +67,7 @@ func (r *recovery) listIdentities() []identity.Identity {
 }
 
 func (r *recovery) formatNames(ids ...transport.NodeID) string {
-	return strings.Join(slices.Sorted(slices.Values(r.state.listNames(ids))), ", ")
+	return strings.Join(slices.Sorted(slices.Values(r.state.ListNames(ids))), ", ")
 }
 
 func (r *recovery) newAbsenceError(ids []transport.NodeID, suffix string) error {
@@ -100,7 +101,7 @@ func (r *recovery) enterIncarnation(ctx context.Context) error {
 			PreviousIncarnationId: r.identities[node].Incarnation.ID, Transition: encoded,
 		})
 	}
-	if _, err := callInParallel(ctx, inspectionTimeout, r.survivors, enter); err != nil {
+	if _, err := concurrent.CallInParallel(ctx, inspectionTimeout, r.survivors, enter); err != nil {
 		return err
 	}
 	r.transition = transition
@@ -113,9 +114,9 @@ func (c *Recoverer) waitForConfirmations(ctx context.Context, survivors []transp
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	for {
-		responses := c.member.pollNodes(ctx, survivors, false)
+		responses := c.member.PollNodes(ctx, survivors, false)
 		isPending := func(id transport.NodeID) bool { return responses[id].GetReport().GetConfirmationPending() }
-		if !slices.ContainsFunc(survivors, isPending) || !waitForEvent(ctx, nil, recoveryRetryInterval) {
+		if !slices.ContainsFunc(survivors, isPending) || !concurrent.WaitForEvent(ctx, nil, retryInterval) {
 			return
 		}
 	}

@@ -1,8 +1,11 @@
-package cluster
+package metadata
 
 import (
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 // GetClusterVersion returns the version whose formats the nodes write.
@@ -44,4 +47,23 @@ func checkBuildVersion(node Node, clusterVersion version.Version) error {
 	}
 	return apierror.New(apierror.InvalidArgument, "node %s runs release %s, expected at least %s; upgrade it",
 		node.Name, node.BuildVersion.GetRelease(), clusterVersion.GetRelease())
+}
+
+// DescribePendingUpgrade returns nil if s is finalized. reports has the live nodes.
+func (s *State) DescribePendingUpgrade(reports map[transport.NodeID]*peerpb.NodeReport) *lagboundv1.PendingUpgrade {
+	if s.IsFinalized() {
+		return nil
+	}
+	upgrade := &lagboundv1.PendingUpgrade{Release: version.Current.GetRelease()}
+	for _, node := range s.ListNonVacantNodes() {
+		switch report := reports[node.ID]; {
+		case report == nil:
+			upgrade.DownNodes = append(upgrade.DownNodes, node.Name)
+		case report.BuildVersion < uint32(version.Current):
+			upgrade.OutdatedNodes = append(upgrade.OutdatedNodes, node.Name)
+		case report.PostponesFinalization:
+			upgrade.PostponingNodes = append(upgrade.PostponingNodes, node.Name)
+		}
+	}
+	return upgrade
 }

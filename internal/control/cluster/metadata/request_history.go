@@ -1,4 +1,4 @@
-package cluster
+package metadata
 
 import (
 	"context"
@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// requestHistoryLength bounds the purges in State.RequestIDs, and separately the other requests.
-	requestHistoryLength = 256
+	// RequestHistoryLength bounds the purges in State.RequestIDs, and separately the other requests.
+	RequestHistoryLength = 256
 	// requestSubjectMask selects the bits of a request ID that identify what the request changes.
 	requestSubjectMask = 0xffff << 48
 	// PurgeSubjectPrefix starts the subject of a request that creates a purge.
@@ -56,9 +56,9 @@ func WithPause(ctx context.Context, pausedAt time.Time) context.Context {
 	return context.WithValue(ctx, requestKey{}, attempt)
 }
 
-// discardUnorderedHistory forgets the requests that ctx follows, if the node
+// DiscardUnorderedHistory forgets the requests that ctx follows, if the node
 // learned of some at learnedAt, after a pause during which the request of ctx may have arrived.
-func discardUnorderedHistory(ctx context.Context, learnedAt *time.Time) context.Context {
+func DiscardUnorderedHistory(ctx context.Context, learnedAt *time.Time) context.Context {
 	attempt, _ := ctx.Value(requestKey{}).(requestAttempt)
 	if attempt.pausedAt.IsZero() || learnedAt == nil || learnedAt.Before(attempt.pausedAt) {
 		return ctx
@@ -72,9 +72,9 @@ func (s *State) HasRequest(ctx context.Context) bool {
 	return hasID && slices.Contains(s.RequestIDs, attempt.id)
 }
 
-// mutateOnce calls mutate and records the request of ctx, unless s has recorded it. A request that
+// MutateOnce calls mutate and records the request of ctx, unless s has recorded it. A request that
 // changes nothing is recorded too, because a late attempt of it could undo a later request.
-func (s *State) mutateOnce(ctx context.Context, mutate func(*State) error) error {
+func (s *State) MutateOnce(ctx context.Context, mutate func(*State) error) error {
 	attempt, hasID := ctx.Value(requestKey{}).(requestAttempt)
 	// Programs create purges at a high rate, so a purge must not evict the ID of another kind of request.
 	var history, otherIDs []uint64
@@ -91,14 +91,14 @@ func (s *State) mutateOnce(ctx context.Context, mutate func(*State) error) error
 		return mutate(s)
 	case isRecorded(attempt.id):
 		return nil
-	case len(history) == requestHistoryLength && !slices.ContainsFunc(attempt.knownIDs, isRecorded):
+	case len(history) == RequestHistoryLength && !slices.ContainsFunc(attempt.knownIDs, isRecorded):
 		return apierror.New(apierror.Unavailable,
-			"%d other administrative requests overtook this one, so it may be outdated; send it again", requestHistoryLength)
+			"%d other administrative requests overtook this one, so it may be outdated; send it again", RequestHistoryLength)
 	}
 	isOvertaken := slices.ContainsFunc(history, func(id uint64) bool {
 		return (id^attempt.id)&requestSubjectMask == 0 && !slices.Contains(attempt.knownIDs, id)
 	})
-	s.RequestIDs = slices.Concat(otherIDs, appendToHistory(history, attempt.id, requestHistoryLength))
+	s.RequestIDs = slices.Concat(otherIDs, AppendToHistory(history, attempt.id, RequestHistoryLength))
 	unchanged := s.Clone()
 	if err := mutate(s); err != nil || !isOvertaken || reflect.DeepEqual(s, unchanged) {
 		return err
@@ -107,7 +107,7 @@ func (s *State) mutateOnce(ctx context.Context, mutate func(*State) error) error
 		"another request for the same schedule, index, node, restore or purge filter may be newer than this one; send it again if it still applies")
 }
 
-// appendToHistory returns a copy of the last maxLength elements of history followed by id.
-func appendToHistory(history []uint64, id uint64, maxLength int) []uint64 {
+// AppendToHistory returns a copy of the last maxLength elements of history followed by id.
+func AppendToHistory(history []uint64, id uint64, maxLength int) []uint64 {
 	return append(slices.Clone(history[max(0, len(history)+1-maxLength):]), id)
 }

@@ -1,4 +1,4 @@
-package cluster
+package recovery
 
 import (
 	"context"
@@ -18,7 +18,7 @@ func (c *Recoverer) Fork(ctx context.Context, omittedNames []string) error {
 		return err
 	}
 	if self := c.member.GetIdentity(); !identity.Fork.Accepts(self) {
-		if self.Incarnation.IsFork() && r.state.hasFinishedRecovery(r.lost) {
+		if self.Incarnation.IsFork() && r.state.HasFinishedRecovery(r.lost) {
 			return nil
 		}
 		return apierror.New(apierror.InvalidArgument, "node %s runs at its own peer address, and fork takes only copies; "+

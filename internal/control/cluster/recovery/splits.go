@@ -1,4 +1,4 @@
-package cluster
+package recovery
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -16,9 +17,9 @@ import (
 // would give two shards the keys of each descendant that has a survivor.
 type extraction struct {
 	source survivingReplica
-	parent Shard
+	parent metadata.Shard
 	// children have no surviving replica of their own.
-	children []Shard
+	children []metadata.Shard
 	// discardsParent means that another replica continues the parent.
 	discardsParent bool
 }
@@ -28,7 +29,7 @@ func (r survivingReplica) getAppliedRange() record.Range { return r.GetAppliedRa
 // planExtractions returns those of one group from its oldest replica to its most recent one. In that
 // order, an interruption leaves no replica that could catch up by the log and keep a wider range.
 func (p *recoveryPlan) planExtractions() (extractions []extraction) {
-	children := map[survivingReplica][]Shard{}
+	children := map[survivingReplica][]metadata.Shard{}
 	for _, shard := range p.state.Shards {
 		if len(p.replicas[shard.ID]) > 0 || p.isCreatedBySplit(shard) || p.hasReplicaStartingIn(shard.Range) {
 			continue
@@ -57,7 +58,7 @@ func (p *recoveryPlan) canCommitLog(id uint64) bool {
 }
 
 // hasMissedSplit reports whether shard must continue from a log that has a wider range than the metadata.
-func (p *recoveryPlan) hasMissedSplit(shard Shard) bool {
+func (p *recoveryPlan) hasMissedSplit(shard metadata.Shard) bool {
 	return p.canCommitLog(shard.ID) && p.logSources[shard.ID].Shard.GetRange().GetLast() > shard.Range.Last &&
 		!p.hasReplicaStartingIn(record.Range{First: shard.Range.First + 1, Last: shard.Range.Last})
 }
@@ -65,7 +66,7 @@ func (p *recoveryPlan) hasMissedSplit(shard Shard) bool {
 // hasReplicaStartingIn also finds a diverged replica, and the child of a split that the metadata has yet to record.
 func (p *recoveryPlan) hasReplicaStartingIn(keyRange record.Range) bool {
 	for id, source := range p.logSources {
-		if id != uint64(MetadataGroup) && keyRange.Contains(source.Shard.GetRange().GetFirst()) {
+		if id != uint64(metadata.MetadataGroup) && keyRange.Contains(source.Shard.GetRange().GetFirst()) {
 			return true
 		}
 	}
@@ -73,7 +74,7 @@ func (p *recoveryPlan) hasReplicaStartingIn(keyRange record.Range) bool {
 }
 
 // findAncestorReplica returns the most recent replica that has the keys of shard. A narrower range is more recent.
-func (p *recoveryPlan) findAncestorReplica(shard Shard) (best survivingReplica, exists bool) {
+func (p *recoveryPlan) findAncestorReplica(shard metadata.Shard) (best survivingReplica, exists bool) {
 	for _, id := range slices.Sorted(maps.Keys(p.replicas)) {
 		for i, replica := range p.replicas[id] {
 			keyRange := replica.getAppliedRange()
@@ -87,9 +88,9 @@ func (p *recoveryPlan) findAncestorReplica(shard Shard) (best survivingReplica, 
 }
 
 // isExtracted reports whether one of extractions gives shard the range that the metadata records.
-func (p *recoveryPlan) isExtracted(shard Shard) bool {
+func (p *recoveryPlan) isExtracted(shard metadata.Shard) bool {
 	return p.hasMissedSplit(shard) || slices.ContainsFunc(p.extractions, func(planned extraction) bool {
-		return slices.ContainsFunc(planned.children, func(child Shard) bool { return child.ID == shard.ID })
+		return slices.ContainsFunc(planned.children, func(child metadata.Shard) bool { return child.ID == shard.ID })
 	})
 }
 
@@ -97,7 +98,7 @@ func (p *recoveryPlan) isExtracted(shard Shard) bool {
 func (p *recoveryPlan) describeExtractions(response *lagboundv1.RecoverResponse) {
 	for _, planned := range p.extractions {
 		source := planned.source
-		estimateCount := func(shard Shard) uint64 {
+		estimateCount := func(shard metadata.Shard) uint64 {
 			return uint64(float64(source.RecordCount) * shard.Range.Fraction() / source.getAppliedRange().Fraction())
 		}
 		for _, described := range response.Shards {
@@ -117,8 +118,8 @@ func (p *recoveryPlan) describeExtractions(response *lagboundv1.RecoverResponse)
 // extractShards leaves each resulting shard without a majority, so that the next inspection plans its recovery.
 func (r *recovery) extractShards(ctx context.Context, plan *recoveryPlan) error {
 	// No process has any of these IDs.
-	lost := slices.Concat(r.lost, plan.state.LostNodes, []transport.NodeID{computeVacantID(0)})
-	describe := func(shard Shard) *peerpb.ShardInfo {
+	lost := slices.Concat(r.lost, plan.state.LostNodes, []transport.NodeID{metadata.ComputeVacantID(0)})
+	describe := func(shard metadata.Shard) *peerpb.ShardInfo {
 		return &peerpb.ShardInfo{Id: shard.ID, Range: peerpb.NewRange(shard.Range)}
 	}
 	for _, planned := range plan.extractions {
@@ -144,7 +145,7 @@ func (r *recovery) extractShards(ctx context.Context, plan *recoveryPlan) error 
 func (s *recoveryService) ExtractShards(
 	ctx context.Context, request *peerpb.ExtractShardsRequest,
 ) (*peerpb.ExtractShardsResponse, error) {
-	return serveRecoveryCall(ctx, s.recoverer, request, s.recoverer.serveExtractShards)
+	return serveIfRunning(ctx, s.recoverer, request, s.recoverer.serveExtractShards)
 }
 
 func (c *Recoverer) serveExtractShards(

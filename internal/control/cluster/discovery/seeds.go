@@ -1,4 +1,4 @@
-package cluster
+package discovery
 
 import (
 	"context"
@@ -8,15 +8,16 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-// slowSeedTimeout bounds the delay that a hung seed adds to a join.
-const slowSeedTimeout = 10 * time.Second
+// SlowSeedTimeout bounds the delay that a hung seed adds to a join.
+const SlowSeedTimeout = 10 * time.Second
 
-// listSeeds returns Config.Join, and the addresses of its names that have several.
-func (d *Discoverer) listSeeds() []string {
+// ListSeeds returns Config.Join, and the addresses of its names that have several.
+func (d *Discoverer) ListSeeds() []string {
 	if resolved := d.resolvedSeeds.Load(); resolved != nil {
 		return slices.Concat(d.config.Join, *resolved)
 	}
@@ -27,8 +28,8 @@ func (d *Discoverer) listSeeds() []string {
 // that a slow resolver does not delay the discovery of other addresses.
 func (d *Discoverer) runResolverLoop() {
 	for {
-		if d.member.GetState() == nil || !d.member.hasLeaderContact() {
-			d.resolveSeeds()
+		if d.member.GetState() == nil || !d.member.HasLeaderContact() {
+			d.ResolveSeeds()
 		}
 		if !concurrent.WaitForTick(d.lifetime, d.config.PollInterval) {
 			return
@@ -36,12 +37,13 @@ func (d *Discoverer) runResolverLoop() {
 	}
 }
 
-func (d *Discoverer) resolveSeeds() {
+// ResolveSeeds updates the result of ListSeeds from DNS.
+func (d *Discoverer) ResolveSeeds() {
 	if d.config.LookupHost == nil {
 		return
 	}
 	// Discovery also dials each name, and logs those that do not resolve.
-	addressesBySeed, _ := callInParallel(d.lifetime, discoveryCallTimeout, d.config.Join, d.resolveSeed)
+	addressesBySeed, _ := concurrent.CallInParallel(d.lifetime, callTimeout, d.config.Join, d.resolveSeed)
 	var resolved []string
 	for _, seed := range d.config.Join {
 		resolved = append(resolved, addressesBySeed[seed]...)
@@ -74,7 +76,7 @@ func (d *Discoverer) resolveSeed(ctx context.Context, seed string) (addresses []
 func (d *Discoverer) awaitSlowSeeds(
 	candidate string, responses map[string]*peerpb.DiscoverResponse,
 ) map[string]*peerpb.DiscoverResponse {
-	seeds := slices.DeleteFunc(slices.Clone(d.listSeeds()), func(seed string) bool { return responses[seed] != nil })
+	seeds := slices.DeleteFunc(slices.Clone(d.ListSeeds()), func(seed string) bool { return responses[seed] != nil })
 	if len(seeds) == 0 {
 		return nil
 	}
@@ -91,18 +93,18 @@ func (d *Discoverer) awaitSlowSeeds(
 		}
 		return d.discoverNode(ctx, seed)
 	}
-	lateResponses, _ := callInParallel(d.lifetime, slowSeedTimeout, seeds, awaitSeed) // discoverNodes has logged each failure.
+	lateResponses, _ := concurrent.CallInParallel(d.lifetime, SlowSeedTimeout, seeds, awaitSeed) // discoverNodes has logged each failure.
 	return lateResponses
 }
 
 // isMemberAddress reports whether address is that of a member of state, once the host names of both are resolved.
-func (d *Discoverer) isMemberAddress(ctx context.Context, state *State, address string) bool {
-	members := state.listPeerAddresses()
+func (d *Discoverer) isMemberAddress(ctx context.Context, state *metadata.State, address string) bool {
+	members := state.ListPeerAddresses()
 	if slices.Contains(members, address) {
 		return true
 	}
 	// Discovery logs a name that does not resolve.
-	aliases, _ := callInParallel(ctx, discoveryCallTimeout, append([]string{address}, members...), d.listAliases)
+	aliases, _ := concurrent.CallInParallel(ctx, callTimeout, append([]string{address}, members...), d.listAliases)
 	return slices.ContainsFunc(members, func(member string) bool {
 		return slices.ContainsFunc(append(aliases[member], member), func(alias string) bool {
 			return alias == address || slices.Contains(aliases[address], alias)
@@ -121,13 +123,4 @@ func (d *Discoverer) listAliases(ctx context.Context, address string) (aliases [
 		aliases = append(aliases, net.JoinHostPort(host, port))
 	}
 	return aliases, err
-}
-
-// selectRotating returns the part of addresses for a round.
-func selectRotating(addresses []string, round int) []string {
-	selected := make([]string, min(discoveryFanout, len(addresses)))
-	for i := range selected {
-		selected[i] = addresses[(round*discoveryFanout+i)%len(addresses)]
-	}
-	return selected
 }

@@ -1,4 +1,4 @@
-package cluster
+package discovery
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/control/cluster/identity"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -30,10 +31,10 @@ type successorContact struct {
 func (d *Discoverer) runSuccessorLoop() {
 	for round := 0; ; round++ {
 		if d.member.GetState() != nil && !d.member.GetIdentity().IsDetached {
-			if _, err := d.identifyNodes(d.lifetime, d.selectUnverifiedAddresses(round)); err != nil {
+			if _, err := d.IdentifyNodes(d.lifetime, d.selectUnverifiedAddresses(round)); err != nil {
 				d.config.Logger.Debug("an address did not identify itself", "error", err)
 			}
-			d.resolveSeeds()
+			d.ResolveSeeds()
 		}
 		if !concurrent.WaitForTick(d.lifetime, successorPollCount*d.config.PollInterval) {
 			return
@@ -44,11 +45,11 @@ func (d *Discoverer) runSuccessorLoop() {
 // selectUnverifiedAddresses returns some of the seeds that are no members, and some of the silent members.
 func (d *Discoverer) selectUnverifiedAddresses(round int) []string {
 	members := d.listMemberAddresses()
-	addresses := selectRotating(slices.DeleteFunc(slices.Clone(d.listSeeds()), func(seed string) bool {
+	addresses := selectRotating(slices.DeleteFunc(slices.Clone(d.ListSeeds()), func(seed string) bool {
 		return seed == d.config.Self.PeerAddress || slices.Contains(members, seed)
 	}), round)
 	silent := members
-	if d.member.hasLeaderContact() {
+	if d.member.HasLeaderContact() {
 		silent = nil
 		for _, id := range d.member.GetHost().ListDisconnectedPeers() {
 			if address := d.config.Transport.GetAddress(id); address != "" {
@@ -62,10 +63,10 @@ func (d *Discoverer) selectUnverifiedAddresses(round int) []string {
 	return append(addresses, sampleAddresses(silent)...)
 }
 
-// identifyNodes exchanges identities with the members of any incarnation at addresses, and returns theirs.
-func (d *Discoverer) identifyNodes(ctx context.Context, addresses []string) (map[string]identity.Identity, error) {
+// IdentifyNodes exchanges identities with the members of any incarnation at addresses, and returns theirs.
+func (d *Discoverer) IdentifyNodes(ctx context.Context, addresses []string) (map[string]identity.Identity, error) {
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
-	return callInParallel(ctx, identifyTimeout, addresses, d.identifyNode)
+	return concurrent.CallInParallel(ctx, identifyTimeout, addresses, d.identifyNode)
 }
 
 func (d *Discoverer) identifyNode(ctx context.Context, address string) (identity.Identity, error) {
@@ -80,9 +81,10 @@ func (d *Discoverer) identifyNode(ctx context.Context, address string) (identity
 	return d.receiveIdentity(response.Identity)
 }
 
-func (d *Discoverer) serveIdentify(_ context.Context, request *peerpb.IdentifyRequest) (*peerpb.IdentifyResponse, error) {
+// ServeIdentify serves the peer call Identify, whose caller may be in any incarnation.
+func (d *Discoverer) ServeIdentify(_ context.Context, request *peerpb.IdentifyRequest) (*peerpb.IdentifyResponse, error) {
 	if d.member.GetState() == nil {
-		return nil, newUninitializedError()
+		return nil, metadata.NewUninitializedError()
 	}
 	if _, err := d.receiveIdentity(request.Identity); err != nil {
 		return nil, err

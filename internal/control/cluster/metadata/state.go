@@ -1,12 +1,8 @@
-package cluster
+// Package metadata defines the replicated state of a cluster: its members, schema,
+// placement and jobs. It has the encoding and the changes of that state, and performs no I/O.
+package metadata
 
 import (
-	"bytes"
-	"compress/gzip"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -14,21 +10,8 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/identity"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
-)
-
-const (
-	// stateFormatVersion is the first byte of an encoded State. All versions are the same JSON document.
-	// They keep a release from updating a state that has fields which it would drop.
-	stateFormatVersion = 4
-	// previousStateFormatVersion is written until the upgrade from version.Previous is finalized.
-	previousStateFormatVersion = 3
-	// maxStateBytes bounds the JSON document, and maxEncodedStateBytes its
-	// compressed form, which must fit in one Raft command.
-	maxStateBytes        = 4 << 20
-	maxEncodedStateBytes = 1 << 20
-	// updateHistoryLength bounds State.UpdateIDs.
-	updateHistoryLength = 64
 )
 
 // State is the replicated metadata: one JSON document, replaced by
@@ -75,22 +58,6 @@ type State struct {
 
 	// RequestIDs identifies the newest purges and the newest other administrative requests, each oldest first.
 	RequestIDs []uint64 `json:"request_ids,omitempty"`
-}
-
-// Node is one member of the cluster.
-type Node struct {
-	ID              transport.NodeID `json:"id"`
-	Name            string           `json:"name"`
-	Zone            string           `json:"zone,omitempty"`
-	PeerAddress     string           `json:"peer_address"`
-	GRPCAddress     string           `json:"grpc_address"`
-	HTTPAddress     string           `json:"http_address"`
-	MemoryLimit     int64            `json:"memory_limit"`
-	Decommissioning bool             `json:"decommissioning,omitempty"`
-	// BuildVersion is the version.Current of the binary that the node last ran.
-	BuildVersion version.Version `json:"entry_version,omitempty"`
-	// Copyset labels the nodes that hold the same shards. 0 means none.
-	Copyset int `json:"copyset,omitempty"`
 }
 
 // Shard is the target placement of a Raft group, and its last observed state.
@@ -151,22 +118,22 @@ type Purge struct {
 
 // FindNode returns the node with the given id, or nil.
 func (s *State) FindNode(id transport.NodeID) *Node {
-	return findElement(s.Nodes, func(node *Node) bool { return node.ID == id })
+	return FindElement(s.Nodes, func(node *Node) bool { return node.ID == id })
 }
 
 // FindNodeByName returns the node called name, or nil.
 func (s *State) FindNodeByName(name string) *Node {
-	return findElement(s.Nodes, func(node *Node) bool { return node.Name == name })
+	return FindElement(s.Nodes, func(node *Node) bool { return node.Name == name })
 }
 
 // FindShard returns the data shard with the given id, or nil.
 func (s *State) FindShard(id uint64) *Shard {
-	return findElement(s.Shards, func(shard *Shard) bool { return shard.ID == id })
+	return FindElement(s.Shards, func(shard *Shard) bool { return shard.ID == id })
 }
 
 // FindPurge returns the purge with the given id, or nil.
 func (s *State) FindPurge(id uint64) *Purge {
-	return findElement(s.Purges, func(purge *Purge) bool { return purge.ID == id })
+	return FindElement(s.Purges, func(purge *Purge) bool { return purge.ID == id })
 }
 
 // GetAssignment returns a node's memory limit, the part of the key space that its replicas cover, and their number.
@@ -177,7 +144,7 @@ func (s *State) GetAssignment(id transport.NodeID) (memoryLimit int64, keyFracti
 		return 0, 0, 0
 	}
 	for i := range s.Shards {
-		if s.Shards[i].hasReplica(id) {
+		if s.Shards[i].HasReplica(id) {
 			keyFraction += s.Shards[i].Range.Fraction()
 			replicaCount++
 		}
@@ -185,7 +152,8 @@ func (s *State) GetAssignment(id transport.NodeID) (memoryLimit int64, keyFracti
 	return node.MemoryLimit, keyFraction, replicaCount
 }
 
-func findElement[T any](elements []T, matches func(*T) bool) *T {
+// FindElement returns the first of elements that matches, or nil.
+func FindElement[T any](elements []T, matches func(*T) bool) *T {
 	for i := range elements {
 		if matches(&elements[i]) {
 			return &elements[i]
@@ -194,8 +162,8 @@ func findElement[T any](elements []T, matches func(*T) bool) *T {
 	return nil
 }
 
-// listGroups returns the metadata group and every data shard.
-func (s *State) listGroups() []*Shard {
+// ListGroups returns the metadata group and every data shard.
+func (s *State) ListGroups() []*Shard {
 	groups := append(make([]*Shard, 0, 1+len(s.Shards)), &s.Metadata)
 	for i := range s.Shards {
 		groups = append(groups, &s.Shards[i])
@@ -203,8 +171,8 @@ func (s *State) listGroups() []*Shard {
 	return groups
 }
 
-// hasReplica reports whether node was last observed as a voter or a learner.
-func (s *Shard) hasReplica(node transport.NodeID) bool {
+// HasReplica reports whether node was last observed as a voter or a learner.
+func (s *Shard) HasReplica(node transport.NodeID) bool {
 	return slices.Contains(s.Members, node) || slices.Contains(s.Learners, node)
 }
 
@@ -225,7 +193,7 @@ func (s *State) Clone() *State {
 	clone.Incarnations = slices.Clone(s.Incarnations)
 	clone.LostNodes = slices.Clone(s.LostNodes)
 	clone.Shards = slices.Clone(s.Shards)
-	for _, shard := range clone.listGroups() {
+	for _, shard := range clone.ListGroups() {
 		shard.Target = slices.Clone(shard.Target)
 		shard.Members = slices.Clone(shard.Members)
 		shard.Learners = slices.Clone(shard.Learners)
@@ -238,77 +206,25 @@ func (s *State) Clone() *State {
 	return &clone
 }
 
-// validate checks the invariants that readers of a State rely on.
-func (s *State) validate() error {
-	if s.Version == 0 || s.ClusterID == 0 || s.Schema == nil || s.ReplicaCount < 1 || len(s.Shards) == 0 {
-		return errors.New("cluster state lacks its version, cluster ID, schema, replica count or shards")
-	}
-	var first uint64
-	for i, shard := range s.Shards {
-		isLast := i == len(s.Shards)-1
-		if shard.Range.First != first || shard.Range.Last < first || isLast != (shard.Range.Last == record.FullRange.Last) {
-			return fmt.Errorf("shard %d has range %s, expected consecutive ranges that cover all keys", shard.ID, shard.Range)
-		}
-		first = shard.Range.Last + 1
-	}
-	return nil
+// HasPendingChanges reports whether a group is splitting, or has other voters than its target.
+func (s *State) HasPendingChanges() bool {
+	return slices.ContainsFunc(s.ListGroups(), func(shard *Shard) bool {
+		return shard.SplitID != 0 || shard.ParentID != 0 ||
+			!slices.Equal(shard.Members, slices.Sorted(slices.Values(shard.Target)))
+	})
 }
 
-// encodedState is a State with the bytes that nodes store and exchange.
-type encodedState struct {
-	*State
-	data []byte
+// AllocateShardID returns an ID that no shard has had.
+func (s *State) AllocateShardID() uint64 {
+	s.NextShardID++
+	return s.NextShardID - 1
 }
 
-func (s *State) getFormatVersion() byte {
-	if s.GetClusterVersion() == version.Previous {
-		return previousStateFormatVersion
-	}
-	return stateFormatVersion
-}
+// MetadataGroup is the Raft group of the metadata. Data shards have IDs from 1,
+// and a shard's ID is its group's ID.
+const MetadataGroup = membership.MetadataGroup
 
-func encodeState(state *State) (*encodedState, error) {
-	if err := state.validate(); err != nil {
-		return nil, err
-	}
-	document, err := json.Marshal(state)
-	if err != nil {
-		return nil, err
-	}
-	buffer := bytes.NewBuffer([]byte{state.getFormatVersion()})
-	writer := gzip.NewWriter(buffer)
-	_, err = writer.Write(document)
-	if err = errors.Join(err, writer.Close()); err != nil {
-		return nil, err
-	}
-	if len(document) > maxStateBytes || buffer.Len() > maxEncodedStateBytes {
-		return nil, apierror.New(apierror.CapacityExceeded,
-			"the cluster metadata would take %d bytes (%d compressed), above the limit of %d (%d compressed)",
-			len(document), buffer.Len(), maxStateBytes, maxEncodedStateBytes)
-	}
-	return &encodedState{State: state, data: buffer.Bytes()}, nil
-}
-
-// decodeState retains data.
-func decodeState(data []byte) (*encodedState, error) {
-	if len(data) == 0 || data[0] == 0 || data[0] > stateFormatVersion {
-		return nil, fmt.Errorf("cluster state of %d bytes does not start with a format version from 1 to %d",
-			len(data), stateFormatVersion)
-	}
-	reader, err := gzip.NewReader(bytes.NewReader(data[1:]))
-	if err != nil {
-		return nil, fmt.Errorf("decompress cluster state: %w", err)
-	}
-	document, err := io.ReadAll(io.LimitReader(reader, maxStateBytes))
-	if err != nil {
-		return nil, fmt.Errorf("decompress cluster state: %w", err)
-	}
-	state := new(State)
-	if err := json.Unmarshal(document, state); err != nil {
-		return nil, fmt.Errorf("decode cluster state: %w", err)
-	}
-	if err := state.validate(); err != nil {
-		return nil, err
-	}
-	return &encodedState{State: state, data: data}, nil
+// NewUninitializedError returns the error of a node that has no State.
+func NewUninitializedError() error {
+	return apierror.New(apierror.Unavailable, "the node is not in an initialized cluster; run lagbound init, or check --join")
 }

@@ -1,4 +1,4 @@
-package cluster
+package recovery
 
 import (
 	"cmp"
@@ -14,9 +14,11 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/identity"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -37,7 +39,7 @@ const (
 type recovery struct {
 	command         identity.Command
 	recoverer       *Recoverer
-	state           *State
+	state           *metadata.State
 	lost, survivors []transport.NodeID
 	// identities describes the survivors as they were before this call changed any.
 	identities map[transport.NodeID]identity.Identity
@@ -56,7 +58,7 @@ func (c *Recoverer) Recover(ctx context.Context, request *lagboundv1.RecoverRequ
 		return nil, err
 	}
 	if !identity.Recover.Accepts(c.member.GetIdentity()) {
-		return nil, cmp.Or(c.member.CheckAttached(), error(apierror.New(apierror.InvalidArgument, "%s", c.member.describeUnfinishedCommand(r.state))))
+		return nil, cmp.Or(c.member.CheckAttached(), error(apierror.New(apierror.InvalidArgument, "%s", c.member.DescribeUnfinishedCommand(r.state))))
 	}
 	if err := r.locateSurvivors(ctx); err != nil {
 		return nil, err
@@ -65,10 +67,10 @@ func (c *Recoverer) Recover(ctx context.Context, request *lagboundv1.RecoverRequ
 	if err != nil {
 		return nil, err
 	}
-	isResumed := plan.isResumed || slices.ContainsFunc(r.lost, plan.state.isBeingRecovered) ||
+	isResumed := plan.isResumed || slices.ContainsFunc(r.lost, plan.state.IsBeingRecovered) ||
 		len(identity.FindUnfinished(r.listIdentities())) > 0
 	if len(plan.shardIDs)+len(plan.extractions) == 0 && !plan.isMetadataLost && !isResumed {
-		if request.AcceptDataLoss && len(r.lost) > 0 && plan.state.hasFinishedRecovery(r.lost) {
+		if request.AcceptDataLoss && len(r.lost) > 0 && plan.state.HasFinishedRecovery(r.lost) {
 			return &lagboundv1.RecoverResponse{Recovered: true}, nil
 		}
 		return nil, apierror.New(apierror.InvalidArgument,
@@ -103,11 +105,11 @@ func (r *recovery) runToCompletion(ctx context.Context, response *lagboundv1.Rec
 func (c *Recoverer) newRecovery(command identity.Command, lostNames []string) (*recovery, error) {
 	r := &recovery{command: command, recoverer: c, state: c.member.GetState()}
 	if r.state == nil {
-		return nil, newUninitializedError()
+		return nil, metadata.NewUninitializedError()
 	}
-	if len(lostNames) > maxNodeCount {
+	if len(lostNames) > metadata.MaxNodeCount {
 		return nil, apierror.New(apierror.InvalidArgument,
-			"the request names %d nodes, expected at most %d", len(lostNames), maxNodeCount)
+			"the request names %d nodes, expected at most %d", len(lostNames), metadata.MaxNodeCount)
 	}
 	for _, name := range lostNames {
 		if r.state.FindNodeByName(name) == nil && !slices.Contains(r.state.DecommissionedNames, name) {
@@ -119,7 +121,7 @@ func (c *Recoverer) newRecovery(command identity.Command, lostNames []string) (*
 		}
 	}
 	for _, node := range r.state.Nodes {
-		if slices.Contains(lostNames, node.Name) || r.state.isVacant(node.ID) {
+		if slices.Contains(lostNames, node.Name) || r.state.IsVacant(node.ID) {
 			r.lost = append(r.lost, node.ID)
 		} else {
 			r.survivors = append(r.survivors, node.ID)
@@ -136,7 +138,7 @@ func newNotLostError(names ...string) error {
 
 func (r *recovery) inspectSurvivors(ctx context.Context) (*recoveryPlan, error) {
 	inspect := func(ctx context.Context, node transport.NodeID) (*peerpb.InspectSurvivorResponse, error) {
-		request := &peerpb.InspectSurvivorRequest{LostNodes: convertIDs[uint64](r.lost)}
+		request := &peerpb.InspectSurvivorRequest{LostNodes: transport.ConvertIDs[uint64](r.lost)}
 		for _, previous := range r.inspections {
 			if stamp := previous.WitnessedStamps[uint64(node)]; stamp != nil {
 				request.WitnessedStamps = append(request.WitnessedStamps, stamp)
@@ -144,7 +146,7 @@ func (r *recovery) inspectSurvivors(ctx context.Context) (*recoveryPlan, error) 
 		}
 		return r.getClient(ctx, node).InspectSurvivor(ctx, request)
 	}
-	responses, err := callInParallel(ctx, inspectionTimeout, r.survivors, inspect)
+	responses, err := concurrent.CallInParallel(ctx, inspectionTimeout, r.survivors, inspect)
 	if status.Code(err) == codes.FailedPrecondition {
 		return nil, apierror.New(apierror.Unavailable, "a node changed its incarnation during the request, so repeat it: %v", err)
 	}
@@ -154,7 +156,7 @@ func (r *recovery) inspectSurvivors(ctx context.Context) (*recoveryPlan, error) 
 	}
 	for _, response := range responses {
 		if len(response.ResponsiveNodes) > 0 {
-			return nil, newNotLostError(r.state.listNames(convertIDs[transport.NodeID](response.ResponsiveNodes))...)
+			return nil, newNotLostError(r.state.ListNames(transport.ConvertIDs[transport.NodeID](response.ResponsiveNodes))...)
 		}
 	}
 	r.inspections = responses
@@ -199,7 +201,7 @@ func (r *recovery) recoverGroups(ctx context.Context, response *lagboundv1.Recov
 		force := func(ctx context.Context, id uint64) (*peerpb.ForceMembershipResponse, error) {
 			return r.forceMembership(ctx, plan, id, command)
 		}
-		if _, err := callInParallel(ctx, forceTimeout, plan.shardIDs, force); err != nil {
+		if _, err := concurrent.CallInParallel(ctx, forceTimeout, plan.shardIDs, force); err != nil {
 			return err
 		}
 	}
@@ -229,17 +231,17 @@ func (r *recovery) recordBeginning(ctx context.Context, plan *recoveryPlan) erro
 	if plan.isMetadataLost {
 		return nil
 	}
-	return r.updateState(ctx, func(state *State) { state.beginRecovery(r.lost) })
+	return r.updateState(ctx, func(state *metadata.State) { state.BeginRecovery(r.lost) })
 }
 
-func (r *recovery) updateState(ctx context.Context, mutate func(*State)) error {
+func (r *recovery) updateState(ctx context.Context, mutate func(*metadata.State)) error {
 	ctx, cancel := context.WithTimeout(ctx, forceTimeout)
 	defer cancel()
 	// Update alone would not wait for the election that follows a change of incarnation.
 	if _, err := r.recoverer.member.Refresh(ctx); err != nil {
 		return err
 	}
-	_, err := r.recoverer.member.Update(ctx, func(state *State) error {
+	_, err := r.recoverer.member.Update(ctx, func(state *metadata.State) error {
 		mutate(state)
 		return r.checkNotSuperseded()
 	})
@@ -256,7 +258,7 @@ func (r *recovery) checkNotSuperseded() error {
 
 func (r *recovery) updateMetadata(ctx context.Context, plan *recoveryPlan, response *lagboundv1.RecoverResponse) error {
 	if !plan.isMetadataLost {
-		return r.updateState(ctx, func(state *State) { state.recordRecovery(r.transition, plan.describeGroups()) })
+		return r.updateState(ctx, func(state *metadata.State) { state.RecordRecovery(r.transition, plan.describeGroups()) })
 	}
 	fieldTypes, err := r.collectFieldTypes(ctx)
 	if err != nil {
@@ -268,17 +270,17 @@ func (r *recovery) updateMetadata(ctx context.Context, plan *recoveryPlan, respo
 	if response.RecoveredFields, err = declareLostFields(next.Schema, fieldTypes); err != nil {
 		return err
 	}
-	next.recordRecovery(r.transition, plan.describeGroups())
+	next.RecordRecovery(r.transition, plan.describeGroups())
 	next.Version += recoveryVersionGap
 	next.RecoveredVersion = next.Version
 	next.NextShardID += recoveryIDGap
 	// Clients hold purge IDs, also from another recovery of the same state.
 	next.NextPurgeID += recoveryIDGap + rand.Uint64N(maxRandomPurgeIDGap)
-	encoded, err := encodeState(next)
+	encoded, err := metadata.EncodeState(next)
 	if err := cmp.Or(err, r.checkNotSuperseded()); err != nil {
 		return err
 	}
-	if _, err := r.forceMembership(ctx, plan, uint64(MetadataGroup), encoded.data); err != nil {
+	if _, err := r.forceMembership(ctx, plan, uint64(metadata.MetadataGroup), encoded.Data); err != nil {
 		return err
 	}
 	_, err = r.recoverer.member.Refresh(ctx)
@@ -288,7 +290,7 @@ func (r *recovery) updateMetadata(ctx context.Context, plan *recoveryPlan, respo
 // describeIn adds the groups that have lost their majority to response.
 func (p *recoveryPlan) describeIn(response *lagboundv1.RecoverResponse) {
 	if p.isMetadataLost {
-		response.MetadataSourceNode = p.getNodeName(p.replicas[uint64(MetadataGroup)][0])
+		response.MetadataSourceNode = p.getNodeName(p.replicas[uint64(metadata.MetadataGroup)][0])
 	}
 	for _, id := range p.shardIDs {
 		source := p.replicas[id][0]

@@ -1,4 +1,4 @@
-package cluster
+package metadata
 
 import (
 	"testing"
@@ -16,7 +16,7 @@ func TestModelCapacityCountsKeywordsAndWeightDoesNot(t *testing.T) {
 		state.Nodes = append(state.Nodes, Node{ID: id + 1, MemoryLimit: 128 << 20})
 	}
 	// Each index has 30,000,000 bytes, and a record takes 300 for its row and 300 for its keywords.
-	model := newModel(state, map[transport.NodeID]*peerpb.NodeReport{
+	model := NewModel(state, map[transport.NodeID]*peerpb.NodeReport{
 		1: {RecordCapacity: 60_000, IndexedRecordCount: 40_000, RowBytes: 300, UsedKeywordBytes: 40_000 * 300},
 		2: {RecordCapacity: 100_000, RowBytes: 300},
 		// A node of release 0.4.0 reports no sizes. Node 4 is down.
@@ -40,5 +40,5 @@ func TestModelMarksReplicasThatCannotServeAsBlocked(t *testing.T) {
 	} {
 		reports[id] = &peerpb.NodeReport{Replicas: []*peerpb.ReplicaReport{replica}}
 	}
-	require.ElementsMatch(t, []placement.NodeID{3, 4}, newModel(state, reports, nil).Shards[0].Blocked)
+	require.ElementsMatch(t, []placement.NodeID{3, 4}, NewModel(state, reports, nil).Shards[0].Blocked)
 }
