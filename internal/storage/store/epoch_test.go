@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -43,21 +44,24 @@ func TestEpochTableKnowsOnlyItsLastEpochs(t *testing.T) {
 }
 
 func TestEpochsSurviveReplayAndCheckpoints(t *testing.T) {
-	fs := vfs.NewMem()
-	opened := openTestStore(t, fs)
-	for round, lastEpoch := range []uint64{1, 1, 1, 2, 3, 0} {
-		state := newStateWithEpochs(lastEpoch)
-		commitShardState(t, opened, state)
-		if round%2 == 1 {
-			require.NoError(t, opened.saveCheckpoint())
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		opened := openTestStore(t, fs)
+		for round, lastEpoch := range []uint64{1, 1, 1, 2, 3, 0} {
+			state := newStateWithEpochs(lastEpoch)
+			commitShardState(t, opened, state)
+			if round%2 == 1 {
+				synctest.Wait() // The maintenance goroutine reads what saveCheckpoint writes.
+				require.NoError(t, opened.saveCheckpoint())
+			}
+			commitShardState(t, opened, state)
+			require.NoError(t, errors.Join(opened.Flush(), opened.Close()))
+			opened = openTestStore(t, fs)
+			loaded, _ := opened.GetDigest(state.ID)
+			require.Equal(t, state.Epochs, loaded.Epochs, "round %d", round)
 		}
-		commitShardState(t, opened, state)
-		require.NoError(t, errors.Join(opened.Flush(), opened.Close()))
-		opened = openTestStore(t, fs)
-		loaded, _ := opened.GetDigest(state.ID)
-		require.Equal(t, state.Epochs, loaded.Epochs, "round %d", round)
-	}
-	require.NoError(t, opened.Close())
+		require.NoError(t, opened.Close())
+	})
 }
 
 func TestCommitOmitsUnchangedEpochs(t *testing.T) {
