@@ -20,16 +20,6 @@ const (
 // hasInFlag, but reject this byte as a value of an unknown type.
 const version2Marker = 3
 
-// NeedsVersion2 reports whether releases before 0.4.0 cannot decode f.
-func (f Filter) NeedsVersion2() bool {
-	for i := range f {
-		if f[i].needsVersion2() {
-			return true
-		}
-	}
-	return false
-}
-
 func (c *Condition) needsVersion2() bool { return c.Field >= KeyField || c.HasExists || len(c.All) > 0 }
 
 // Encode returns the bytes that DecodeFilter reads. Each condition has the oldest version that can hold it.

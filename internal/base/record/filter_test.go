@@ -58,7 +58,7 @@ func TestFilterEncodingVersions(t *testing.T) {
 	require.Equal(t, []byte{1, 8, 0, 8, 0, 1, 2, 1, 'a', 0}, Filter{{Field: 2, HasIn: true, In: newKeywords("a")}}.Encode())
 	// That release reads the second byte as the header of a value, and fails on type 3.
 	for _, condition := range []Condition{{HasExists: true}, {All: newKeywords("a")}, {Field: KeyField}, {Field: OrField}} {
-		require.True(t, Filter{condition}.NeedsVersion2())
+		require.True(t, condition.needsVersion2())
 		require.EqualValues(t, 3, Filter{condition}.Encode()[1])
 	}
 	nested := Filter{{Field: 5}}

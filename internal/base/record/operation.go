@@ -78,16 +78,13 @@ func ComputeFingerprint(encoded []byte) uint32 {
 	return crc32.Update(flagsChecksum, castagnoli, encoded[1:])
 }
 
-// HasPatchOptions reports whether releases before 0.4.0 cannot decode o.
-func (o *Operation) HasPatchOptions() bool { return o.Upsert || o.ReplaceFields }
-
 // Append appends the encoding that ReadOperation reads.
 func (o *Operation) Append(buffer []byte) []byte {
 	if extensionFlags := o.getFlags(); extensionFlags != 0 {
 		buffer = o.appendMembers(binary.AppendUvarint(append(buffer, extensionsMarker), extensionFlags))
 	}
 	flags := byte(o.Kind)
-	if o.HasPatchOptions() {
+	if o.Upsert || o.ReplaceFields {
 		flags = 0
 	}
 	if o.Upsert {

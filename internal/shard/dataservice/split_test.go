@@ -152,12 +152,25 @@ func (f *splitFixture) newSplit(childNode transport.NodeID) *statemachine.Split 
 	return &statemachine.Split{Range: record.FullRange, NewShardID: childID, Raft: raftState}
 }
 
-// removeReplica reports otherNode as the only voter. It has no History service, like a node of release 0.4.0.
+// soleVoterHistory reports that otherNode is the only voter, and has all entries of term.
+type soleVoterHistory struct {
+	peerpb.UnimplementedHistoryServer
+	term uint64
+}
+
+func (h soleVoterHistory) GetHistory(context.Context, *peerpb.GetHistoryRequest) (*peerpb.GetHistoryResponse, error) {
+	return &peerpb.GetHistoryResponse{
+		LastIndexByTerm: map[uint64]uint64{h.term: 1 << 30}, Voters: []uint64{uint64(otherNode)},
+	}, nil
+}
+
+// removeReplica reports otherNode as the only voter.
 func (f *splitFixture) removeReplica() {
 	listener, err := new(net.ListenConfig).Listen(f.t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(f.t, err)
 	voter := transport.New(transport.Config{NodeID: otherNode, Listener: listener})
 	defer voter.Close()
+	peerpb.RegisterHistoryServer(voter, soleVoterHistory{term: f.replica.GetRaftStatus().Term})
 	go voter.Serve() //nolint:errcheck // A failure makes the test time out.
 	f.service.config.Transport.SetAddress(otherNode, listener.Addr().String())
 	f.host.GetGroup(parentID).SetObservedVoters(1, []transport.NodeID{otherNode})

@@ -56,7 +56,7 @@ func TestBranchSkipsVersionsOnceAtItsFirstWrite(t *testing.T) {
 
 func TestEntriesOfEarlierVersionsBeginNoBranch(t *testing.T) {
 	s := newTestShard(t)
-	s.header.Version = statemachine.RecoveryVersion
+	s.header.Version = statemachine.Version4 - 1
 	s.applyRecovery(lineage.BranchTermGap + 1)
 	require.Equal(t, []uint64{1<<40 + 1}, s.write("", newDelete("a")).Versions)
 	require.Empty(t, s.state.Branches)
@@ -67,7 +67,7 @@ func TestUpgradesOfOneStateSkipDifferentVersionsOnce(t *testing.T) {
 	var versions []uint64
 	for seed := range uint64(2) {
 		s := newTestShard(t)
-		s.header.Version = statemachine.RecoveryVersion
+		s.header.Version = statemachine.Version4 - 1
 		s.write("", put)
 		s.header.Version, s.header.ResultSeed = statemachine.Version4, seed+1
 		version := s.write("", put).Versions[0]

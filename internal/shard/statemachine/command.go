@@ -20,15 +20,8 @@ const EntryVersion = Version5
 // Nodes learn that at different times, so the next leader may still write Version4.
 const Version5 = 5
 
-// Version4 is the entry version of release 0.5.0. Behavior that every node must share
-// starts once each of them has recorded it.
+// Version4 is the entry version of release 0.5.0. Earlier versions are only read.
 const Version4 = 4
-
-// RecoveryVersion is the first entry version that can hold a Recovery.
-const RecoveryVersion = 3
-
-// BaselineVersion is the entry version that every peer applies: that of release 0.3.0. Version 1 is only read.
-const BaselineVersion = 2
 
 const (
 	writeKind = iota + 1
@@ -44,7 +37,7 @@ const (
 
 // Header carries the leader's observations, so that all replicas decide alike.
 type Header struct {
-	// Version is the entry's version, which every replica must support. 0 stands for BaselineVersion.
+	// Version is the entry's version, which every replica must support. 0 stands for Version4.
 	Version uint8
 	// ElapsedMillis is the monotonic time since the previous entry that the
 	// leader of Term proposed.
@@ -131,7 +124,7 @@ func sumValueCosts(operation *record.Operation, getCost func(record.Value) int) 
 // EncodeEntry returns the log entry that Machine.Apply reads. Its version is at least
 // the one that commands require, so a replica that is too old stops at the entry.
 func EncodeEntry(header Header, commands []Command) []byte {
-	size, version := 64, cmp.Or(header.Version, BaselineVersion)
+	size, version := 64, cmp.Or(header.Version, Version4)
 	for _, command := range commands {
 		size += command.GetSize()
 		version = max(version, GetRequiredVersion(command))

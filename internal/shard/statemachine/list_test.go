@@ -43,12 +43,9 @@ func TestPurgeEvaluatesKeysAndListsInTheLog(t *testing.T) {
 	require.NotNil(t, stored)
 }
 
-func TestListsAndNewFiltersRaiseTheEntryVersionAndTheWeight(t *testing.T) {
+func TestListsRaiseTheWeight(t *testing.T) {
 	write := machinetest.NewWrite(t, "", newListOperation(record.Put, "a", slices.Repeat([]string{""}, record.MaxListLength)...))
 	require.Greater(t, write.GetWeight(), uint64(record.MaxListLength/2))
-	require.EqualValues(t, 3, statemachine.GetRequiredVersion(write))
-	require.EqualValues(t, 3, statemachine.GetRequiredVersion(&statemachine.Purge{Filter: newPurgeFilter(t, record.Filter{{HasExists: true}})}))
-	require.EqualValues(t, 1, statemachine.GetRequiredVersion(&statemachine.Purge{Filter: newPurgeFilter(t, record.Filter{{HasIn: true}})}))
 }
 
 func TestRemovedListElementsAddToTheWeight(t *testing.T) {

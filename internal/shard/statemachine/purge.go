@@ -18,14 +18,12 @@ const maxFinishedPurges = 64
 // The zero value matches every record.
 type PurgeFilter struct {
 	encoded []byte
-	// needsVersion2 is not logged.
-	needsVersion2 bool
 }
 
 // NewPurgeFilter validates encoded, and retains it.
 func NewPurgeFilter(encoded []byte) (PurgeFilter, error) {
-	filter, err := record.DecodeFilter(encoded)
-	return PurgeFilter{encoded, filter.NeedsVersion2()}, err
+	_, err := record.DecodeFilter(encoded)
+	return PurgeFilter{encoded}, err
 }
 
 // Purge deletes those of Keys that still match Filter, and records the job's
@@ -46,13 +44,6 @@ func (p *Purge) GetWeight() uint64 {
 
 // GetSize implements Command.
 func (p *Purge) GetSize() int { return len(p.Keys)*record.KeySize + len(p.Filter.encoded) + 32 }
-
-func (p *Purge) getRequiredVersion() uint8 {
-	if p.Filter.needsVersion2 {
-		return ListsVersion
-	}
-	return 1
-}
 
 func (p *Purge) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendBytes(binary.AppendUvarint(append(buffer, purgeKind), p.ID), p.Filter.encoded)

@@ -24,10 +24,9 @@ type Write struct {
 	ordinals       []uint32
 	operations     []record.Operation
 	// ends[i] is the offset in encoded at which operation i ends.
-	ends                      []int
-	weight                    uint64
-	hasPatchOptions, hasLists bool
-	needsVersion5             bool
+	ends          []int
+	weight        uint64
+	needsVersion5 bool
 	// EnableFullResults sets these.
 	savesFullResults bool
 	hasSuccessors    []bool
@@ -54,10 +53,6 @@ func NewWrite(encoded, idempotencyKey []byte, ordinals []uint32) (*Write, error)
 		write.ends[i] = len(encoded) - len(decoder.Remaining())
 		write.weight += computeWeight(&write.operations[i])
 		write.needsVersion5 = write.needsVersion5 || write.operations[i].NeedsVersion5()
-		for _, value := range write.operations[i].Fields.All() {
-			write.hasLists = write.hasLists || value.Type == record.KeywordList
-		}
-		write.hasPatchOptions = write.hasPatchOptions || write.operations[i].HasPatchOptions()
 	}
 	return write, nil
 }
@@ -108,24 +103,12 @@ func (w *Write) GetWeight() uint64 { return w.weight }
 // GetSize implements Command.
 func (w *Write) GetSize() int { return len(w.encoded) + 2*len(w.ordinals) + len(w.hasSuccessors) + 32 }
 
-// PatchOptionsVersion is the first entry version that can hold upsert and replace_fields.
-const PatchOptionsVersion = 3
-
-// ListsVersion is the first entry version that can hold keyword lists, and version 2 of filters.
-const ListsVersion = 3
-
 func (w *Write) getRequiredVersion() uint8 {
 	if w.needsVersion5 {
 		return Version5
 	}
 	if w.savesFullResults {
 		return Version4
-	}
-	if w.hasLists {
-		return ListsVersion
-	}
-	if w.hasPatchOptions {
-		return PatchOptionsVersion
 	}
 	return 1
 }
