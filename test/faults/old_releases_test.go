@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"testing"
@@ -75,5 +76,20 @@ func TestOldReleaseRollsThroughThePreviousOneAfterASkip(t *testing.T) {
 				c.writeNumberedRecords(node.Name, c.getNodes())
 			}
 		}
+	})
+}
+
+func TestSurvivorOfAnOldReleaseIsRecoveredAfterItsUpgrade(t *testing.T) {
+	runWithOldReleases(t, func(c *testCluster, currentBinary string) {
+		survivor, lost := c.nodes[0], c.getNodes(c.nodes[0])
+		c.waitUntilIndexed()
+		c.processes.Kill()
+		survivor.restartWith(currentBinary)
+		c.WaitUntil("the recovery succeeds", func(ctx context.Context) error { return survivor.recoverWithout(ctx, lost) })
+		for _, node := range lost {
+			node.removeData()
+			node.restartWith(currentBinary)
+		}
+		c.WaitUntilRepaired()
 	})
 }

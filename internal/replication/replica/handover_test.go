@@ -13,7 +13,7 @@ import (
 
 func TestLeadershipAvoidsSlowNodes(t *testing.T) {
 	slow := (&Replica{environment: Environment{IsSlow: true}}).getFlags()
-	require.True(t, slow.Has(FlagApplyBehind), "release 0.3.0 knows only this flag")
+	require.True(t, slow.Has(FlagApplyBehind), "a slow voter must not lead")
 	for name, test := range map[string]struct {
 		isSlow        bool
 		second, third Flags
