@@ -49,6 +49,10 @@ derives it from the four texts, which stay frozen for 0.5.0's clients.
   `TestPreviousReleaseRefusesNewRequestFields` shows that on its binary, so no new field needs a marker.
 - A rollback test that checks only the history proves little. A release that finds its data unreadable may set it aside, and copy it again from its peers.
   The tests therefore require the same node ID after each restart, and one of them has a single replica.
+- It was assumed that a ready node of 0.5.0 has recorded its release. It does so in the background, and an update by 0.3.0 drops the record.
+  `TestOldReleaseRollsThroughThePreviousOneAfterASkip` once began its second pass 0.4 s after the first, and the first node was refused.
+  That refusal is right: until the record exists, the nodes of 0.5.0 still behave as if 0.3.0 were among them. The procedure and the test now wait for it,
+  and `/readyz` names the cause, where it had only suggested `resume`.
 
 ## Cost
 
@@ -66,3 +70,5 @@ A node that is down blocks the finalization until it returns or is removed. Sear
 | `TestShardMovesToASlowNodeDuringAnUpgrade` | The same test from 0.5.0 | It no longer stops the workload during the move. |
 | `TestPreviousReleaseRefusesWhatItWouldDrop`, `TestInitBeforeAnUpgradeRefusesNewFields` | `TestPreviousReleaseRefusesNewRequestFields` | The markers are gone. One check in 0.5.0 refuses every unknown field. |
 | `TestOutdatedLostNodesSetTheirDataAsideForAMovedSurvivor`, `TestOutdatedOriginalsKeepTheirDataIfARecoveredCopyNamesThem` | `TestOldReleaseNeverRunsBesideTheCurrentOne` | No message passes in either direction, so none can retire an original. Retiring lost nodes of an old release has no successor: they must be powered off, as all lost nodes must. |
+| `TestOutdatedPeerCompletesARemovalOnlyWithoutARecovery`, and the second half of `TestOutdatedPeersCompleteARemovalOnlyAsAMajorityOfTheObservedVoters` | `TestObservedVotersAloneDoNotCompleteARemoval` | They limited when a peer without a history may complete a removal. Now it never can. |
+| The first forms of `TestOldReleaseRollsThroughThePreviousOneAfterASkip` and `TestOldReleaseNeverRunsBesideTheCurrentOne` | The same tests | No assertion was removed. Each gained a documented step: the wait for the recorded release, and `resume` without the old node. |

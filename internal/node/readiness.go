@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+
+	"github.com/lagbound/lagbound/internal/base/version"
 
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/index/builder"
@@ -30,6 +33,10 @@ func (n *node) checkReady() error {
 	if err := n.checkStartIsConfirmed(state); err != nil {
 		if successor := n.cluster.GetDiscoverer().DescribeSuccessor(); successor != "" {
 			return fmt.Errorf("%s; if that recovery was a mistake: %w", successor, err)
+		}
+		if names := state.ListNodesBelow(version.Previous); len(names) > 0 {
+			return fmt.Errorf("the node talks to no earlier release, because its metadata lacks the upgrade of %s to %s; "+
+				"start that release here, or this one on all nodes: %w", strings.Join(names, ", "), version.Previous.GetRelease(), err)
 		}
 		return err
 	}

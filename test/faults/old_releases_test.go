@@ -5,8 +5,15 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/node"
 
 	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/driver"
 )
 
 // runWithOldReleases runs test on a cluster of each release that cannot run beside the current one.
@@ -45,6 +52,9 @@ func TestOldReleaseNeverRunsBesideTheCurrentOne(t *testing.T) {
 		first.kill()
 		first.Binary = currentBinary
 		first.requireRefusedAtStart("talks only to nodes of its own release")
+		driver.RunWithTimeout(3*time.Second, func(ctx context.Context) {
+			require.ErrorContains(c.t, first.WaitUntilReady(ctx), "the node talks to no earlier release")
+		})
 		c.writeNumberedRecords("old-majority", c.getNodes(first))
 
 		last.kill()
@@ -65,6 +75,19 @@ func TestStoppedClusterOfAnOldReleaseOpensWhole(t *testing.T) {
 	})
 }
 
+// waitUntilPreviousReleaseIsRecorded is needed because a node of that release is ready before it has recorded itself.
+func (c *testCluster) waitUntilPreviousReleaseIsRecorded() {
+	for _, member := range c.getNodes() {
+		c.WaitUntil("the metadata has every node's release", func(context.Context) error {
+			state, err := node.ReadClusterState(member.DataDirectory)
+			if err == nil && len(state.ListNodesBelow(version.Previous)) > 0 {
+				return fmt.Errorf("%s lacks the release of %v", member, state.ListNodesBelow(version.Previous))
+			}
+			return err
+		})
+	}
+}
+
 func TestOldReleaseRollsThroughThePreviousOneAfterASkip(t *testing.T) {
 	runWithOldReleases(t, func(c *testCluster, currentBinary string) {
 		c.nodes[0].kill()
@@ -75,6 +98,7 @@ func TestOldReleaseRollsThroughThePreviousOneAfterASkip(t *testing.T) {
 				node.restartKeepingData(binary)
 				c.writeNumberedRecords(node.Name, c.getNodes())
 			}
+			c.waitUntilPreviousReleaseIsRecorded()
 		}
 	})
 }
