@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 )
 
 const (
@@ -19,10 +21,8 @@ const (
 	DefaultEndpoint = "127.0.0.1:7401"
 	// DefaultTimeout is the default of Config.Timeout.
 	DefaultTimeout = 30 * time.Second
-	// MaxWriteTimeout limits every write, whatever its context's deadline. The cluster
-	// keeps an idempotency key for this long beyond the 10 minutes in which a call may
-	// be repeated, so a retry never arrives after its key has expired.
-	MaxWriteTimeout = 5 * time.Minute
+	// MaxWriteTimeout limits every write, whatever its context's deadline, so that no retry outlives its key.
+	MaxWriteTimeout = lagboundv1.MaxWriteTimeout
 )
 
 // ErrUnencryptedToken is returned by New if Config.Token would leave this machine without TLS.

@@ -12,13 +12,13 @@ import (
 	"sync"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
-// MaxAge covers the 5 minutes for which a client retries, and its allowance for drift. A call may be a repeat after
-// 10 minutes, and an accepted write enters a log within 45 s. The sum is the 16 minutes for which results are saved.
-const MaxAge = 5*time.Minute + 15*time.Second
+// MaxAge is how long after the start of its call a node accepts a write.
+const MaxAge = lagboundv1.MaxCallAge
 
 // clockIDLength gives 60 random bits.
 const clockIDLength = 12

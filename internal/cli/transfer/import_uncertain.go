@@ -12,8 +12,8 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 )
 
-// keyLifetime is how long the cluster remembers an idempotency key.
-const keyLifetime = 10 * time.Minute
+// keyLifetime is how long a batch may be repeated under its idempotency key.
+const keyLifetime = lagboundv1.KeyRepeatWindow
 
 // UncertainPolicy decides about a row whose outcome is unknown, whose idempotency key may have expired, and
 // whose record differs from it. Either the row was not applied, or another client has changed the record since.

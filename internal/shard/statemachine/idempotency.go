@@ -4,13 +4,12 @@ import (
 	"math/rand/v2"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 const (
-	// retentionMillis is the promised 10 minutes in which a client may repeat a call, the 5 minutes
-	// for which that call may retry, and a margin for a retry that is in flight and for clock rates.
-	retentionMillis = uint64(16 * time.Minute / time.Millisecond)
+	retentionMillis = uint64(lagboundv1.KeyRetention / time.Millisecond)
 	// unseededRetentionMillis applies until a shard has a seed. It is also the length of a generation
 	// for entries of version 1.
 	unseededRetentionMillis = uint64(11 * time.Minute / time.Millisecond)
