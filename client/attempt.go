@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/retry"
 )
 
 const (
@@ -36,32 +38,61 @@ const (
 var (
 	errEndpointSilent = errors.New("no response to health checks")
 	errHedgeWon       = errors.New("another endpoint responded first")
+	initialHedgeState = retry.State{
+		Timeout: math.MaxInt64, Backoff: hedgeInterval, MaxBackoff: hedgeInterval,
+		AttemptTimeout: initialSilenceTimeout, MaxAttemptTimeout: initialSilenceTimeout,
+	}
 )
 
 // method is a method expression of lagboundv1.LagboundClient.
 type method[Request, Response any] func(lagboundv1.LagboundClient, context.Context, Request, ...grpc.CallOption) (Response, error)
 
-// rpc is one request, ready to be sent any number of times.
+// rpc is one sequence of attempts. A copy continues independently.
 type rpc[Request, Response any] struct {
+	callPolicy
+	client  *Client
 	method  method[Request, Response]
 	request Request
-	kind    callKind
-	// findRetryable returns a retryable failure inside a response. It may be nil.
-	findRetryable func(Response) *Error
-	// isRefused reports whether an outcome has a final failure that a hedge in progress could contradict.
-	// onCopy receives the outcome of each hedge, and of an attempt that a hedge has overtaken. Its calls are
-	// sequential, and precede the return of sendHedged. Both may be nil.
-	isRefused func(outcome[Response]) bool
-	onCopy    func(outcome[Response])
-	// isAtMostOnce means that an attempt is not abandoned once it may have been sent, because no other could follow.
-	isAtMostOnce bool
-	options      []grpc.CallOption
+	options []grpc.CallOption
+	// operations has the state of each operation in the request of a write.
+	operations []*operationState
+
+	state        retry.State
+	firstFailure int64
+	// target receives the next attempt. In the hedges of an attempt at hedged, it is nil if no other is healthy.
+	target, hedged *endpoint
 }
 
 // outcome is the result of one attempt.
 type outcome[Response any] struct {
 	response Response
 	failure  *Error
+}
+
+func (o outcome[Response]) getResults() []*lagboundv1.OperationResult {
+	response, _ := any(o.response).(*lagboundv1.WriteResponse)
+	return response.GetResults()
+}
+
+// findFailure returns the first failure, of the request or an operation, whose IsRetryable equals isRetryable.
+func (o outcome[Response]) findFailure(isRetryable bool) *Error {
+	if o.failure != nil && o.failure.IsRetryable() == isRetryable {
+		return o.failure
+	}
+	for _, result := range o.getResults() {
+		if failure := result.GetError(); failure != nil && retry.IsRetryable(failure.Code) == isRetryable {
+			return decodeError(failure)
+		}
+	}
+	return nil
+}
+
+// getOperationFailure returns the failure of the operation at index in a write, or nil.
+func (o outcome[Response]) getOperationFailure(index int) *Error {
+	if o.failure != nil || o.getResults()[index].GetError() == nil {
+		return o.failure
+	}
+	return decodeError(o.getResults()[index].GetError())
 }
 
 // send makes one gRPC call and updates the health of target.
@@ -83,6 +114,8 @@ func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint, opt
 	var failure *Error
 	if err != nil {
 		failure = findServerError(err)
+	} else if count := len(outcome[Response]{response: response}.getResults()); count != len(r.operations) {
+		failure = newError(OutcomeUnknown, "endpoint %s returned %d results for %d operations", target.address, count, len(r.operations))
 	}
 	if err == nil || failure != nil {
 		target.recordResponse(trailer)
@@ -103,9 +136,10 @@ func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint, opt
 	return outcome[Response]{failure: failure}
 }
 
-// sendMonitored makes one call that may take any time, and abandons it if target
-// responds to nothing, health checks included, for silenceTimeout.
-func (r *rpc[Request, Response]) sendMonitored(ctx context.Context, target *endpoint, silenceTimeout time.Duration) outcome[Response] {
+// sendMonitored makes one call that may take any time, and abandons it if r.target responds to nothing, health
+// checks included, for the attempt timeout. An isAtMostOnce call is not abandoned once it may have been sent.
+func (r *rpc[Request, Response]) sendMonitored(ctx context.Context) outcome[Response] {
+	target, silenceTimeout := r.target, r.state.AttemptTimeout
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var gate sendGate
@@ -126,7 +160,7 @@ func (r *rpc[Request, Response]) sendMonitored(ctx context.Context, target *endp
 			}
 		}
 		target.markDown()
-		gate.abandonIfUnsent(func() { cancel(errEndpointSilent) })
+		gate.sendOrAbandon.Do(func() { cancel(errEndpointSilent) })
 	})
 	defer timer.Stop()
 	return r.send(ctx, target, options...)
@@ -134,35 +168,23 @@ func (r *rpc[Request, Response]) sendMonitored(ctx context.Context, target *endp
 
 // sendGate orders the sending of a call and its abandonment. It is a credentials.PerRPCCredentials,
 // which gRPC consults once the call has a connection, and before it opens the stream.
-type sendGate struct {
-	mutex  sync.Mutex
-	isSent bool
-}
+type sendGate struct{ sendOrAbandon sync.Once }
 
 func (g *sendGate) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if ctx.Err() != nil {
-		return nil, status.FromContextError(ctx.Err()).Err()
-	}
-	g.isSent = true
-	return map[string]string{}, nil
+	g.sendOrAbandon.Do(func() {})
+	return map[string]string{}, status.FromContextError(ctx.Err()).Err()
 }
 
 func (*sendGate) RequireTransportSecurity() bool { return false }
 
-func (g *sendGate) abandonIfUnsent(cancel func()) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if !g.isSent {
-		cancel()
-	}
-}
-
-// sendHedged makes one call. While it is slow, other endpoints get the same
+// sendAttempt makes one call. While a hedged call is slow, other endpoints get the same
 // request, one at a time, and the first final response is the outcome. This also
 // bypasses a node that responds to clients but is partitioned from its peers.
-func (r *rpc[Request, Response]) sendHedged(ctx context.Context, pool *endpointPool, target *endpoint) outcome[Response] {
+func (r *rpc[Request, Response]) sendAttempt(ctx context.Context) outcome[Response] {
+	config, isShortRead := &r.client.config, r.kind == readCall && !r.isLongRunning
+	if isHedged := (isShortRead || r.isWrite) && !config.DisableRetries || isShortRead && config.HedgeReads; !isHedged {
+		return r.sendMonitored(ctx)
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	hedgingCtx, stopHedging := context.WithCancel(ctx)
@@ -171,22 +193,22 @@ func (r *rpc[Request, Response]) sendHedged(ctx context.Context, pool *endpointP
 	hedged := make(chan outcome[Response], 1)
 	// A write usually waits for its leader whichever node receives it.
 	delay := readProbeDelay
-	if r.kind == mutationCall {
+	if r.isWrite {
 		delay = hedgeDelay
 	}
 	timer := time.AfterFunc(delay, func() {
-		target.waitWhileResponsive(ctx, hedgeDelay-delay)
-		result := r.runHedges(ctx, hedgingCtx, pool, target)
+		r.target.waitWhileResponsive(ctx, hedgeDelay-delay)
+		result := r.sendHedges(ctx, hedgingCtx)
 		if result.failure == nil || !result.failure.IsRetryable() {
 			cancel(errHedgeWon)
 		}
 		hedged <- result
 	})
-	result := r.send(ctx, target)
+	result := r.send(ctx, r.target)
 	if timer.Stop() {
 		return result
 	}
-	isRefused := r.isRefused != nil && ctx.Err() == nil && r.isRefused(result)
+	isRefused := r.isWrite && ctx.Err() == nil && result.findFailure(false) != nil
 	if isRefused {
 		// A canceled hedge would have an unknown outcome, which overrides the refusal.
 		stopHedging()
@@ -197,39 +219,40 @@ func (r *rpc[Request, Response]) sendHedged(ctx context.Context, pool *endpointP
 	}
 	hedge := <-hedged
 	if !isRefused && result.failure != nil && errors.Is(context.Cause(ctx), errHedgeWon) {
-		target.markDown()
-		r.reportCopy(result)
+		r.target.markDown()
+		r.recordCopy(result)
 		return hedge
 	}
 	return result
 }
 
-// runHedges returns the first final outcome from an endpoint other than slow, or
+// sendHedges returns the first final outcome from an endpoint other than r.target, or
 // a retryable failure once hedgingCtx ends. Only the end of its parent ctx cancels a call.
-func (r *rpc[Request, Response]) runHedges(
-	ctx, hedgingCtx context.Context, pool *endpointPool, slow *endpoint,
-) outcome[Response] {
-	for hedgingCtx.Err() == nil {
-		delay := hedgeInterval
-		if target := pool.findHealthy(r.kind, slow); target != nil {
-			result := r.sendMonitored(ctx, target, initialSilenceTimeout)
-			r.reportCopy(result)
-			failure := result.failure
-			if failure == nil && r.findRetryable != nil {
-				failure = r.findRetryable(result.response)
-			}
-			if failure == nil || !failure.IsRetryable() {
-				return result
-			}
-			delay = max(delay, failure.RetryAfter)
-		}
-		concurrent.Sleep(hedgingCtx, addJitter(delay))
+func (r *rpc[Request, Response]) sendHedges(ctx, hedgingCtx context.Context) outcome[Response] {
+	final := outcome[Response]{failure: newError(Unavailable, "no hedge had a final outcome")}
+	if hedgingCtx.Err() != nil {
+		return final
 	}
-	return outcome[Response]{failure: newError(Unavailable, "hedging was canceled")}
+	hedges := *r
+	hedges.state, hedges.hedged, hedges.target = initialHedgeState, r.target, r.client.pool.findHealthy(r.kind, r.target)
+	hedges.runAttempts(hedgingCtx, func() (failure *Error) {
+		if hedges.target == nil {
+			return final.failure
+		}
+		result := hedges.sendMonitored(ctx)
+		r.recordCopy(result)
+		if failure = result.findFailure(true); failure == nil {
+			final = result
+		}
+		return failure
+	})
+	return final
 }
 
-func (r *rpc[Request, Response]) reportCopy(result outcome[Response]) {
-	if r.onCopy != nil {
-		r.onCopy(result)
+// recordCopy marks the operations that a hedge, or an attempt that a hedge has overtaken, may have applied.
+func (r *rpc[Request, Response]) recordCopy(result outcome[Response]) {
+	for index, state := range r.operations {
+		failure := result.getOperationFailure(index)
+		state.mayBeApplied = state.mayBeApplied || failure == nil || failure.Code == OutcomeUnknown
 	}
 }

@@ -1,8 +1,8 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -40,7 +40,7 @@ func (w *writeCall) dispatchGroups(ctx context.Context, key string, groups []*id
 	for leader, partition := range partitions {
 		batches := splitIntoBatches(partition)
 		if len(partitions) == 1 && len(batches) == 1 {
-			w.sendBatch(ctx, key, leader, partition)
+			w.sendBatch(ctx, key, partition, w.newRPC(ctx, leader), nil)
 			return
 		}
 		leaders.Go(func() error {
@@ -48,7 +48,7 @@ func (w *writeCall) dispatchGroups(ctx context.Context, key string, groups []*id
 			requests.SetLimit(maxRequestsPerLeader)
 			for _, batch := range batches {
 				requests.Go(func() error {
-					w.sendBatch(ctx, key, leader, batch)
+					w.sendBatch(ctx, key, batch, w.newRPC(ctx, leader), nil)
 					return nil
 				})
 			}
@@ -86,9 +86,8 @@ func (w *writeCall) divertBlockedGroups(ctx context.Context, key string, table r
 		}
 		w.onAttempt(nil, false)
 		shards.Go(func() {
-			target := w.client.pool.selectEndpoint(mutationCall, nil)
 			for _, batch := range splitIntoBatches(partition) {
-				w.runAttempts(ctx, key, target, batch, retrier{client: w.client}, slots)
+				w.sendBatch(ctx, key, batch, w.newRPC(ctx, nil), slots)
 			}
 		})
 	}
@@ -127,62 +126,76 @@ func splitIntoBatches(groups []*idGroup) [][]*idGroup {
 	return append(batches, groups[start:])
 }
 
-// sendBatch sends groups to target, or to any endpoint if it is nil, and retries
-// those that fail retryably. A retry resends every operation of an affected id.
-func (w *writeCall) sendBatch(ctx context.Context, key string, target *endpoint, groups []*idGroup) {
-	if target == nil || !target.checkResponsive() {
-		target = w.client.pool.selectEndpoint(mutationCall, target)
-	}
-	w.runAttempts(ctx, key, target, groups, retrier{client: w.client}, nil)
-}
-
-// runAttempts is sendBatch, in which each attempt takes one of slots, unless that is nil.
-func (w *writeCall) runAttempts(ctx context.Context, key string, target *endpoint, groups []*idGroup, retries retrier, slots chan struct{}) {
-	for w.attemptInSlot(ctx, key, target, groups, slots, retries.uploadSlot) {
-		var remaining, finished []*idGroup
-		var retryAfter time.Duration
-		isOnlyOverloaded := true
-		for _, group := range groups {
-			if failure := group.findFailure(); failure != nil && failure.IsRetryable() {
-				remaining = append(remaining, group)
-				retryAfter = max(retryAfter, failure.RetryAfter)
-				isOnlyOverloaded = isOnlyOverloaded && failure.Code == Overloaded
-				if failure.Reason == lagboundv1.ErrorReason_ERROR_REASON_TRANSFER_TIMEOUT {
-					retries.uploadSlot = w.client.uploadSlot
-				}
-			} else if w.onAttempt != nil {
-				finished = append(finished, group)
-			}
-		}
-		if w.onAttempt != nil {
-			w.onAttempt(finished, isOnlyOverloaded && len(remaining) > 0)
-		}
-		var table routeTable
-		if !isOnlyOverloaded {
-			table = w.getTable(minRouteAge)
-			target = w.client.pool.selectEndpoint(mutationCall, target)
-		}
-		groups = remaining
-		if len(groups) == 0 || !retries.waitForRetry(ctx, retryAfter) || w.isExpired() {
-			return
-		}
-		if w.retrySlots != nil && slots == nil && !isOnlyOverloaded {
-			var shards sync.WaitGroup
-			for slots, partition := range w.retrySlots.partitionByShard(table, groups) {
-				shards.Go(func() { w.runAttempts(ctx, key, target, partition, retries, slots) })
-			}
-			shards.Wait()
-			return
-		}
+// newRPC returns attempts that start at leader, or at any endpoint if it is nil.
+func (w *writeCall) newRPC(ctx context.Context, leader *endpoint) writeRPC {
+	policy := callPolicy{kind: mutationCall, isWrite: true}
+	return writeRPC{
+		client: w.client, callPolicy: policy, method: lagboundv1.LagboundClient.Write, options: w.options,
+		state: w.client.newRetryState(ctx, policy), target: w.selectResponsive(leader),
 	}
 }
 
-func (w *writeCall) isExpired() bool { return time.Since(w.startedAt) > MaxWriteTimeout }
+func (w *writeCall) selectResponsive(preferred *endpoint) *endpoint {
+	if preferred != nil && preferred.checkResponsive() {
+		return preferred
+	}
+	return w.client.pool.selectEndpoint(mutationCall, preferred)
+}
 
-// attemptInSlot calls attemptBatch, or returns false if the call ends before it has a slot of each non-nil semaphore.
-func (w *writeCall) attemptInSlot(
-	ctx context.Context, key string, target *endpoint, groups []*idGroup, semaphores ...chan struct{},
-) bool {
+// sendBatch sends groups, and retries those that fail retryably. A retry resends every operation of an
+// affected id. Each attempt takes one of shardSlots, unless that is nil.
+func (w *writeCall) sendBatch(ctx context.Context, key string, groups []*idGroup, remote writeRPC, shardSlots chan struct{}) {
+	var groupsByShard map[chan struct{}][]*idGroup
+	var shards sync.WaitGroup
+	defer shards.Wait()
+	remote.runAttempts(ctx, func() (failure *Error) {
+		for slots, partition := range groupsByShard {
+			shards.Go(func() { w.sendBatch(ctx, key, partition, remote, slots) })
+		}
+		if groupsByShard != nil || !w.attemptInSlots(ctx, key, groups, &remote, shardSlots) {
+			return nil
+		}
+		if groups, failure = w.removeFinished(groups); failure != nil && failure.Code != Overloaded {
+			table := w.getTable(minRouteAge) // The leader may have changed, so this refreshes the routes.
+			if w.retrySlots != nil && shardSlots == nil {
+				groupsByShard = w.retrySlots.partitionByShard(table, groups)
+			}
+		}
+		return failure
+	})
+}
+
+// removeFinished returns the groups that failed retryably, and one failure that represents them, or nil.
+// It has their longest RetryAfter, and is Overloaded only if all are.
+func (w *writeCall) removeFinished(groups []*idGroup) (remaining []*idGroup, combined *Error) {
+	var finished []*idGroup
+	for _, group := range groups {
+		if failure := group.findFailure(); failure != nil && failure.IsRetryable() {
+			remaining = append(remaining, group)
+			if combined == nil {
+				combined = &Error{Code: Overloaded}
+			}
+			combined.RetryAfter = max(combined.RetryAfter, failure.RetryAfter)
+			combined.Reason = cmp.Or(combined.Reason, failure.Reason)
+			if failure.Code != Overloaded {
+				combined.Code = failure.Code
+			}
+		} else if w.onAttempt != nil {
+			finished = append(finished, group)
+		}
+	}
+	if w.onAttempt != nil {
+		w.onAttempt(finished, combined != nil && combined.Code == Overloaded)
+	}
+	return remaining, combined
+}
+
+// attemptInSlots calls attemptBatch, or returns false if the call ends before it has the slots that it needs.
+func (w *writeCall) attemptInSlots(ctx context.Context, key string, groups []*idGroup, remote *writeRPC, shardSlots chan struct{}) bool {
+	semaphores := [2]chan struct{}{shardSlots}
+	if remote.state.IsUploadSerial {
+		semaphores[1] = w.client.uploadSlot
+	}
 	for _, slots := range semaphores {
 		if slots == nil {
 			continue
@@ -193,75 +206,48 @@ func (w *writeCall) attemptInSlot(
 		case <-ctx.Done():
 			return false
 		}
-		if w.isExpired() {
-			return false
-		}
-		if !target.checkResponsive() {
-			target = w.client.pool.selectEndpoint(mutationCall, target)
-		}
+		remote.target = w.selectResponsive(remote.target)
 	}
-	w.attemptBatch(ctx, key, target, groups)
+	if hasWaited := remote.state.FailureCount > 0 || shardSlots != nil; hasWaited && time.Since(w.startedAt) > MaxWriteTimeout {
+		return false
+	}
+	w.attemptBatch(ctx, key, groups, remote)
 	return true
 }
 
 // attemptBatch makes one attempt and records its outcome in each operation's state.
-func (w *writeCall) attemptBatch(ctx context.Context, key string, target *endpoint, groups []*idGroup) {
+func (w *writeCall) attemptBatch(ctx context.Context, key string, groups []*idGroup, remote *writeRPC) {
 	request := &lagboundv1.WriteRequest{IdempotencyKey: key, Elastic: w.isElastic, Operations: make([]*lagboundv1.Operation, 0, len(groups))}
-	states := make([]*operationState, 0, len(groups))
+	remote.request, remote.operations = request, make([]*operationState, 0, len(groups))
 	for _, group := range groups {
 		for _, state := range group.operations {
 			request.Operations = append(request.Operations, state.operation)
-			states = append(states, state)
+			remote.operations = append(remote.operations, state)
 		}
 	}
-	attempt := w.sendRequest(ctx, target, request, states)
+	var attempt writeOutcome
+	// Receiving a request only to refuse it takes CPU time from the node's reads.
+	if target := remote.target; target.shedder.Admit(time.Now()) {
+		attempt = remote.sendAttempt(ctx)
+		target.shedder.Record(time.Now(), computeAcceptedShare(attempt))
+	} else {
+		attempt.failure = newError(Overloaded, "endpoint %s is refusing most of this client's writes", target.address)
+		attempt.failure.RetryAfter = admission.ShedRetryDelay
+	}
+	remote.request = nil // A Batcher counts the memory of finished operations as free.
 	// An unavailable shard fails only its operations. A node that fails the whole
 	// request, as an isolated one does, would fail the next too.
 	if attempt.failure != nil && attempt.failure.Code == Unavailable && ctx.Err() == nil {
-		target.markDown()
+		remote.target.markDown()
 	}
-	results := attempt.response.GetResults()
-	if attempt.failure == nil && len(results) != len(states) {
-		attempt.failure = newError(OutcomeUnknown, "endpoint %s returned %d results for %d operations", target.address, len(results), len(states))
-	}
-	for index, state := range states {
-		failure := attempt.failure
-		switch {
-		case state.result != nil:
-			continue
-		case failure == nil && results[index].GetError() == nil:
-			state.result = results[index]
-			continue
-		case failure == nil:
-			failure = decodeError(results[index].GetError())
+	for index, state := range remote.operations {
+		if failure := attempt.getOperationFailure(index); failure != nil {
+			state.mayBeApplied = state.mayBeApplied || failure.Code == OutcomeUnknown
+			state.failure = selectFailure(ctx, state.failure, failure)
+		} else if state.result == nil {
+			state.result = attempt.response.Results[index]
 		}
-		state.mayBeApplied = state.mayBeApplied || failure.Code == OutcomeUnknown
-		state.failure = selectFailure(ctx, state.failure, failure)
 	}
-}
-
-// sendRequest refuses request itself if target has lately refused most writes. Receiving a request
-// only to refuse it takes CPU time from the node's reads.
-func (w *writeCall) sendRequest(
-	ctx context.Context, target *endpoint, request *lagboundv1.WriteRequest, states []*operationState,
-) (attempt writeOutcome) {
-	if !target.shedder.Admit(time.Now()) {
-		attempt.failure = newError(Overloaded, "endpoint %s is refusing most of this client's writes", target.address)
-		attempt.failure.RetryAfter = admission.ShedRetryDelay
-		return attempt
-	}
-	remote := writeRPC{
-		method: lagboundv1.LagboundClient.Write, request: request,
-		kind: mutationCall, findRetryable: findRetryableResult, options: w.options,
-		isRefused: hasFinalFailure, onCopy: func(result writeOutcome) { recordCopy(states, result) },
-	}
-	if w.client.config.DisableRetries {
-		attempt = remote.sendMonitored(ctx, target, initialSilenceTimeout)
-	} else {
-		attempt = remote.sendHedged(ctx, w.client.pool, target)
-	}
-	target.shedder.Record(time.Now(), computeAcceptedShare(attempt))
-	return attempt
 }
 
 // computeAcceptedShare returns the share of the attempt's operations that were not Overloaded.
@@ -276,37 +262,4 @@ func computeAcceptedShare(attempt writeOutcome) float64 {
 		}
 	}
 	return 1 - float64(refusedCount)/float64(max(len(results), 1))
-}
-
-func hasFinalFailure(attempt writeOutcome) bool {
-	if attempt.failure != nil {
-		return !attempt.failure.IsRetryable()
-	}
-	return slices.ContainsFunc(attempt.response.GetResults(), func(result *lagboundv1.OperationResult) bool {
-		return result.GetError() != nil && !decodeError(result.GetError()).IsRetryable()
-	})
-}
-
-// recordCopy marks the operations that one copy of a hedged request may have applied.
-func recordCopy(states []*operationState, attempt writeOutcome) {
-	results := attempt.response.GetResults()
-	for index, state := range states {
-		failure := attempt.failure
-		if failure == nil && len(results) == len(states) && results[index].GetError() != nil {
-			failure = decodeError(results[index].GetError())
-		}
-		state.mayBeApplied = state.mayBeApplied || failure == nil || failure.Code == OutcomeUnknown
-	}
-}
-
-func findRetryableResult(response *lagboundv1.WriteResponse) *Error {
-	for _, result := range response.GetResults() {
-		if result.GetError() == nil {
-			continue
-		}
-		if failure := decodeError(result.GetError()); failure.IsRetryable() {
-			return failure
-		}
-	}
-	return nil
 }

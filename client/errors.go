@@ -12,6 +12,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/retry"
 )
 
 // Code classifies an Error, and says whether a write was applied.
@@ -54,9 +55,7 @@ func (e *Error) Unwrap() error { return e.cause }
 
 // IsRetryable reports whether the same request, with the same idempotency key,
 // may succeed later.
-func (e *Error) IsRetryable() bool {
-	return e.Code == Overloaded || e.Code == Unavailable || e.Code == OutcomeUnknown
-}
+func (e *Error) IsRetryable() bool { return retry.IsRetryable(e.Code) }
 
 // GetCode returns the code of the Error that err wraps, or 0 if it wraps none.
 func GetCode(err error) Code {

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/retry"
 )
 
 const (
@@ -18,39 +21,47 @@ const (
 	maxBackoff = 150 * time.Millisecond
 )
 
-// retrier decides whether and when one call makes another attempt.
-type retrier struct {
-	client       *Client
-	failureCount int
-	firstFailure time.Time
-	// uploadSlot is Client.uploadSlot once an attempt of a write has arrived too slowly, and nil before.
-	uploadSlot chan struct{}
+// newRetryState returns the state before the first attempt of a call with ctx.
+func (c *Client) newRetryState(ctx context.Context, policy callPolicy) retry.State {
+	timeout := c.config.Timeout
+	if c.config.DisableRetries {
+		timeout = 0
+	} else if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = math.MaxInt64
+	}
+	return retry.State{
+		IsMutation: policy.kind == mutationCall, IsAtMostOnce: policy.isAtMostOnce, IsRouted: policy.isWrite,
+		Timeout: timeout, ConnectTimeout: c.config.ConnectTimeout, EndpointCount: len(c.pool.configured),
+		Backoff: minBackoff, MaxBackoff: maxBackoff, AttemptTimeout: initialSilenceTimeout, MaxAttemptTimeout: 2 * probeTimeout,
+	}
 }
 
-// waitForRetry sleeps until the next attempt is due, and reports whether to make it.
-func (r *retrier) waitForRetry(ctx context.Context, retryAfter time.Duration) bool {
-	config, pool := &r.client.config, r.client.pool
-	if config.DisableRetries || pool.isClosed.Load() {
-		return false
+// runAttempts executes the actions of retry.NextAction until attempt returns nil, its failure is final or ctx ends.
+func (r *rpc[Request, Response]) runAttempts(ctx context.Context, attempt func() *Error) {
+	for pool := r.client.pool; ; {
+		start := readClock()
+		failure := attempt()
+		if failure == nil {
+			return
+		}
+		end := readClock()
+		r.firstFailure = cmp.Or(r.firstFailure, end)
+		var action retry.Action
+		r.state, action = retry.NextAction(r.state, retry.Outcome{
+			Code: failure.Code, Reason: failure.Reason, RetryAfter: failure.RetryAfter,
+			Duration: time.Duration(end - start), Elapsed: time.Duration(end - r.firstFailure),
+			IsUnreachable: !pool.hasResponded(), Jitter: rand.Float64(),
+		})
+		switch {
+		case !action.ShouldRetry || pool.isClosed.Load() || !concurrent.Sleep(ctx, action.Delay):
+			return
+		case r.hedged != nil:
+			r.target = pool.findHealthy(r.kind, r.hedged)
+		case !action.KeepsEndpoint:
+			r.target = r.client.routeAttempt(r.callPolicy, r.target)
+		}
 	}
-	if r.failureCount == 0 {
-		r.firstFailure = time.Now()
-	}
-	elapsed := time.Since(r.firstFailure)
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline && elapsed >= config.Timeout {
-		return false
-	}
-	triedEveryEndpoint := r.failureCount+1 >= len(pool.configured)
-	if config.ConnectTimeout > 0 && elapsed >= config.ConnectTimeout && triedEveryEndpoint && !pool.hasResponded() {
-		return false
-	}
-	backoff := min(minBackoff<<min(r.failureCount, 8), maxBackoff)
-	r.failureCount++
-	return concurrent.Sleep(ctx, addJitter(max(backoff, retryAfter)))
 }
-
-// addJitter returns a random duration from delay to 1.5 times delay.
-func addJitter(delay time.Duration) time.Duration { return delay + rand.N(delay/2+1) }
 
 // applyDefaultTimeout gives ctx a deadline if it has none.
 func (c *Client) applyDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -60,12 +71,13 @@ func (c *Client) applyDefaultTimeout(ctx context.Context) (context.Context, cont
 	return context.WithTimeout(ctx, c.config.Timeout)
 }
 
-// callPolicy describes how an RPC other than Write may be repeated.
+// callPolicy describes how an RPC may be repeated.
 type callPolicy struct {
 	// isLongRunning turns off hedging and the default timeout.
 	isLongRunning bool
-	// A mutationCall is not hedged.
-	kind callKind
+	// A mutationCall is hedged only if isWrite is set.
+	kind    callKind
+	isWrite bool
 	// isAtMostOnce turns off retries after OutcomeUnknown.
 	isAtMostOnce bool
 	// findEndpoint, unless it is nil or returns nil, selects the endpoint of the first attempt.
@@ -100,39 +112,24 @@ func callEndpoints[Request, Response any](
 	if policy.kind == mutationCall {
 		ctx = addIdempotencyKey(ctx)
 	}
-	remote := rpc[Request, Response]{method: method, request: request, kind: policy.kind}
-	remote.isAtMostOnce = policy.isAtMostOnce
-	retries := retrier{client: c}
-	silenceTimeout := initialSilenceTimeout
-	var target *endpoint
-	var failure *Error
-	mayBeApplied := false
-	for {
-		target = c.routeAttempt(policy, target)
-		var result outcome[Response]
-		if policy.isLongRunning || policy.kind == mutationCall || c.config.DisableRetries && !c.config.HedgeReads {
-			attemptStart := time.Now()
-			result = remote.sendMonitored(ctx, target, silenceTimeout)
-			if time.Since(attemptStart) >= silenceTimeout {
-				// A growing timeout lets the call finish on a slow network or a starved node.
-				silenceTimeout = min(2*silenceTimeout, 2*probeTimeout)
-			}
-		} else {
-			result = remote.sendHedged(ctx, c.pool, target)
-		}
-		if result.failure == nil {
-			return result.response, target, nil
-		}
-		mayBeApplied = mayBeApplied || policy.kind == mutationCall && result.failure.Code == OutcomeUnknown
-		failure = selectFailure(ctx, failure, result.failure)
-		if !failure.IsRetryable() || mayBeApplied && policy.isAtMostOnce || !retries.waitForRetry(ctx, failure.RetryAfter) {
-			failure.cause = ctx.Err()
-			if mayBeApplied {
-				failure = failure.markUnknown()
-			}
-			return result.response, target, failure
-		}
+	remote := rpc[Request, Response]{
+		client: c, callPolicy: policy, method: method, request: request,
+		state: c.newRetryState(ctx, policy), target: c.routeAttempt(policy, nil),
 	}
+	var last outcome[Response]
+	remote.runAttempts(ctx, func() *Error {
+		result := remote.sendAttempt(ctx)
+		last = outcome[Response]{result.response, selectFailure(ctx, last.failure, result.failure)}
+		return result.failure
+	})
+	if last.failure == nil {
+		return last.response, remote.target, nil
+	}
+	last.failure.cause = ctx.Err()
+	if remote.state.MayBeApplied {
+		last.failure = last.failure.markUnknown()
+	}
+	return last.response, remote.target, last.failure
 }
 
 // addIdempotencyKey keeps an abandoned attempt of an administrative call from undoing a later call.
@@ -143,13 +140,13 @@ func addIdempotencyKey(ctx context.Context) context.Context {
 	return metadata.NewOutgoingContext(ctx, headers)
 }
 
-// selectFailure returns the failure to report after another attempt failed. An
+// selectFailure returns the failure to report after another attempt, or nil if that succeeded. An
 // attempt that the end of ctx interrupted says less than the one before it.
 func selectFailure(ctx context.Context, previous, latest *Error) *Error {
 	// gRPC reads the clock, so it may end an attempt before the timer of ctx has fired.
 	deadline, hasDeadline := ctx.Deadline()
 	hasEnded := ctx.Err() != nil || hasDeadline && !time.Now().Before(deadline)
-	if previous != nil && hasEnded && latest.IsRetryable() {
+	if previous != nil && latest != nil && hasEnded && latest.IsRetryable() {
 		return previous
 	}
 	return latest

@@ -11,6 +11,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/retry"
 )
 
 // updateOutcome is what the attempts so far did with an update. Checkpoints store these values.
@@ -90,21 +91,18 @@ func (w *batchWriter) writeBatch(ctx context.Context, b *batch, idempotencyKey s
 		} else if err == nil {
 			err = w.sendUpdates(ctx, pending, idempotencyKey, sentAt.Add(keyLifetime))
 		}
-		switch {
-		case err == nil || w.isStopping.Load() || client.GetCode(err) == client.Overloaded:
+		if err == nil || w.isStopping.Load() || client.GetCode(err) == client.Overloaded {
 			progressTime = time.Now()
-		// A call ends early after an ambiguous attempt, and at client.MaxWriteTimeout.
-		case !isTransient(err) || time.Since(progressTime)+retryDelay >= w.timeout:
-			return err
-		default:
-			concurrent.Sleep(ctx, retryDelay)
+			continue
 		}
+		// A call ends early after an ambiguous attempt, and at client.MaxWriteTimeout.
+		_, action := retry.NextAction(retry.State{Timeout: w.timeout, Backoff: retryDelay},
+			retry.Outcome{Code: client.GetCode(err), Elapsed: time.Since(progressTime)})
+		if !action.ShouldRetry {
+			return err
+		}
+		concurrent.Sleep(ctx, action.Delay)
 	}
-}
-
-func isTransient(err error) bool {
-	code := client.GetCode(err)
-	return code == client.Unavailable || code == client.OutcomeUnknown
 }
 
 // sendUpdates makes one call to Write, with the unfinished updates that share the key of the first.
@@ -133,7 +131,7 @@ func (w *batchWriter) sendUpdates(ctx context.Context, updates []*update, idempo
 	var fatalError, transientError error
 	for index, result := range response.GetResults() {
 		err := updates[index].recordResult(result)
-		if isTransient(err) {
+		if retry.IsRetryable(client.GetCode(err)) {
 			transientError = err
 		} else if fatalError == nil {
 			fatalError = err

@@ -1,4 +1,4 @@
-"""Failover and the retry schedule."""
+"""Failover, and the execution of the decisions of `_retry`."""
 
 import enum
 import itertools
@@ -7,7 +7,7 @@ import os
 import random
 import time
 import uuid
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from http.client import HTTPException
 from typing import Any, TypeAlias
@@ -25,11 +25,9 @@ from lagbound._errors import (
     decode_error,
     mark_unknown,
 )
+from lagbound._retry import Outcome, RetryState, compute_next_action
 from lagbound._values import decode_json
 
-_MIN_BACKOFF = 0.01
-# The limit is short so that writes resume soon after an election.
-_MAX_BACKOFF = 0.15
 # An attempt with less time than this would turn a definite refusal into an unknown outcome.
 _MIN_ATTEMPT_TIMEOUT = 0.25
 # Other endpoints are preferred for this many seconds after one has failed or said that it is slow.
@@ -125,40 +123,34 @@ class Transport:
         threshold = min(time.monotonic() - _DOWN_INTERVAL, started_at)
         return [endpoint for endpoint in self._endpoints if endpoint.failed_at < threshold]
 
-    def _select_endpoint(self, affinity: Affinity | None, started_at: float) -> Endpoint:
+    def _select_endpoint(self, affinity: Affinity, started_at: float) -> Endpoint:
         healthy = self._list_healthy_endpoints(started_at)
         if not healthy:
             return min(self._endpoints, key=lambda endpoint: endpoint.failed_at)
-        if affinity and affinity.endpoint in healthy:
+        if affinity.endpoint in healthy:
             return affinity.endpoint
         return healthy[next(self._rotation) % len(healthy)]
 
     def send_once(
         self,
+        call: "Call",
         method: str,
         path: str,
         body: bytes | None,
-        policy: Policy,
         timeout: float,
-        headers: Mapping[str, str] | None = None,
-        *,
-        wait: float = 0.0,
-        parse: Parser = decode_json,
-        affinity: Affinity | None = None,
+        headers: Mapping[str, str] | None,
         monitored_timeout: float | None = None,
-        started_at: float,
+        parse: Parser = decode_json,
         write_start: Instant | None = None,
-        deadline: float = math.inf,
     ) -> dict[str, Any]:
-        """Make one attempt of the call that began at `started_at`, or raise LagboundError.
+        """Make one attempt of `call`, or raise LagboundError.
 
         With `write_start`, a refusal with a new reading of a node's clock is part of the attempt,
-        which then sends the request again, until `deadline`. That also ends a slow upload.
+        which then sends the request again, until the deadline. That also ends a slow upload.
         """
-        endpoint = self._select_endpoint(affinity, started_at)
-        if affinity:
-            affinity.endpoint = endpoint
-        is_mutation = policy in (Policy.IDEMPOTENT, Policy.AT_MOST_ONCE)
+        started_at = write_start.monotonic if write_start else call.started_at
+        deadline, is_mutation = call.deadline, call.state.is_mutation
+        endpoint = call.affinity.endpoint = self._select_endpoint(call.affinity, started_at)
         all_headers = {**self._headers, **self._binding.get_headers(), **(headers or {})}
         request = (method, path, body, all_headers)
         connection, readings = None, endpoint.clock_readings
@@ -169,13 +161,10 @@ class Transport:
             if endpoint.has_probed_clock:
                 self._has_responded = True
             while True:
-                connection = endpoint.acquire_connection(timeout)
-                if policy is Policy.AT_MOST_ONCE:
+                connection = endpoint.acquire_connection(call.get_attempt_timeout())
+                if call.state.is_at_most_once:
                     # A request that cannot be repeated gets all the time.
                     timeout = self.timeouts.total
-                if wait:
-                    # A silent node takes one interval and one health check.
-                    timeout, monitored_timeout = timeout / 2, timeout + wait
                 if write_start:
                     all_headers[CALL_START_HEADER] = readings.format_header(write_start)
                 status, data, cluster_id, successor_id = endpoint.send_request(
@@ -188,10 +177,9 @@ class Transport:
                 )
                 self._has_responded = True
                 clock_id = readings.record_time(data) if status == 428 else None
-                remaining = deadline - time.monotonic()
-                if clock_id is None or clock_id in clock_ids or remaining <= 0:
+                if clock_id is None or clock_id in clock_ids or call.get_remaining_time() <= 0:
                     break
-                timeout = min(timeout, max(remaining, _MIN_ATTEMPT_TIMEOUT))
+                timeout = call.get_attempt_timeout()
                 clock_ids.add(clock_id)
                 connection = None
         except (OSError, HTTPException) as error:
@@ -227,79 +215,69 @@ class Transport:
         response. With `awaits_index`, each attempt takes as long as the indexes lag. After one has
         timed out, the others therefore last for as long as their nodes answer health checks.
         """
-        schedule = RetrySchedule(self, self.timeouts.total + wait)
-        may_be_applied = False
-        # is_unreachable may allow only one attempt.
-        needs_monitor = self.is_unreachable(1, math.inf)
+        call = Call(self, policy, self.timeouts.total + wait, affinity)
+        # The connect timeout may allow only one attempt.
+        needs_monitor = not self._has_responded and len(self._endpoints) == 1
         # The key keeps an abandoned attempt from undoing a later call.
         headers = {"Idempotency-Key": uuid.uuid4().hex} if policy is Policy.IDEMPOTENT else None
-        for timeout in schedule:
+        while True:
+            timeout = call.get_attempt_timeout()
+            monitored_timeout = math.inf if policy is Policy.LONG_RUNNING else None
+            # A silent node takes one interval and one health check.
+            if wait:
+                timeout, monitored_timeout = timeout / 2, timeout + wait
+            elif awaits_index and needs_monitor:
+                timeout, monitored_timeout = timeout / 2, max(call.get_remaining_time(), timeout)
             try:
-                limit = timeout
-                monitored_timeout = math.inf if policy is Policy.LONG_RUNNING else None
-                if awaits_index and needs_monitor:
-                    remaining = schedule.started_at + self.timeouts.total - time.monotonic()
-                    # A silent node takes one interval and one health check.
-                    limit, monitored_timeout = timeout / 2, max(remaining, timeout)
                 return self.send_once(
-                    method,
-                    path,
-                    body,
-                    policy,
-                    limit,
-                    headers,
-                    wait=wait,
-                    parse=parse,
-                    affinity=affinity,
-                    monitored_timeout=monitored_timeout,
-                    started_at=schedule.started_at,
-                    deadline=schedule.started_at + self.timeouts.total,
+                    call, method, path, body, timeout, headers, monitored_timeout, parse
                 )
             except LagboundError as error:
-                failure, schedule.retry_after = error, error.retry_after
+                failure = error
             needs_monitor = needs_monitor or isinstance(failure.__cause__, TimeoutError)
-            may_be_applied = may_be_applied or isinstance(failure, OutcomeUnknownError)
-            if not failure.is_retryable or (may_be_applied and policy is Policy.AT_MOST_ONCE):
-                break
-        raise mark_unknown(failure) if may_be_applied else failure
-
-    def is_unreachable(self, attempt_count: int, elapsed: float) -> bool:
-        """Report whether a call should end early because no node has ever responded."""
-        tried_all = attempt_count >= len(self._endpoints)
-        return not self._has_responded and tried_all and elapsed >= self.timeouts.connect
+            if not call.wait_for_retry(failure):
+                raise mark_unknown(failure) if call.state.may_be_applied else failure
 
 
-class RetrySchedule:
-    """Yields the timeout of each attempt of one call, and sleeps between attempts.
+class Call:
+    """Executes the actions of `compute_next_action` for the attempts of one request."""
 
-    The caller sets `retry_after` to the delay that the last failure requested.
-    """
-
-    def __init__(self, transport: Transport, timeout: float) -> None:
+    def __init__(
+        self, transport: Transport, policy: Policy, timeout: float, affinity: Affinity | None = None
+    ) -> None:
         self._transport = transport
-        self._timeout = timeout
-        self.retry_after = 0.0
-        self.started_at = time.monotonic()
+        self.affinity = affinity or Affinity()
+        self.state = RetryState(
+            is_mutation=policy in (Policy.IDEMPOTENT, Policy.AT_MOST_ONCE),
+            is_at_most_once=policy is Policy.AT_MOST_ONCE,
+            is_routed=affinity is not None,
+            timeout=timeout,
+            connect_timeout=transport.timeouts.connect,
+            endpoint_count=len(transport._endpoints),
+            attempt_timeout=transport.timeouts.attempt,
+        )
+        self.started_at = self._attempt_start = time.monotonic()
+        self.deadline, self._wall_deadline = self.started_at + timeout, time.time() + timeout
 
-    def __iter__(self) -> Iterator[float]:
-        start, wall_start = time.monotonic(), time.time()
-        attempt_timeout, backoff = self._transport.timeouts.attempt, _MIN_BACKOFF
-        for attempt_count in itertools.count(1):
-            attempt_start = time.monotonic()
-            remaining = start + self._timeout - attempt_start
-            yield min(attempt_timeout, max(remaining, _MIN_ATTEMPT_TIMEOUT))
-            now = time.monotonic()
-            # A growing timeout lets a slow request finish.
-            if now - attempt_start >= attempt_timeout:
-                attempt_timeout *= 2
-            delay = max(backoff, self.retry_after) * random.uniform(1, 1.5)
-            if now + delay - start >= self._timeout:
-                return
-            if self._transport.is_unreachable(attempt_count, now - start):
-                return
-            time.sleep(delay)
-            backoff = min(2 * backoff, _MAX_BACKOFF)
-            # The process may have been suspended, and an idempotency key may have expired.
-            # Only the wall clock counts a suspend of the machine.
-            if max(time.monotonic() - start, time.time() - wall_start) >= self._timeout:
-                return
+    def get_remaining_time(self) -> float:
+        """Return the seconds until the timeout. Only the wall clock counts a machine's suspend."""
+        return min(self.deadline - time.monotonic(), self._wall_deadline - time.time())
+
+    def get_attempt_timeout(self) -> float:
+        """Return the timeout of a request that starts now."""
+        return min(self.state.attempt_timeout, max(self.get_remaining_time(), _MIN_ATTEMPT_TIMEOUT))
+
+    def wait_for_retry(self, failure: LagboundError) -> bool:
+        """Sleep until the attempt after `failure` is due, and report whether to make it."""
+        now, is_unreachable = time.monotonic(), not self._transport._has_responded
+        duration, elapsed = now - self._attempt_start, now - self.started_at
+        outcome = Outcome(failure, duration, elapsed, is_unreachable, random.random())
+        self.state, action = compute_next_action(self.state, outcome)
+        if action is None:
+            return False
+        if not action.keeps_endpoint:
+            self.affinity.endpoint = None
+        time.sleep(action.delay)
+        self._attempt_start = time.monotonic()
+        # The process may have been suspended, and an idempotency key may have expired.
+        return self.get_remaining_time() > 0

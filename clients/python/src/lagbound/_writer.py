@@ -3,7 +3,6 @@
 import hashlib
 import secrets
 import threading
-import time
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -23,13 +22,12 @@ from lagbound._errors import (
     mark_unknown,
 )
 from lagbound._operations import Operation, encode_operation
-from lagbound._transport import Policy, RetrySchedule, Transport
+from lagbound._transport import Call, Policy, Transport
 
 MAX_BATCH_SIZE = 1000
 _MAX_BATCH_BYTES = 2 << 20
 _MAX_CONCURRENCY = 4
-# The cluster keeps an idempotency key for this long beyond the 10 minutes in which a call may be
-# repeated, so no request of a repeat outlives its key.
+# This is MaxWriteTimeout of the Go package api/lagbound/v1, so that no retry outlives its key.
 _MAX_WRITE_TIMEOUT = 300.0
 
 
@@ -164,46 +162,38 @@ class Writer:
                 )
             return
         timeout = min(self._transport.timeouts.total, _MAX_WRITE_TIMEOUT - elapsed)
-        schedule = RetrySchedule(self._transport, timeout)
-        deadline = schedule.started_at + timeout
+        call = Call(self._transport, Policy.IDEMPOTENT, timeout)
         has_upload_lock = False
-        for attempt_timeout in schedule:
-            request_error = self._attempt_entries(key, entries, attempt_timeout, start, deadline)
+        while True:
+            request_error = self._attempt_entries(call, key, entries, start)
             first_errors: dict[str, LagboundError] = {}
             for entry in entries:
                 if entry.result.error is not None:
                     first_errors.setdefault(entry.result.id, entry.result.error)
-            delays = {id: e.retry_after for id, e in first_errors.items() if e.is_retryable}
-            if not delays:
+            retryable = {id: error for id, error in first_errors.items() if error.is_retryable}
+            if not retryable:
                 break
-            entries = [entry for entry in entries if entry.result.id in delays]
-            schedule.retry_after = max(delays.values())
-            reason = request_error.reason if request_error else ""
-            if not has_upload_lock and reason == "TRANSFER_TIMEOUT":
-                remaining = max(0.0, deadline - time.monotonic())
+            entries = [entry for entry in entries if entry.result.id in retryable]
+            request_error = request_error or retryable[entries[0].result.id]
+            if not call.wait_for_retry(max(retryable.values(), key=lambda e: e.retry_after)):
+                break
+            if call.state.is_upload_serial and not has_upload_lock:
+                remaining = max(0.0, call.get_remaining_time())
                 if has_upload_lock := self._upload_lock.acquire(timeout=remaining):
                     cleanup.callback(self._upload_lock.release)
-        else:
-            request_error = request_error or first_errors[entries[0].result.id]
+                if call.get_remaining_time() <= 0:
+                    break
         self._fatal_error = self._fatal_error or request_error
 
     def _attempt_entries(
-        self, key: str, entries: list[_Entry], timeout: float, start: Instant, deadline: float
+        self, call: Call, key: str, entries: list[_Entry], start: Instant
     ) -> LagboundError | None:
         """Record one attempt in `entries`, and return its error if the whole request failed."""
         body = self._prefix + b",".join([entry.encoded for entry in entries]) + b"]}"
-        request_error = None
+        request_error, timeout, headers = None, call.get_attempt_timeout(), {"Idempotency-Key": key}
         try:
             outcomes: list[dict[str, Any]] = self._transport.send_once(
-                "POST",
-                "/v1/write",
-                body,
-                Policy.IDEMPOTENT,
-                timeout,
-                {"Idempotency-Key": key},
-                started_at=start.monotonic,
-                write_start=start,
-                deadline=deadline,
+                call, "POST", "/v1/write", body, timeout, headers, write_start=start
             ).get("results", [])
             if len(outcomes) != len(entries):
                 raise OutcomeUnknownError(f"{len(outcomes)} results for {len(entries)} operations")

@@ -1,0 +1,120 @@
+"""The scenarios that the Go client passes too."""
+
+import json
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from lagbound import Client, LagboundError
+from lagbound._errors import decode_error
+from lagbound._retry import Outcome, compute_next_action
+from lagbound._transport import Affinity, Call, Policy, Timeouts, Transport
+from lagbound._writer import _MAX_WRITE_TIMEOUT
+
+FILE = json.loads((Path(__file__).parents[3] / "api/retry_scenarios.json").read_text())
+POLICIES = {"read": Policy.READ, "mutation": Policy.IDEMPOTENT, "at_most_once": Policy.AT_MOST_ONCE}
+CALLS: dict[str, dict[str, Callable[[Client], object]]] = {
+    "read": {"get_status": Client.get_status},
+    "mutation": {
+        "put": lambda client: client.put("a"),
+        "delete": lambda client: client.delete("a"),
+        "clear_expiry": Client.clear_expiry,
+    },
+    "at_most_once": {"create_purge": lambda client: client.create_purge({"seller": "a"})},
+}
+
+
+def build_error(step: dict[str, Any]) -> dict[str, Any]:
+    return {**step, "message": "injected failure"}
+
+
+@contextmanager
+def start_server(get_error: Callable[[], dict[str, Any] | None]) -> Iterator[str]:
+    """Yield a server's address. It puts the error of a delete into the operation's result."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def send_result(self) -> None:
+            request = self.rfile.read(int(self.headers["Content-Length"] or 0))
+            body: object = {"results": [{"version": 1, "found": False}], "purge_id": "1"}
+            status = 200
+            if (error := get_error()) and b'"delete"' in request:
+                body = {"results": [{"error": error}]}
+            elif error:
+                status, body = 400, {"error": error}
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+        do_GET = do_POST = do_DELETE = send_result  # noqa: N815
+
+    class Server(ThreadingHTTPServer):
+        request_queue_size = 256
+
+    with Server(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            yield f"127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_write_timeout_equals_that_of_the_api() -> None:
+    assert FILE["max_write_timeout_ms"] == 1000 * _MAX_WRITE_TIMEOUT
+
+
+@pytest.mark.parametrize("scenario", FILE["scenarios"], ids=lambda scenario: scenario["name"])
+def test_state_machine_passes_scenario(scenario: dict[str, Any]) -> None:
+    addresses = ["127.0.0.1:1"] * scenario.get("endpoint_count", 1)  # Nothing is sent.
+    transport = Transport(addresses, None, None, Timeouts(30, 1, 1), insecure=False)
+    affinity = Affinity() if scenario.get("is_routed") else None
+    state = Call(transport, POLICIES[scenario["policy"]], 30, affinity).state
+    for step in scenario["steps"]:
+        outcome = Outcome(
+            decode_error(build_error(step)),
+            duration=step.get("duration_ms", 0) / 1000,
+            elapsed=step.get("elapsed_ms", 0) / 1000,
+            is_unreachable=step.get("is_unreachable", False),
+            jitter=step.get("jitter", 0),
+        )
+        state, action = compute_next_action(state, outcome)
+        assert (action is None) == (step["action"] == "fail"), step
+        if action:
+            assert action.delay == pytest.approx(step["delay_ms"] / 1000), step
+            assert action.keeps_endpoint == (step["action"] == "retry_same_endpoint"), step
+        assert state.attempt_timeout == step.get("attempt_timeout_ms", 1000) / 1000, step
+        assert state.is_upload_serial == step.get("is_upload_serial", False), step
+    if scenario["expected_code"]:
+        assert state.may_be_applied == (scenario["expected_code"] == "OUTCOME_UNKNOWN")
+
+
+@pytest.mark.parametrize(
+    ("scenario", "make_call"),
+    [
+        pytest.param(scenario, make_call, id=f"{scenario['name']}-{name}")
+        for scenario in FILE["scenarios"]
+        # A server cannot advance the client's clock.
+        if not any("elapsed_ms" in step for step in scenario["steps"])
+        for name, make_call in CALLS[scenario["policy"]].items()
+    ],
+)
+def test_call_passes_scenario(
+    scenario: dict[str, Any], make_call: Callable[[Client], object]
+) -> None:
+    errors: list[dict[str, Any] | None] = [build_error(step) for step in scenario["steps"]]
+    if not scenario["expected_code"]:
+        errors.append(None)
+    actual_code = ""
+    with (
+        start_server(lambda: errors.pop(0) if errors else None) as address,
+        Client(address, attempt_timeout=30) as client,
+    ):
+        try:
+            make_call(client)
+        except LagboundError as error:
+            actual_code = error.code
+    assert (actual_code, errors) == (scenario["expected_code"], [])
