@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/test/checker"
+	"github.com/lagbound/lagbound/test/clustertest"
 	"github.com/lagbound/lagbound/test/driver"
 )
 
@@ -359,4 +360,31 @@ func TestUpgradeIsFinalizedAfterACrashBetweenItsSteps(t *testing.T) {
 	postponing.restartAfterCrash(hasFired)
 	c.waitUntilFinalized()
 	c.Converge()
+}
+
+func TestNewFeatureIsRefusedUntilTheUpgradeIsFinalized(t *testing.T) {
+	currentBinary := prepareUpgrade(t)
+	t.Parallel()
+	c := startCluster(t, clusterConfig{binary: *previousBinary})
+	c.postponeFinalization()
+	sendHTTP := func(method, path, body string) string {
+		_, response, err := clustertest.SendHTTP(t.Context(), c.processes, method, "http://"+c.nodes[0].HTTPAddress+path, "", body)
+		require.NoError(t, err)
+		return response
+	}
+	c.nodes[0].restartKeepingData(currentBinary)
+	require.Contains(t, sendHTTP("POST", "/v1/finalize-upgrade", ""), "upgrade n2, n3")
+	c.nodes[1].restartKeepingData(currentBinary)
+	c.nodes[2].restartKeepingData(currentBinary)
+
+	connection := c.newGoClient()
+	request := &lagboundv1.SetExpiryRequest{Field: "price", IntervalSeconds: 60, Suspended: true}
+	_, err := connection.SetExpiry(t.Context(), request)
+	require.Equal(t, lagboundv1.ErrorReason_ERROR_REASON_UPGRADE_NOT_FINALIZED, client.GetReason(err), "%v", err)
+	require.Contains(t, sendHTTP("PUT", "/v1/expiry", `{"field": "price", "interval_seconds": 60, "suspended": true}`),
+		`"reason":"UPGRADE_NOT_FINALIZED"`)
+
+	require.JSONEq(t, `{"cluster_version": "0.6.0"}`, sendHTTP("POST", "/v1/finalize-upgrade", ""))
+	_, err = connection.SetExpiry(t.Context(), request)
+	require.NoError(t, err)
 }

@@ -15,15 +15,9 @@ var (
 	// ConfirmedStart lets a local stamp confirm that a node's disk is current.
 	ConfirmedStart = Feature{"local stamps", Current}
 
-	// DeclaredIdentity changes a cluster's incarnation and addresses only on an operator's command.
-	DeclaredIdentity = Feature{"declared incarnations and moves", Current}
-
 	// SuspendedExpiry stores a schedule that starts no purge until it is set again.
 	SuspendedExpiry = Feature{"a suspended expiry schedule", Current}
 
 	// RecordFormat adds logical field types and a list of parts to records and operations.
 	RecordFormat = Feature{"the new record format", Current}
-
-	// IndexComponents gives each index its own section of the checkpoint's manifest.
-	IndexComponents = Feature{"index components", Current}
 )

@@ -87,7 +87,9 @@ func NewService(peers *transport.Transport, tasks *concurrent.Group, recipient R
 	}
 	stream := *describeStream()
 	stream.Handler = s.serveStream
-	peers.RegisterService(&grpc.ServiceDesc{ServiceName: serviceName, HandlerType: (*any)(nil), Streams: []grpc.StreamDesc{stream}}, s)
+	peers.RegisterService(&grpc.ServiceDesc{
+		ServiceName: serviceName, HandlerType: (*any)(nil), Streams: []grpc.StreamDesc{stream},
+	}, s)
 	return s
 }
 
