@@ -115,7 +115,7 @@ func (x *Index) writeSegments(ctx context.Context, directory Directory) (entries
 }
 
 // describeDefinition covers everything that determines the postings of a text.
-func (c Config) describeDefinition() string { return fmt.Sprint(c.Analyzer.GetName(), c.Fields) }
+func (c Config) describeDefinition() string { return fmt.Sprint(c.Analyzer, c.Fields) }
 
 func (x *Index) writeCatalog(directory Directory, name string, entries []catalogEntry) error {
 	return safefile.Write(directory.FS, directory.joinPath(name), catalogFormat, func(writer io.Writer) error {

@@ -12,8 +12,8 @@ import (
 	"github.com/lagbound/lagbound/internal/index/textindex/termdict"
 )
 
-// maxLoadWorkers bounds the Go heap of a load. A worker holds up to 8 MiB for a segment of the largest size.
-const maxLoadWorkers = 8
+// A worker of a load holds a segment's keys and terms on the Go heap, about 8 MiB, so a small node gets few workers.
+const maxLoadWorkers, budgetBytesPerLoadWorker = 8, 256 << 20
 
 // loader is the state of one LoadCheckpoint.
 type loader struct {
@@ -25,7 +25,7 @@ type loader struct {
 // LoadCheckpoint fills a new index, once the table has its rows and GrowRows has covered them. A saved document is
 // live if its key has a row. After an error, the caller closes the index and builds another from the records.
 func (x *Index) LoadCheckpoint(directory Directory, manifest []byte) error {
-	terms, err := x.dictionary.NewLoader()
+	terms, err := x.dictionary.NewLoader(x.config.Budget.Limit())
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (x *Index) readCatalog(directory Directory, name string) (entries []catalog
 // loadSegments reads the files in parallel, and attaches them in their order.
 func (x *loader) loadSegments(entries []catalogEntry) error {
 	group, ctx := errgroup.WithContext(context.Background())
-	group.SetLimit(min(maxLoadWorkers, runtime.GOMAXPROCS(0)))
+	group.SetLimit(min(maxLoadWorkers, runtime.GOMAXPROCS(0), 1+int(x.config.Budget.Limit()/budgetBytesPerLoadWorker)))
 	lastDone := make(chan struct{})
 	close(lastDone)
 	for _, entry := range entries {

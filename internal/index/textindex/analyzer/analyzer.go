@@ -10,6 +10,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 const (
@@ -58,6 +61,12 @@ func New(name string) (*Analyzer, error) {
 
 // GetName returns the name that was passed to New.
 func (a *Analyzer) GetName() string { return a.name }
+
+// String adds the versions of the Unicode tables to the name. A checkpoint stores it, so that a binary whose toolchain
+// has other tables rebuilds the index.
+func (a *Analyzer) String() string {
+	return fmt.Sprintf("%s (Unicode %s, normalization %s)", a.name, unicode.Version, norm.Version)
+}
 
 // StemWord returns the term of a Token.Word. The result may alias word.
 func (a *Analyzer) StemWord(word []byte) []byte { return a.stemWord(word, nil) }

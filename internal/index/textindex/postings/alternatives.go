@@ -21,9 +21,9 @@ func (e *Evaluator) selectAlternatives(current *clause, minScore int) {
 	}
 }
 
-// addAlternatives adds the clause's score and presentScore to each candidate that matches it, and absentScore to each
-// other one. It keeps those that then have at least minScore.
-func (e *Evaluator) addAlternatives(current *clause, presentScore, minScore, absentScore int) {
+// addAlternatives adds the clause's score to each candidate that matches it, and absentScore to each other one.
+// It keeps those that then have at least minScore.
+func (e *Evaluator) addAlternatives(current *clause, minScore, absentScore int) {
 	documents, scores := e.candidates.documents, e.candidates.scores
 	candidateBitmap := e.clearBitmap(&e.clauseBitmap)
 	addDocuments(candidateBitmap, documents)
@@ -36,7 +36,7 @@ func (e *Evaluator) addAlternatives(current *clause, presentScore, minScore, abs
 			e.requireTerms(terms, 0)
 		} else {
 			e.selectAlternative(terms, 0)
-			e.alternativeCandidates.retainDocuments(candidateBitmap)
+			e.alternativeCandidates.retainDocuments(candidateBitmap, true)
 		}
 		e.raiseBestScores()
 	}
@@ -44,7 +44,7 @@ func (e *Evaluator) addAlternatives(current *clause, presentScore, minScore, abs
 	for i, document := range documents {
 		score := int(scores[i]) + absentScore
 		if bestScore := e.bestScores[document]; bestScore > 0 {
-			score, e.bestScores[document] = int(scores[i]+bestScore)+presentScore, 0
+			score, e.bestScores[document] = int(scores[i]+bestScore), 0
 		}
 		documents[count], scores[count] = document, int32(score)
 		count += toInt(score >= minScore)

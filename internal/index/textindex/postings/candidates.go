@@ -7,7 +7,7 @@ import (
 	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
 )
 
-// rejectedScore makes any score negative when it is added. Times an impact, it still fits an int32.
+// rejectedScore makes any score negative when it is added.
 const rejectedScore = -textquery.MaxScore - 1
 
 // getPostingIndexes returns 0, 1, 2 and so on. In place of a list's documents, it makes a kernel return indexes.
@@ -108,12 +108,12 @@ func (c *candidateSet) addImpacts(source *list, weight, minScore, absentScore in
 	c.truncateTo(kernels.addImpacts(c.documents, c.scores, impacts, weight, minScore, absentScore))
 }
 
-// retainDocuments keeps the candidates that are in bitmap.
-func (c *candidateSet) retainDocuments(bitmap Bitmap) {
+// retainDocuments keeps the candidates for which bitmap.Contains equals isContained.
+func (c *candidateSet) retainDocuments(bitmap Bitmap, isContained bool) {
 	count := 0
 	for i, document := range c.documents {
 		c.documents[count], c.scores[count] = document, c.scores[i]
-		count += toInt(bitmap.Contains(int(document)))
+		count += toInt(bitmap.Contains(int(document)) == isContained)
 	}
 	c.truncateTo(count)
 }

@@ -39,9 +39,10 @@ type Evaluator struct {
 	segment *Segment
 	entries []*Entry
 	// active has the clauses that can match in segment, cheapest first.
-	active     []*clause
-	candidates candidateSet
-	work       int
+	active       []*clause
+	candidates   candidateSet
+	passedBitmap Bitmap
+	work         int
 
 	// The remaining fields serve clauses with several terms. bestScores is zero between two clauses.
 	alternativeCandidates candidateSet
@@ -162,31 +163,44 @@ type CandidateSink interface {
 
 // CollectCandidates passes each match that reaches the sink's minimum score to the sink, once and with its exact score.
 //
-// It is term-at-a-time MAXSCORE. Each clause in turn leads: it proposes the documents that match no earlier clause,
-// and the later clauses add their scores. That ends when the remaining clauses together cannot reach the minimum.
+// It is term-at-a-time MAXSCORE. Each clause in turn leads: it proposes documents, and the later clauses add their
+// scores. That ends when the remaining clauses together cannot reach the minimum. A document that also matches an
+// earlier lead was either passed on then, or missed the minimum with its whole score and so misses it with a part.
 func (e *Evaluator) CollectCandidates(segment *Segment, entries []*Entry, sink CandidateSink) {
 	bound := e.bindSegment(segment, entries)
+	var passed Bitmap
 	for leadIndex, lead := range e.active {
 		minScore := sink.GetMinScore()
-		if bound < minScore || leadIndex > 0 && e.requiresAll {
+		if bound < minScore {
 			return
 		}
 		bound -= lead.bound
-		if e.evaluateFromLead(leadIndex, minScore-bound); len(e.candidates.documents) > 0 {
-			sink.AddCandidates(e.candidates.documents, e.candidates.scores)
+		e.evaluateFromLead(leadIndex, minScore-bound, passed)
+		isLastLead := e.requiresAll || bound < max(1, minScore)
+		if documents := e.candidates.documents; len(documents) > 0 {
+			if !isLastLead {
+				if passed == nil {
+					passed = e.clearBitmap(&e.passedBitmap)
+				}
+				addDocuments(passed, documents)
+			}
+			sink.AddCandidates(documents, e.candidates.scores)
+		}
+		if isLastLead {
+			return
 		}
 	}
 }
 
-// evaluateFromLead takes the minScore that a candidate needs from the lead alone.
-func (e *Evaluator) evaluateFromLead(leadIndex, minScore int) {
+// evaluateFromLead takes the minScore that a candidate needs from the lead alone. excluded may be nil.
+func (e *Evaluator) evaluateFromLead(leadIndex, minScore int, excluded Bitmap) {
 	e.selectClause(e.active[leadIndex], max(0, minScore))
+	if excluded != nil {
+		e.candidates.retainDocuments(excluded, false)
+	}
 	for _, later := range e.active[leadIndex+1:] {
 		minScore += later.bound
 		e.addClause(later, max(0, minScore))
-	}
-	for _, earlier := range e.active[:leadIndex] {
-		e.removeMatches(earlier)
 	}
 }
 
@@ -225,18 +239,6 @@ func (e *Evaluator) addClause(current *clause, minScore int) {
 		source := e.decodeList(current.onlyTerm)
 		e.candidates.addImpacts(&source, e.weights[current.onlyTerm], minScore, absentScore)
 	default:
-		e.addAlternatives(current, 0, minScore, absentScore)
-	}
-}
-
-// removeMatches removes the candidates that match the clause.
-func (e *Evaluator) removeMatches(current *clause) {
-	switch {
-	case len(e.candidates.documents) == 0:
-	case current.onlyTerm >= 0:
-		source := e.decodeList(current.onlyTerm)
-		e.candidates.addImpacts(&source, rejectedScore, 0, 0)
-	default:
-		e.addAlternatives(current, rejectedScore, 0, 0)
+		e.addAlternatives(current, minScore, absentScore)
 	}
 }

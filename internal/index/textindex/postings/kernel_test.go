@@ -86,8 +86,8 @@ func runKernels(set kernelSet, seed uint64) map[string][]int {
 	outputs["findSetBits"] = convertIntegers(positions)
 
 	scores := generateValues[int32](random, len(probes), 0, 1000)
-	parameters := [][3]int{{weight, random.IntN(2000), 0}, {weight, 0, rejectedScore}, {rejectedScore, 0, 0}}[seed%3]
-	count := set.addImpacts(probes, scores, found, parameters[0], parameters[1], parameters[2])
+	absentScore := rejectedScore * random.IntN(2)
+	count := set.addImpacts(probes, scores, found, weight, random.IntN(2000), absentScore)
 	outputs["addImpacts"] = convertIntegers(slices.Concat(probes[:count], scores[:count]))
 
 	clear(documents)

@@ -22,7 +22,7 @@ func (e *Evaluator) FindMatches(segment *Segment, entries []*Entry, matches Bitm
 			e.addClauseMatches(current, matches)
 		}
 	case !usesBitmap(e.active[0].cost, len(matches)):
-		e.evaluateFromLead(0, rejectedScore)
+		e.evaluateFromLead(0, rejectedScore, nil)
 		addDocuments(matches, e.candidates.documents)
 	default:
 		e.addClauseMatches(e.active[0], matches)

@@ -150,8 +150,10 @@ func (d *Dictionary) acquireTerm(term []byte, cached *cacheEntry, key cacheKey) 
 	id = d.ids.Allocate()
 	if err = d.insertTerm(at, term, id); err != nil {
 		d.freeID(id)
+		return 0, err
 	}
-	return id, err
+	d.terms.Items[id].referenceCount = 1
+	return id, nil
 }
 
 // RetainIDs takes another reference to each of the terms.

@@ -127,7 +127,7 @@ func TestSuspensionKeepsTermsAndIDs(t *testing.T) {
 
 func newTestLoader(t *testing.T) (*Loader, *Dictionary) {
 	dictionary, _ := newTestDictionary(t, 1<<20)
-	loader, err := dictionary.NewLoader()
+	loader, err := dictionary.NewLoader(0)
 	require.NoError(t, err)
 	t.Cleanup(loader.Close)
 	return loader, dictionary
@@ -137,7 +137,7 @@ func TestLoadKeepsIDs(t *testing.T) {
 	loader, dictionary := newTestLoader(t)
 	random, expected := rand.New(rand.NewPCG(3, 3)), map[string]uint32{}
 	var repeatedIDs []uint32
-	for range 5000 {
+	for range 9000 {
 		term := generateTerm(random)
 		if id, isRepeated := expected[term]; isRepeated {
 			repeatedIDs = append(repeatedIDs, id)

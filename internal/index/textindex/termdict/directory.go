@@ -50,7 +50,7 @@ func (d *Dictionary) findPosition(term []byte) (found position, isPresent bool) 
 
 func (d *Dictionary) getID(at position) uint32 { return d.getPage(at.pageIndex).getID(at.entryIndex) }
 
-// insertTerm adds an absent term with one reference. After an error, the terms are unchanged.
+// insertTerm adds an absent term, and takes no reference. After an error, the terms are unchanged.
 func (d *Dictionary) insertTerm(at position, term []byte, id uint32) error {
 	if err := d.terms.Grow(int(id) + 1); err != nil {
 		return err
@@ -66,7 +66,7 @@ func (d *Dictionary) insertTerm(at position, term []byte, id uint32) error {
 		at, _ = d.findPosition(term)
 	}
 	d.getPage(at.pageIndex).insertEntry(at.entryIndex, term, id)
-	d.terms.Items[id] = termState{pageNumber: d.directory[at.pageIndex].number, referenceCount: 1}
+	d.terms.Items[id].pageNumber = d.directory[at.pageIndex].number
 	d.updatePrefix(at.pageIndex)
 	d.termCount++
 	return nil
