@@ -97,6 +97,18 @@ func TestCheckpointWritesEachSegmentOnce(t *testing.T) {
 	assert.NotContains(t, saveChanges(), first[0])
 }
 
+func TestRemovedTextDoesNotReturnFromAnOlderSegmentFile(t *testing.T) {
+	m, directory := newModel(t, 0), Directory{vfs.NewMem(), "text"}
+	for _, document := range []Document{newTitle("coat"), {nil, nil}} {
+		require.NoError(t, m.applyChanges([]change{{document: document}}))
+		m.recordChange(change{document: document})
+		saved, err := m.writeCheckpoint(directory)
+		require.NoError(t, err)
+		m.commitCheckpoint(directory)
+		m.restartFrom(directory, saved)
+	}
+}
+
 func TestFailedCheckpointKeepsThePreviousOne(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, m *model) {
 		fileSystem, remainingCount := vfs.NewCrashableMem(), -1

@@ -30,7 +30,9 @@ type testTable struct {
 }
 
 func newTestTable(idLimit int) *testTable {
-	return &testTable{ids: make([]uint32, idLimit), values: make([]int64, idLimit), rows: slices.Repeat([]uint32{NoRow}, idLimit)}
+	return &testTable{
+		ids: make([]uint32, idLimit), values: make([]int64, idLimit), rows: slices.Repeat([]uint32{NoRow}, idLimit),
+	}
 }
 
 func (t *testTable) RunShared(read func() error) error {
@@ -198,10 +200,11 @@ func (f *fixture) publishChange(prepared *Prepared, index int, published change)
 		row = table.allocator.Allocate()
 	}
 	table.rows[published.id], table.ids[row], table.values[row] = row, published.id, published.value
-	if !f.index.HasDocument(row, published.document) {
+	if f.index.HasDocument(row, published.document) {
+		f.index.WidenRanges(row, record.NewFieldSet(valueField))
+	} else {
 		prepared.Publish(index, row)
 	}
-	f.index.WidenRanges(row, record.NewFieldSet(valueField))
 	if published.document == nil {
 		table.allocator.Release(row)
 		table.rows[published.id] = NoRow

@@ -50,7 +50,8 @@ func TestIndexFollowsAModel(t *testing.T) {
 		assert.Zero(t, stats.DeletedDocumentCount)
 		assert.Len(t, m.countFrequencies(), stats.TermCount)
 		budget := m.index.config.Budget
-		assert.Equal(t, budget.Used(), stats.SegmentBytes+stats.DictionaryBytes+EstimateFixedBytes(budget.Limit(), modelIDLimit))
+		assert.Equal(t, budget.Used(),
+			stats.SegmentBytes+stats.DictionaryBytes+EstimateFixedBytes(budget.Limit(), modelIDLimit))
 		assert.Len(t, m.index.segments, stats.SegmentCount)
 	})
 }
@@ -59,7 +60,8 @@ func TestHasDocumentDistinguishesFieldsAndSpellings(t *testing.T) {
 	f := newFixture(t, 2, 64<<20, listingLengths)
 	require.NoError(t, f.applyChanges([]change{{document: newTitle("wool coat")}}))
 	assert.True(t, f.index.HasDocument(0, newTitle("wool coat")))
-	for _, other := range []Document{nil, newTitle("Wool coat"), {nil, []byte("wool coat")}, {[]byte("wool"), []byte(" coat")}} {
+	others := []Document{nil, newTitle("Wool coat"), {nil, []byte("wool coat")}, {[]byte("wool"), []byte(" coat")}}
+	for _, other := range others {
 		assert.False(t, f.index.HasDocument(0, other), "%q", other)
 	}
 	assert.False(t, f.index.HasDocument(1, newTitle("wool coat")))
@@ -101,7 +103,8 @@ func TestFullIndexRefusesTextAndReclaimsDeletes(t *testing.T) {
 	generateBatch := func(firstID int) []change {
 		changes := make([]change, 2000)
 		for i := range changes {
-			changes[i] = change{id: uint32(firstID + i), document: newTitle("%x %s", random.Uint64(), generateText(random, 40))}
+			title := newTitle("%x %s", random.Uint64(), generateText(random, 40))
+			changes[i] = change{id: uint32(firstID + i), document: title}
 		}
 		return changes
 	}
@@ -169,4 +172,17 @@ func TestBoostBoundsSkipOldSegmentsUntilAnEdit(t *testing.T) {
 	require.NoError(t, f.applyChanges([]change{{5, newTitle("coat"), 2_000_000}}))
 	id, _ = findBest()
 	assert.EqualValues(t, 5, id)
+}
+
+func TestBoostBoundsCoverTheRestOfAHalfPublishedBatch(t *testing.T) {
+	f, asked := newFixture(t, 3, 64<<20, listingLengths), request{query: newTermQuery("coat"), limit: 1, hasBoost: true}
+	require.NoError(t, f.applyChanges([]change{{0, newTitle("coat"), 1000}}))
+	changes := []change{{1, newTitle("coat"), 1}, {2, newTitle("coat"), 2000}}
+	prepared, err := f.prepareChanges(changes)
+	require.NoError(t, err)
+	defer prepared.Release()
+	for i, expectedID := range []uint32{0, 2} {
+		f.publishChange(prepared, i, changes[i])
+		assert.Equal(t, expectedID, f.readAnswer(asked).hits[0].id)
+	}
 }

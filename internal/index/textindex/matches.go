@@ -125,7 +125,8 @@ func (r *Reader) FilterRows(rows []uint32) []uint32 {
 		if entry.slot == 0 {
 			return true
 		}
-		if owner := r.index.slots[entry.slot]; int(entry.slot) >= len(r.matchSets) || r.matchSets[entry.slot].segment != owner {
+		owner := r.index.slots[entry.slot]
+		if int(entry.slot) >= len(r.matchSets) || r.matchSets[entry.slot].segment != owner {
 			r.resetMatchSet(owner)
 			for _, current := range r.planSegments(owner) {
 				r.findMatches(current)

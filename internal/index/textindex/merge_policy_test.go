@@ -33,7 +33,8 @@ func TestMergesBoundCopiesAndSegmentsForAnyBatchSizes(t *testing.T) {
 				for _, source := range policy.sizes[start:end] {
 					mergedCount += source.documentCount
 				}
-				policy.sizes, copiedCount = slices.Replace(policy.sizes, start, end, newSize(mergedCount)), copiedCount+mergedCount
+				policy.sizes = slices.Replace(policy.sizes, start, end, newSize(mergedCount))
+				copiedCount += mergedCount
 			}
 			maxSegmentCount = max(maxSegmentCount, len(policy.sizes))
 		}

@@ -56,7 +56,8 @@ func (x *Index) writeSegmentFile(directory Directory, name string, source *segme
 				_, err = writer.Write(item)
 			}
 		}
-		writeItem(wire.AppendUvarints(wire.AppendBytes(buffer, name), uint64(source.postingCount), uint64(len(documents.keys))))
+		writeItem(wire.AppendBytes(buffer, name))
+		writeItem(wire.AppendUvarints(buffer, uint64(source.postingCount), uint64(len(documents.keys))))
 		for i, entry := range documents.entries {
 			item := append(binary.AppendUvarint(buffer, uint64(entry.document)), documents.keys[i][:]...)
 			writeItem(binary.AppendUvarint(append(item, entry.fingerprint[:]...), uint64(entry.postingCount)))

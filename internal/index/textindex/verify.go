@@ -89,7 +89,8 @@ func (x *Index) checkRows(current *segment, postingCounts []int32) (violationCou
 		postingCounts[document] = int32(entry.postingCount)
 		liveCount, livePostingCount = liveCount+1, livePostingCount+int(entry.postingCount)
 	}
-	if x.slots[current.slot] != current || liveCount != current.GetLiveCount() || livePostingCount != current.livePostingCount {
+	if x.slots[current.slot] != current || liveCount != current.GetLiveCount() ||
+		livePostingCount != current.livePostingCount {
 		violationCount++
 	}
 	return violationCount

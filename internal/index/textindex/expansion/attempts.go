@@ -137,7 +137,8 @@ func (b *attemptBuilder) addCorrections(wordIndex int, corrections []termstats.W
 	for _, correction := range corrections {
 		term := b.stemWord(correction.Text)
 		weight := min(b.weights[wordIndex], b.statistics.ComputeWeight(term)) / 2
-		if b.addAlternative(wordIndex, phrase{term}, weight) && !slices.Contains(b.attempt.Corrections[typed], correction.Text) {
+		isAdded := b.addAlternative(wordIndex, phrase{term}, weight)
+		if isAdded && !slices.Contains(b.attempt.Corrections[typed], correction.Text) {
 			b.attempt.Corrections[typed] = append(b.attempt.Corrections[typed], correction.Text)
 		}
 	}

@@ -95,7 +95,8 @@ func (q *ParsedQuery) GetPrefix() string {
 }
 
 func (p phrase) isPrefixOf(words []typedWord) bool {
-	return slices.EqualFunc(p, words[:min(len(p), len(words))], func(term string, word typedWord) bool { return term == word.term })
+	isTermOf := func(term string, word typedWord) bool { return term == word.term }
+	return slices.EqualFunc(p, words[:min(len(p), len(words))], isTermOf)
 }
 
 // joinTerms returns a map key. No term has a space.

@@ -179,7 +179,8 @@ func TestVisitSeesEveryUnchangedTermDuringWrites(t *testing.T) {
 				}
 				ids, err := acquireTerms(dictionary, terms...)
 				assert.NoError(t, err)
-				visited := slices.DeleteFunc(listTerms(dictionary, ""), func(term string) bool { return term[len(term)-1] != '!' })
+				isTemporary := func(term string) bool { return !strings.HasSuffix(term, "!") }
+				visited := slices.DeleteFunc(listTerms(dictionary, ""), isTemporary)
 				assert.Equal(t, unchanged, visited)
 				dictionary.ReleaseIDs(ids)
 			}

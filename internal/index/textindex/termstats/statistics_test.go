@@ -76,7 +76,8 @@ func TestMergeAddsFrequencies(t *testing.T) {
 		buildStatistics(t, iterateMap(map[string]int{"coat": 3}), iterateMap(map[string]int{"coat": 2, "coats": 1})),
 	})
 	require.NoError(t, err)
-	assert.Equal(t, []int{300, 5, 1}, []int{merged.GetDocumentCount(), merged.GetFrequency("coat"), merged.GetFrequency("hat")})
+	assert.Equal(t, []int{300, 5, 1},
+		[]int{merged.GetDocumentCount(), merged.GetFrequency("coat"), merged.GetFrequency("hat")})
 	assert.Equal(t, []Word{{"coats", 3}, {"coat", 2}}, merged.FindCompletions("c", 10))
 
 	merged, err = Merge([]*Statistics{empty, empty})

@@ -46,7 +46,9 @@ func TestBoostedReadsAreExactAfterPriceEdits(t *testing.T) {
 		first := f.random.IntN(2900)
 		f.putRecords(first, first+20, 1000*round, round%4 == 0)
 		scope := newScope(record.FullRange.Divide(1 + round%2)[0], []int64{10, 60, 1 << 30}[round%3])
-		request := SearchRequest{Request{scope, generateQuery(f.random)}, 2, nil, priceBooster{f.text.environment.Rows.Columns}}
+		request := SearchRequest{
+			Request: Request{scope, generateQuery(f.random)}, Limit: 2, Booster: priceBooster{f.text.environment.Rows.Columns},
+		}
 		parts := maps.Clone(f.parts)
 		maps.DeleteFunc(parts, func(key record.Key, _ []byte) bool {
 			return !scope.Ranges[0].Contains(key.Hash()) || !scope.Filter.Matches(key, f.fields[key])

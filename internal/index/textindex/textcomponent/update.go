@@ -84,7 +84,8 @@ func (u *update) Prepare(writes []component.Write) error {
 	parts, errs := make([]*textindex.Prepared, partCount), make([]error, partCount)
 	u.environment.Rows.GetWorkerPool().Run(concurrent.Loop{Length: partCount}, func(_, start, end int) {
 		for i := start; i < end; i++ {
-			parts[i], errs[i] = u.index.Prepare(documents[i*documentsPerWorker : min(len(documents), (i+1)*documentsPerWorker)])
+			rest := documents[i*documentsPerWorker:]
+			parts[i], errs[i] = u.index.Prepare(rest[:min(len(rest), documentsPerWorker)])
 		}
 	})
 	for i, state := range states {
