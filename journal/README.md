@@ -71,6 +71,9 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Facets](facets.md)
 - [Search pages](search-pages.md)
 - [Groups](groups.md)
+- [Terms, scores and the expansion of a query](text-analysis.md)
+- [The text index](text-index.md)
+- [Reads and checkpoints of a changing text index](text-concurrency.md)
 
 ## Overload and memory
 
