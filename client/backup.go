@@ -5,6 +5,8 @@ import (
 	"context"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 )
 
@@ -19,6 +21,12 @@ func (c *Client) ReadBackup(ctx context.Context, request *lagboundv1.ReadBackupR
 	policy := callPolicy{isLongRunning: true}
 	policy.findEndpoint = func(*router) *endpoint { return c.backupEndpoints.findEndpoint(request.GetCursor()) }
 	response, target, err := callEndpoints(ctx, c, policy, lagboundv1.LagboundClient.ReadBackup, request)
+	// A node of release 0.5.0 refuses RecordFormat, so it is sent only on demand.
+	if GetReason(err) == lagboundv1.ErrorReason_ERROR_REASON_RECORD_FORMAT_REQUIRED {
+		request = proto.CloneOf(request)
+		request.RecordFormat = lagboundv1.RecordFormat
+		response, target, err = callEndpoints(ctx, c, policy, lagboundv1.LagboundClient.ReadBackup, request)
+	}
 	if err == nil {
 		c.backupEndpoints.addCursor(response.GetNextCursor(), target)
 	}

@@ -1,6 +1,12 @@
 package client
 
-import lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+import (
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+)
 
 // Fields maps field names to values.
 type Fields = map[string]*lagboundv1.Value
@@ -10,23 +16,31 @@ type Fields = map[string]*lagboundv1.Value
 type Filter = map[string]*lagboundv1.Condition
 
 // Scalar is a Go type that converts to a field value.
-type Scalar interface{ string | int | int64 }
+type Scalar interface {
+	string | int | int64 | float64 | bool | time.Time
+}
 
 // Keyword returns a value for a keyword field.
-func Keyword(value string) *lagboundv1.Value {
-	return &lagboundv1.Value{Kind: &lagboundv1.Value_Keyword{Keyword: value}}
-}
-
-// Int64 returns a value for an int64 field.
-func Int64(value int64) *lagboundv1.Value {
-	return &lagboundv1.Value{Kind: &lagboundv1.Value_Int64{Int64: value}}
-}
+func Keyword(value string) *lagboundv1.Value { return fieldtype.NewKeyword(value) }
 
 // KeywordList returns a value for a keyword_list field.
-func KeywordList(keywords ...string) *lagboundv1.Value {
-	list := &lagboundv1.KeywordList{Keywords: keywords}
-	return &lagboundv1.Value{Kind: &lagboundv1.Value_KeywordList{KeywordList: list}}
-}
+func KeywordList(keywords ...string) *lagboundv1.Value { return fieldtype.NewKeywordList(keywords) }
+
+// Int64 returns a value for an int64 field.
+func Int64(value int64) *lagboundv1.Value { return fieldtype.NewInt64(value) }
+
+// Float64 returns a value for a float64 field.
+func Float64(value float64) *lagboundv1.Value { return fieldtype.NewFloat64(value) }
+
+// Bool returns a value for a bool field.
+func Bool(value bool) *lagboundv1.Value { return fieldtype.NewBool(value) }
+
+// Timestamp returns a value for a timestamp field, without any fraction of a microsecond.
+// time.UnixMicro(value.GetTimestampMicros()) converts it back.
+func Timestamp(value time.Time) *lagboundv1.Value { return fieldtype.NewTimestamp(value.UnixMicro()) }
+
+// Text returns a value for a text field.
+func Text(value string) *lagboundv1.Value { return fieldtype.NewText(value) }
 
 // Null returns the value that clears a field in a patch.
 func Null() *lagboundv1.Value { return &lagboundv1.Value{} }
@@ -37,6 +51,12 @@ func newValue[T Scalar](value T) *lagboundv1.Value {
 		return Keyword(value)
 	case int:
 		return Int64(int64(value))
+	case float64:
+		return Float64(value)
+	case bool:
+		return Bool(value)
+	case time.Time:
+		return Timestamp(value)
 	default:
 		return Int64(value.(int64))
 	}

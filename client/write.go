@@ -176,7 +176,8 @@ func checkEncodable(operation *lagboundv1.Operation, byteCount int) *Error {
 	}
 	for name, value := range operation.GetFields() {
 		keywords := value.GetKeywordList().GetKeywords()
-		if isInvalidText(name) || isInvalidText(value.GetKeyword()) || slices.ContainsFunc(keywords, isInvalidText) {
+		if isInvalidText(name) || isInvalidText(value.GetKeyword()) || isInvalidText(value.GetText()) ||
+			slices.ContainsFunc(keywords, isInvalidText) {
 			return newError(InvalidArgument, "the name or value of field %.64q is not valid UTF-8", name)
 		}
 	}

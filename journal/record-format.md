@@ -19,6 +19,26 @@ and a node had to write only 0.5.0's bytes until finalization, with equal digest
 
 The version gate needs no check in the store. An optional member exists only if an operation had one, and such an operation requires entry version 5.
 
+## Field types
+
+`record.LogicalType` names a type, and one file of `base/fieldtype` converts it. No file of the index, the store or apply changed for `float64`, `bool` or `timestamp`.
+The JSON decoder has no schema, so it reads every string as a keyword and every number as an int64 if it can be, and the type converts them.
+An error then quoted `1e3` as `1000.0`, which the conformance tests caught, so a number in any but the shortest form keeps its text, as `json_number`.
+A facet of a `bool` is a range facet with the boundary 1.
+
+The change feed promises all fields after each change, but a price edit logs no text.
+
+| option | result |
+|---|---|
+| Log a pointer to the unchanged text | Exact, but each retained price edit would keep an old blob segment from the cleaner. |
+| Return the text only for a record's newest change, like the payload | A busy record's changes would nearly all lack their text. |
+| **The record stores the version at which its text was set** | A few bytes for records with text. A change lacks its text only if that was replaced or deleted since, and is then `superseded`. |
+
+The first version of the format lacked that member. Following one type through to the feed found it.
+
+The 16-bit tags in cells treat a `float64` as an integer. After a column's first value of 0, they resolve only a factor of 2 to 4 (computed).
+A tag only discards candidates early, so this costs time in a filtered search, which was not measured, and never changes a result.
+
 ## What later features add
 
 Flags are uvarints, so none of these changes an existing encoding.
@@ -34,4 +54,4 @@ Flags are uvarints, so none of these changes an existing encoding.
 
 ## Measurements
 
-`TestPriceEditNeitherReadsNorWritesParts` counts the bytes at the file system. With four parts of 4 KiB, a price edit and the scan of its change read and write under 600 bytes each.
+`TestPriceEditNeitherReadsNorWritesParts` counts the bytes at the file system. With four parts of 4 KiB, a price edit and the scan of its change read about 150 bytes and write about 270.

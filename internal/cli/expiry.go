@@ -11,12 +11,12 @@ import (
 
 type expiryCommand struct {
 	clientFlags
-	Set   expirySetCommand   `cmd:"" help:"Purge, on a schedule, the records whose int64 field in Unix seconds has passed."`
+	Set   expirySetCommand   `cmd:"" help:"Purge, on a schedule, the records whose timestamp, or int64 in Unix seconds, has passed."`
 	Clear expiryClearCommand `cmd:"" help:"Remove the schedule."`
 }
 
 type expirySetCommand struct {
-	Field   string        `arg:"" help:"An indexed int64 field, such as expires_at."`
+	Field   string        `arg:"" help:"An indexed timestamp or int64 field, such as expires_at."`
 	Every   time.Duration `xor:"schedule" required:"" placeholder:"DURATION" help:"Interval between purges, in whole seconds."`
 	DailyAt string        `xor:"schedule" required:"" placeholder:"HH:MM" help:"UTC time of a daily purge."`
 

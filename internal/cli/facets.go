@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -10,14 +11,15 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
 type facetsCommand struct {
 	queryFlags
 	clientFlags
-	Values []string `sep:"none" placeholder:"FIELD[=N]" help:"Count the N most frequent keywords of a field (default 10). Repeatable."`
-	Ranges []string `sep:"none" placeholder:"FIELD=N,N,..." help:"Count an int64 field in the ranges between these boundaries. Repeatable."`
+	Values []string `sep:"none" placeholder:"FIELD[=N]" help:"Count the N most frequent values of a keyword, list or bool field (default 10). Repeatable."`
+	Ranges []string `sep:"none" placeholder:"FIELD=N,N,..." help:"Count an int64, float64 or timestamp field in the ranges between these boundaries. Repeatable."`
 }
 
 func (c *facetsCommand) Run(ctx context.Context, streams *streams) error {
@@ -82,15 +84,27 @@ func parseValuesFlag(argument string) (*lagboundv1.Facet, error) {
 
 func parseRangesFlag(argument string) (*lagboundv1.Facet, error) {
 	_, list, _ := strings.Cut(argument, "=")
-	facet := &lagboundv1.Facet{}
+	var boundaries []*lagboundv1.Value
 	for text := range strings.SplitSeq(list, ",") {
-		boundary, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64)
-		if err != nil {
+		boundary := parseBoundary(strings.TrimSpace(text))
+		if boundary == nil {
 			return nil, newInvalidArgument("--ranges is %.100q, expected a field and its boundaries, such as price=1000,5000", argument)
 		}
-		facet.Boundaries = append(facet.Boundaries, boundary)
+		boundaries = append(boundaries, boundary)
 	}
+	facet := &lagboundv1.Facet{}
+	jsonapi.SetBoundaries(facet, boundaries)
 	return facet, nil
+}
+
+// parseBoundary returns nil if text has none of the types with ranges. The cluster compares the type with the field's.
+func parseBoundary(text string) *lagboundv1.Value {
+	for _, rangeType := range []*fieldtype.Type{fieldtype.Int64, fieldtype.Float64, fieldtype.Timestamp} {
+		if boundary, err := rangeType.ParseText(text); err == nil {
+			return boundary
+		}
+	}
+	return nil
 }
 
 func formatFacets(response *lagboundv1.FacetsResponse) string {
@@ -105,14 +119,16 @@ func formatFacets(response *lagboundv1.FacetsResponse) string {
 }
 
 func formatBucket(bucket *lagboundv1.FacetBucket) string {
-	switch {
-	case bucket.Value != nil:
-		return bucket.GetValue()
-	case bucket.Gte == nil:
-		return fmt.Sprintf("< %d", bucket.GetLt())
-	case bucket.Lt == nil:
-		return fmt.Sprintf(">= %d", bucket.GetGte())
-	default:
-		return fmt.Sprintf(">= %d, < %d", bucket.GetGte(), bucket.GetLt())
+	var bounds []string
+	addBound := func(operator string, integer *int64, value *lagboundv1.Value) {
+		if integer != nil {
+			value = client.Int64(*integer)
+		}
+		if value != nil {
+			bounds = append(bounds, operator+fieldtype.FormatText(value))
+		}
 	}
+	addBound(">= ", bucket.Gte, bucket.TypedGte)
+	addBound("< ", bucket.Lt, bucket.TypedLt)
+	return cmp.Or(strings.Join(bounds, ", "), fieldtype.FormatText(bucket.TypedValue), bucket.GetValue())
 }

@@ -20,7 +20,7 @@ type indexCommand struct {
 
 type indexAddCommand struct {
 	Name string `arg:"" help:"The field's name."`
-	Type string `arg:"" enum:"keyword,keyword_list,int64" help:"keyword, keyword_list or int64."`
+	Type string `arg:"" enum:"keyword,keyword_list,int64,float64,bool,timestamp,text" help:"One of ${enum}."`
 	Wait bool   `default:"true" negatable:"" help:"Return when the index answers queries. With --no-wait, return once it is being built."`
 }
 

@@ -7,6 +7,7 @@ import (
 	"text/tabwriter"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
@@ -48,16 +49,10 @@ func truncateCell(text string) string {
 }
 
 func formatValue(value *lagboundv1.Value) string {
-	switch kind := value.GetKind().(type) {
-	case *lagboundv1.Value_Keyword:
-		return kind.Keyword
-	case *lagboundv1.Value_Int64:
-		return strconv.FormatInt(kind.Int64, 10)
-	case *lagboundv1.Value_KeywordList:
-		return string(jsonapi.AppendKeywords(nil, kind.KeywordList.GetKeywords()))
-	default:
+	if value.GetKind() == nil {
 		return absentCell
 	}
+	return fieldtype.FormatText(value)
 }
 
 // formatEmbedding returns the form that --embedding accepts.

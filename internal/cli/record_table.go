@@ -45,7 +45,7 @@ func selectColumns(records []*lagboundv1.Record) []recordColumn {
 }
 
 func formatFieldCell(value *lagboundv1.Value) string {
-	if value.GetKeywordList() != nil {
+	if value.GetKeywordList() != nil || value.GetText() != "" {
 		return truncateCell(formatValue(value))
 	}
 	return formatValue(value)

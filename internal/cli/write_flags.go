@@ -4,11 +4,11 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
 )
@@ -95,14 +95,12 @@ func parseFields(assignments []string, fieldTypes map[string]string) (client.Fie
 			fields[name] = client.KeywordList(slices.Concat(fields[name].GetKeywordList().GetKeywords(), keywords)...)
 		case fields[name] != nil:
 			return nil, newInvalidArgument("--field %s is given twice", name)
-		case fieldTypes[name] == record.Keyword.String():
-			fields[name] = client.Keyword(text)
-		case fieldTypes[name] == record.Int64.String():
-			number, err := strconv.ParseInt(text, 10, 64)
+		case fieldtype.Find(fieldTypes[name]) != nil:
+			value, err := fieldtype.Find(fieldTypes[name]).ParseText(text)
 			if err != nil {
-				return nil, newInvalidArgument("--field %s is %q, expected an int64: a 64-bit integer without a fraction", name, text)
+				return nil, newInvalidArgument("--field %s%v", name, err)
 			}
-			fields[name] = client.Int64(number)
+			fields[name] = value
 		default:
 			return nil, newInvalidArgument("field %q is not in the schema, expected one of: %s", name, strings.Join(slices.Sorted(maps.Keys(fieldTypes)), ", "))
 		}

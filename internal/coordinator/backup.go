@@ -20,6 +20,16 @@ const (
 	snapshotPageMemory = 3*peerpb.SnapshotPageBytes + record.MaxBatchSize*recordOverheadBytes
 )
 
+// checkRecordFormat refuses a backup by a client that does not know all the types of schema.
+func checkRecordFormat(message *lagboundv1.ReadBackupRequest, schema *record.Schema) error {
+	if message.RecordFormat >= lagboundv1.RecordFormat || !schema.HasLogicalTypes() {
+		return nil
+	}
+	return apierror.New(apierror.InvalidArgument, "record_format is %d, expected %d, because the schema has field types "+
+		"that a client before release 0.6.0 may drop from a backup; upgrade the client",
+		message.RecordFormat, lagboundv1.RecordFormat).WithReason(lagboundv1.ErrorReason_ERROR_REASON_RECORD_FORMAT_REQUIRED)
+}
+
 // ReadBackup opens a snapshot of one shard, or returns the next page of one.
 func (c *Coordinator) ReadBackup(ctx context.Context, message *lagboundv1.ReadBackupRequest) (*lagboundv1.ReadBackupResponse, error) {
 	table, err := c.getTable()
@@ -28,6 +38,9 @@ func (c *Coordinator) ReadBackup(ctx context.Context, message *lagboundv1.ReadBa
 	}
 	// A backup of a partly restored cluster would look complete.
 	if err := table.State.CheckReadable(); err != nil {
+		return nil, err
+	}
+	if err := checkRecordFormat(message, table.State.Schema); err != nil {
 		return nil, err
 	}
 	clusterID := table.State.ClusterID

@@ -32,7 +32,7 @@ const (
 	changeWaveSize = 8
 	// changePageMemory holds a page and one wave, in which each shard may pass its
 	// share by one change, as peers' responses and as public changes.
-	changePageMemory = 2 * (changePageBytes + changeWaveSize*record.MaxPayloadBytes)
+	changePageMemory = 2 * (changePageBytes + changeWaveSize*(record.MaxPayloadBytes+record.MaxTextBytes))
 )
 
 // ReadChanges returns the changes after a cursor, or a cursor for the present.
@@ -243,6 +243,7 @@ func (r *changeReader) addPage(position *request.ChangePosition, page *peerpb.Sc
 			return nil
 		}
 		base := record.Record{ID: logged.Id, Version: logged.Version, Fields: logged.Fields, Payload: logged.Payload}
+		base.Parts = logged.Parts
 		message, err := request.NewRecordMessage(state.Schema, base, logged.Embedding)
 		if err != nil {
 			return err
@@ -254,7 +255,7 @@ func (r *changeReader) addPage(position *request.ChangePosition, page *peerpb.Sc
 			Record: message, Deleted: logged.Deleted, EmbeddingChanged: logged.EmbeddingChanged, Superseded: logged.Superseded,
 		})
 		r.byteCount += len(logged.Id) + len(logged.Fields) + len(logged.Embedding) + len(logged.Payload) +
-			base.Fields.MeasureMessageOverhead()
+			len(logged.Parts) + base.MeasureMessageOverhead()
 		position.Sequence, position.Epoch = logged.Sequence, logged.Epoch
 	}
 	position.Sequence, position.Epoch = page.LastSequence, page.LastEpoch

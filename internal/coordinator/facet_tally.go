@@ -38,7 +38,7 @@ type facetTally struct {
 // With a negative extraCount, it asks for fewer than the limit.
 func (t *facetTally) newRequest(extraCount int) *peerpb.Facet {
 	facet := &peerpb.Facet{Field: uint32(t.Field.ID), Boundaries: t.Boundaries}
-	if t.Limit > 0 {
+	if len(t.Boundaries) == 0 {
 		facet.Limit = uint32(max(2, t.Limit+cmp.Or(extraCount, 1)))
 	}
 	return facet
@@ -150,15 +150,5 @@ func (t *facetTally) listBuckets() (buckets []*lagboundv1.FacetBucket) {
 	for _, tally := range t.values[:min(len(t.values), t.Limit)] {
 		buckets = append(buckets, &lagboundv1.FacetBucket{Value: new(tally.value), Count: tally.count})
 	}
-	for i, count := range t.rangeCounts {
-		bucket := &lagboundv1.FacetBucket{Count: count}
-		if i > 0 {
-			bucket.Gte = new(t.Boundaries[i-1])
-		}
-		if i < len(t.Boundaries) {
-			bucket.Lt = new(t.Boundaries[i])
-		}
-		buckets = append(buckets, bucket)
-	}
-	return buckets
+	return append(buckets, t.ListRangeBuckets(t.rangeCounts)...)
 }

@@ -37,9 +37,9 @@ func (h heldRecord) measure() int {
 func (s *session) holdRecord(ctx context.Context, base record.Record, stored *peerpb.StoredRecord) (heldRecord, error) {
 	held := heldRecord{stored: stored, listBytes: int32(base.Fields.MeasureListOverhead())}
 	if request.AcceptsEncodedRecords(ctx) {
-		held.fieldBytes = int32(base.Fields.MeasureNames(s.schema))
+		held.fieldBytes = int32(base.MeasureNames(s.schema))
 	} else {
-		held.fieldBytes = int32(base.Fields.MeasureMessageOverhead()) - held.listBytes
+		held.fieldBytes = int32(base.MeasureMessageOverhead()) - held.listBytes
 	}
 	var spillError error
 	if s.memory.usedBytes > s.memory.budget.Limit()/spillDivisor {

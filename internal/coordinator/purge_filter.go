@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/control/purge"
 )
 
@@ -23,6 +24,9 @@ func formatFilter(conditions map[string]*lagboundv1.Condition) (string, error) {
 
 // convertFilterPart returns a Filter, or a message inside one, as a value for json.Marshal.
 func convertFilterPart(message protoreflect.Message) any {
+	if value, isValue := message.Interface().(*lagboundv1.Value); isValue {
+		return json.RawMessage(fieldtype.AppendJSON(nil, value))
+	}
 	members := map[string]any{}
 	if filter, isFilter := message.Interface().(*lagboundv1.Filter); isFilter {
 		for name, condition := range filter.GetConditions() {
@@ -31,7 +35,7 @@ func convertFilterPart(message protoreflect.Message) any {
 		delete(members, lagboundv1.ReleaseKey)
 		return members
 	}
-	// In JSON, a Value, a list, an equality and a disjunction are written as their only field.
+	// In JSON, a list, an equality and a disjunction are written as their only field.
 	var lastMember any = []any{}
 	for field, value := range message.Range {
 		lastMember = convertFilterValue(value)

@@ -203,7 +203,7 @@ func checkRestoredSchema(existing *record.Schema, restored *lagboundv1.Schema) e
 			restored.GetDimensions(), restored.GetMetric(), existing.Dimensions, existing.Metric)
 	}
 	for _, name := range slices.Sorted(maps.Keys(restored.GetFields())) {
-		if field, found := existing.FindField(name); !found || field.Type.String() != restored.Fields[name] {
+		if field, found := existing.FindField(name); !found || field.GetTypeName() != restored.Fields[name] {
 			return apierror.New(apierror.InvalidArgument, "the backup has the %.16s field %.64q, which the cluster lacks", restored.Fields[name], name)
 		}
 	}

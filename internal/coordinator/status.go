@@ -96,7 +96,7 @@ func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequ
 func describeSchema(schema *record.Schema) *lagboundv1.Schema {
 	message := &lagboundv1.Schema{Dimensions: uint32(schema.Dimensions), Metric: schema.Metric.String(), Fields: map[string]string{}}
 	for _, field := range schema.Fields {
-		message.Fields[field.Name] = field.Type.String()
+		message.Fields[field.Name] = field.GetTypeName()
 	}
 	return message
 }

@@ -120,6 +120,8 @@ const (
 	ErrorReason_ERROR_REASON_OTHER_CLUSTER ErrorReason = 40
 	// The node waits at a peer address that its cluster has not recorded.
 	ErrorReason_ERROR_REASON_UNRECORDED_ADDRESS ErrorReason = 41
+	// The backup lacks the record_format that the schema requires.
+	ErrorReason_ERROR_REASON_RECORD_FORMAT_REQUIRED ErrorReason = 60
 )
 
 // Enum value maps for ErrorReason.
@@ -134,6 +136,7 @@ var (
 		20: "ERROR_REASON_UNVERIFIED_RESULTS",
 		40: "ERROR_REASON_OTHER_CLUSTER",
 		41: "ERROR_REASON_UNRECORDED_ADDRESS",
+		60: "ERROR_REASON_RECORD_FORMAT_REQUIRED",
 	}
 	ErrorReason_value = map[string]int32{
 		"ERROR_REASON_UNSPECIFIED":              0,
@@ -145,6 +148,7 @@ var (
 		"ERROR_REASON_UNVERIFIED_RESULTS":       20,
 		"ERROR_REASON_OTHER_CLUSTER":            40,
 		"ERROR_REASON_UNRECORDED_ADDRESS":       41,
+		"ERROR_REASON_RECORD_FORMAT_REQUIRED":   60,
 	}
 )
 
@@ -573,6 +577,11 @@ type Value struct {
 	//	*Value_Keyword
 	//	*Value_Int64
 	//	*Value_KeywordList
+	//	*Value_Bool
+	//	*Value_Float64
+	//	*Value_TimestampMicros
+	//	*Value_Text
+	//	*Value_JsonNumber
 	Kind          isValue_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -642,6 +651,51 @@ func (x *Value) GetKeywordList() *KeywordList {
 	return nil
 }
 
+func (x *Value) GetBool() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Value_Bool); ok {
+			return x.Bool
+		}
+	}
+	return false
+}
+
+func (x *Value) GetFloat64() float64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Value_Float64); ok {
+			return x.Float64
+		}
+	}
+	return 0
+}
+
+func (x *Value) GetTimestampMicros() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Value_TimestampMicros); ok {
+			return x.TimestampMicros
+		}
+	}
+	return 0
+}
+
+func (x *Value) GetText() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Value_Text); ok {
+			return x.Text
+		}
+	}
+	return ""
+}
+
+func (x *Value) GetJsonNumber() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Value_JsonNumber); ok {
+			return x.JsonNumber
+		}
+	}
+	return ""
+}
+
 type isValue_Kind interface {
 	isValue_Kind()
 }
@@ -658,11 +712,45 @@ type Value_KeywordList struct {
 	KeywordList *KeywordList `protobuf:"bytes,3,opt,name=keyword_list,json=keywordList,proto3,oneof"`
 }
 
+type Value_Bool struct {
+	Bool bool `protobuf:"varint,4,opt,name=bool,proto3,oneof"`
+}
+
+type Value_Float64 struct {
+	// A finite number. A float64 field also takes an int64.
+	Float64 float64 `protobuf:"fixed64,5,opt,name=float64,proto3,oneof"`
+}
+
+type Value_TimestampMicros struct {
+	// Microseconds since 1970-01-01T00:00:00Z, in the years 1 to 9999. A timestamp field also takes a keyword in RFC 3339.
+	TimestampMicros int64 `protobuf:"varint,6,opt,name=timestamp_micros,json=timestampMicros,proto3,oneof"`
+}
+
+type Value_Text struct {
+	// A text field also takes a keyword.
+	Text string `protobuf:"bytes,7,opt,name=text,proto3,oneof"`
+}
+
+type Value_JsonNumber struct {
+	// In a request only: a float64 as the text of a JSON number, which an error quotes as it was written.
+	JsonNumber string `protobuf:"bytes,8,opt,name=json_number,json=jsonNumber,proto3,oneof"`
+}
+
 func (*Value_Keyword) isValue_Kind() {}
 
 func (*Value_Int64) isValue_Kind() {}
 
 func (*Value_KeywordList) isValue_Kind() {}
+
+func (*Value_Bool) isValue_Kind() {}
+
+func (*Value_Float64) isValue_Kind() {}
+
+func (*Value_TimestampMicros) isValue_Kind() {}
+
+func (*Value_Text) isValue_Kind() {}
+
+func (*Value_JsonNumber) isValue_Kind() {}
 
 // KeywordList holds up to 64 keywords.
 type KeywordList struct {
@@ -2354,12 +2442,14 @@ func (x *CountResponse) GetMissingRanges() []*HashRange {
 // Facet says how to count one field.
 type Facet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For a keyword or keyword_list field: the number of values. Defaults to 10.
+	// For a keyword, keyword_list or bool field: the number of values. Defaults to 10.
 	Limit *uint32 `protobuf:"varint,1,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
 	// For an int64 field: ascending values, each of which ends one bucket and starts the next.
-	Boundaries    []int64 `protobuf:"varint,2,rep,packed,name=boundaries,proto3" json:"boundaries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Boundaries []int64 `protobuf:"varint,2,rep,packed,name=boundaries,proto3" json:"boundaries,omitempty"`
+	// Replaces boundaries for a float64 or timestamp field.
+	TypedBoundaries []*Value `protobuf:"bytes,3,rep,name=typed_boundaries,json=typedBoundaries,proto3" json:"typed_boundaries,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Facet) Reset() {
@@ -2402,6 +2492,13 @@ func (x *Facet) GetLimit() uint32 {
 func (x *Facet) GetBoundaries() []int64 {
 	if x != nil {
 		return x.Boundaries
+	}
+	return nil
+}
+
+func (x *Facet) GetTypedBoundaries() []*Value {
+	if x != nil {
+		return x.TypedBoundaries
 	}
 	return nil
 }
@@ -2480,9 +2577,13 @@ type FacetBucket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Value *string                `protobuf:"bytes,1,opt,name=value,proto3,oneof" json:"value,omitempty"`
 	// The first range has no gte, and the last no lt.
-	Gte           *int64 `protobuf:"varint,2,opt,name=gte,proto3,oneof" json:"gte,omitempty"`
-	Lt            *int64 `protobuf:"varint,3,opt,name=lt,proto3,oneof" json:"lt,omitempty"`
-	Count         uint64 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	Gte   *int64 `protobuf:"varint,2,opt,name=gte,proto3,oneof" json:"gte,omitempty"`
+	Lt    *int64 `protobuf:"varint,3,opt,name=lt,proto3,oneof" json:"lt,omitempty"`
+	Count uint64 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	// These replace value for a bool field, and gte and lt for a float64 or timestamp field.
+	TypedValue    *Value `protobuf:"bytes,5,opt,name=typed_value,json=typedValue,proto3" json:"typed_value,omitempty"`
+	TypedGte      *Value `protobuf:"bytes,6,opt,name=typed_gte,json=typedGte,proto3" json:"typed_gte,omitempty"`
+	TypedLt       *Value `protobuf:"bytes,7,opt,name=typed_lt,json=typedLt,proto3" json:"typed_lt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2543,6 +2644,27 @@ func (x *FacetBucket) GetCount() uint64 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *FacetBucket) GetTypedValue() *Value {
+	if x != nil {
+		return x.TypedValue
+	}
+	return nil
+}
+
+func (x *FacetBucket) GetTypedGte() *Value {
+	if x != nil {
+		return x.TypedGte
+	}
+	return nil
+}
+
+func (x *FacetBucket) GetTypedLt() *Value {
+	if x != nil {
+		return x.TypedLt
+	}
+	return nil
 }
 
 type FacetBuckets struct {
@@ -3736,7 +3858,7 @@ type Schema struct {
 	Dimensions uint32                 `protobuf:"varint,1,opt,name=dimensions,proto3" json:"dimensions,omitempty"`
 	// "cosine", "l2" or "dot".
 	Metric string `protobuf:"bytes,2,opt,name=metric,proto3" json:"metric,omitempty"`
-	// Maps each field name to "keyword", "keyword_list" or "int64".
+	// Maps each field name to "keyword", "keyword_list", "int64", "float64", "bool", "timestamp" or "text".
 	Fields        map[string]string `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5085,8 +5207,8 @@ type Change struct {
 	Deleted bool    `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// The change set or cleared the embedding, as every put does.
 	EmbeddingChanged bool `protobuf:"varint,3,opt,name=embedding_changed,json=embeddingChanged,proto3" json:"embedding_changed,omitempty"`
-	// With with_payload: the payload is unknown, because a later change to the id
-	// follows in the feed.
+	// The record lacks the requested payload, or its text fields, which are unknown
+	// because a later change to the id follows in the feed.
 	Superseded    bool `protobuf:"varint,4,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5237,7 +5359,10 @@ type ReadBackupRequest struct {
 	// Route describes hashes.
 	FirstHash uint64 `protobuf:"varint,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
 	// The call fails with NOT_FOUND if the cursor's snapshot is lost.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// 2 says that the caller keeps values of every type. It is required once the schema has
+	// a type other than keyword, keyword_list and int64. The clients set it.
+	RecordFormat  uint32 `protobuf:"varint,3,opt,name=record_format,json=recordFormat,proto3" json:"record_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5284,6 +5409,13 @@ func (x *ReadBackupRequest) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *ReadBackupRequest) GetRecordFormat() uint32 {
+	if x != nil {
+		return x.RecordFormat
+	}
+	return 0
 }
 
 type ReadBackupResponse struct {
@@ -5824,7 +5956,7 @@ func (x *IndexStatus) GetProgress() float64 {
 type AddIndexRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Field string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
-	// "keyword", "keyword_list" or "int64".
+	// "keyword", "keyword_list", "int64", "float64", "bool", "timestamp" or "text".
 	Type          string `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6286,11 +6418,17 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x1b\n" +
 	"\tnode_time\x18\x04 \x01(\tR\bnodeTime\x120\n" +
-	"\x06reason\x18\x05 \x01(\x0e2\x18.lagbound.v1.ErrorReasonR\x06reason\"\x82\x01\n" +
+	"\x06reason\x18\x05 \x01(\x0e2\x18.lagbound.v1.ErrorReasonR\x06reason\"\x9a\x02\n" +
 	"\x05Value\x12\x1a\n" +
 	"\akeyword\x18\x01 \x01(\tH\x00R\akeyword\x12\x16\n" +
 	"\x05int64\x18\x02 \x01(\x03H\x00R\x05int64\x12=\n" +
-	"\fkeyword_list\x18\x03 \x01(\v2\x18.lagbound.v1.KeywordListH\x00R\vkeywordListB\x06\n" +
+	"\fkeyword_list\x18\x03 \x01(\v2\x18.lagbound.v1.KeywordListH\x00R\vkeywordList\x12\x14\n" +
+	"\x04bool\x18\x04 \x01(\bH\x00R\x04bool\x12\x1a\n" +
+	"\afloat64\x18\x05 \x01(\x01H\x00R\afloat64\x12+\n" +
+	"\x10timestamp_micros\x18\x06 \x01(\x03H\x00R\x0ftimestampMicros\x12\x14\n" +
+	"\x04text\x18\a \x01(\tH\x00R\x04text\x12!\n" +
+	"\vjson_number\x18\b \x01(\tH\x00R\n" +
+	"jsonNumberB\x06\n" +
 	"\x04kind\")\n" +
 	"\vKeywordList\x12\x1a\n" +
 	"\bkeywords\x18\x01 \x03(\tR\bkeywords\"\xc9\x02\n" +
@@ -6453,12 +6591,13 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12%\n" +
 	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\x12<\n" +
 	"\x1amissing_shards_unconfirmed\x18\x03 \x01(\bR\x18missingShardsUnconfirmed\x12=\n" +
-	"\x0emissing_ranges\x18\x0f \x03(\v2\x16.lagbound.v1.HashRangeR\rmissingRanges\"L\n" +
+	"\x0emissing_ranges\x18\x0f \x03(\v2\x16.lagbound.v1.HashRangeR\rmissingRanges\"\x8b\x01\n" +
 	"\x05Facet\x12\x19\n" +
 	"\x05limit\x18\x01 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x1e\n" +
 	"\n" +
 	"boundaries\x18\x02 \x03(\x03R\n" +
-	"boundariesB\b\n" +
+	"boundaries\x12=\n" +
+	"\x10typed_boundaries\x18\x03 \x03(\v2\x12.lagbound.v1.ValueR\x0ftypedBoundariesB\b\n" +
 	"\x06_limit\"\x92\x03\n" +
 	"\rFacetsRequest\x12>\n" +
 	"\x06filter\x18\x01 \x03(\v2&.lagbound.v1.FacetsRequest.FilterEntryR\x06filter\x12>\n" +
@@ -6470,12 +6609,16 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\x1aM\n" +
 	"\vFacetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.FacetR\x05value:\x028\x01\"\x83\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.FacetR\x05value:\x028\x01\"\x98\x02\n" +
 	"\vFacetBucket\x12\x19\n" +
 	"\x05value\x18\x01 \x01(\tH\x00R\x05value\x88\x01\x01\x12\x15\n" +
 	"\x03gte\x18\x02 \x01(\x03H\x01R\x03gte\x88\x01\x01\x12\x13\n" +
 	"\x02lt\x18\x03 \x01(\x03H\x02R\x02lt\x88\x01\x01\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\x04R\x05countB\b\n" +
+	"\x05count\x18\x04 \x01(\x04R\x05count\x123\n" +
+	"\vtyped_value\x18\x05 \x01(\v2\x12.lagbound.v1.ValueR\n" +
+	"typedValue\x12/\n" +
+	"\ttyped_gte\x18\x06 \x01(\v2\x12.lagbound.v1.ValueR\btypedGte\x12-\n" +
+	"\btyped_lt\x18\a \x01(\v2\x12.lagbound.v1.ValueR\atypedLtB\b\n" +
 	"\x06_valueB\x06\n" +
 	"\x04_gteB\x05\n" +
 	"\x03_lt\"B\n" +
@@ -6711,11 +6854,12 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12%\n" +
 	"\x0emissing_shards\x18\x03 \x03(\x04R\rmissingShards\x12<\n" +
 	"\x1amissing_shards_unconfirmed\x18\x04 \x01(\bR\x18missingShardsUnconfirmed\x12=\n" +
-	"\x0emissing_ranges\x18\x0f \x03(\v2\x16.lagbound.v1.HashRangeR\rmissingRanges\"J\n" +
+	"\x0emissing_ranges\x18\x0f \x03(\v2\x16.lagbound.v1.HashRangeR\rmissingRanges\"o\n" +
 	"\x11ReadBackupRequest\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x04R\tfirstHash\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xa2\x01\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12#\n" +
+	"\rrecord_format\x18\x03 \x01(\rR\frecordFormat\"\xa2\x01\n" +
 	"\x12ReadBackupResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.lagbound.v1.RecordR\arecords\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
@@ -6785,7 +6929,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x1aERROR_CODE_OUTCOME_UNKNOWN\x10\b\x12 \n" +
 	"\x1cERROR_CODE_CAPACITY_EXCEEDED\x10\t\x12\x1d\n" +
 	"\x19ERROR_CODE_CURSOR_EXPIRED\x10\n" +
-	"*\xc5\x02\n" +
+	"*\xee\x02\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12&\n" +
 	"\"ERROR_REASON_UPGRADE_NOT_FINALIZED\x10\x01\x12!\n" +
@@ -6795,7 +6939,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x17ERROR_REASON_INDEX_FULL\x10\x05\x12#\n" +
 	"\x1fERROR_REASON_UNVERIFIED_RESULTS\x10\x14\x12\x1e\n" +
 	"\x1aERROR_REASON_OTHER_CLUSTER\x10(\x12#\n" +
-	"\x1fERROR_REASON_UNRECORDED_ADDRESS\x10)*|\n" +
+	"\x1fERROR_REASON_UNRECORDED_ADDRESS\x10)\x12'\n" +
+	"#ERROR_REASON_RECORD_FORMAT_REQUIRED\x10<*|\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_KIND_PUT\x10\x01\x12\x18\n" +
@@ -7026,127 +7171,131 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	105, // 30: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
 	3,   // 31: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
 	32,  // 32: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	106, // 33: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	107, // 34: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
-	3,   // 35: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
-	38,  // 36: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	108, // 37: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
-	32,  // 38: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	109, // 39: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
-	3,   // 40: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
-	41,  // 41: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
-	11,  // 42: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	32,  // 43: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	110, // 44: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	111, // 45: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	4,   // 46: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	4,   // 47: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 48: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	112, // 49: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
-	6,   // 50: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
-	53,  // 51: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	113, // 52: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
-	4,   // 53: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
-	52,  // 54: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
-	54,  // 55: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
-	55,  // 56: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	89,  // 57: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	95,  // 58: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
-	56,  // 59: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	70,  // 60: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
-	60,  // 61: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	55,  // 62: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	73,  // 63: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	11,  // 64: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	77,  // 65: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	32,  // 66: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	11,  // 67: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	55,  // 68: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	11,  // 69: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	7,   // 70: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	95,  // 71: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	9,   // 72: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	9,   // 73: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	9,   // 74: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	9,   // 75: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	28,  // 76: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 77: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 78: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 79: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	36,  // 80: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	39,  // 81: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	28,  // 82: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 83: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 84: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
-	12,  // 85: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	14,  // 86: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	16,  // 87: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	18,  // 88: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	21,  // 89: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	24,  // 90: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	31,  // 91: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	34,  // 92: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	37,  // 93: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	42,  // 94: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	44,  // 95: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	46,  // 96: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	48,  // 97: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	50,  // 98: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	57,  // 99: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	59,  // 100: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	62,  // 101: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	64,  // 102: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
-	66,  // 103: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	68,  // 104: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
-	71,  // 105: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	74,  // 106: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
-	76,  // 107: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	79,  // 108: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	81,  // 109: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	83,  // 110: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	85,  // 111: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	87,  // 112: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	90,  // 113: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	92,  // 114: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	94,  // 115: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	97,  // 116: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	13,  // 117: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	15,  // 118: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	17,  // 119: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	19,  // 120: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	23,  // 121: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	26,  // 122: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	33,  // 123: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	35,  // 124: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	40,  // 125: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	43,  // 126: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	45,  // 127: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	47,  // 128: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	49,  // 129: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	51,  // 130: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	58,  // 131: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	61,  // 132: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	63,  // 133: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	65,  // 134: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
-	67,  // 135: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	69,  // 136: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
-	72,  // 137: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	75,  // 138: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
-	78,  // 139: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	80,  // 140: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	82,  // 141: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	84,  // 142: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	86,  // 143: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	88,  // 144: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	91,  // 145: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	93,  // 146: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	96,  // 147: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	98,  // 148: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	117, // [117:149] is the sub-list for method output_type
-	85,  // [85:117] is the sub-list for method input_type
-	85,  // [85:85] is the sub-list for extension type_name
-	85,  // [85:85] is the sub-list for extension extendee
-	0,   // [0:85] is the sub-list for field type_name
+	9,   // 33: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
+	106, // 34: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	107, // 35: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	3,   // 36: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
+	9,   // 37: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
+	9,   // 38: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
+	9,   // 39: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
+	38,  // 40: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
+	108, // 41: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	32,  // 42: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	109, // 43: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	3,   // 44: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
+	41,  // 45: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
+	11,  // 46: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
+	32,  // 47: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	110, // 48: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	111, // 49: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	4,   // 50: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	4,   // 51: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 52: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
+	112, // 53: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	6,   // 54: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
+	53,  // 55: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
+	113, // 56: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	4,   // 57: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
+	52,  // 58: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
+	54,  // 59: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
+	55,  // 60: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
+	89,  // 61: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	95,  // 62: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	56,  // 63: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
+	70,  // 64: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
+	60,  // 65: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	55,  // 66: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	73,  // 67: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	11,  // 68: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	77,  // 69: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	32,  // 70: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	11,  // 71: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	55,  // 72: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	11,  // 73: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	7,   // 74: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	95,  // 75: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	9,   // 76: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	9,   // 77: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	9,   // 78: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	9,   // 79: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	28,  // 80: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 81: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 82: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 83: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	36,  // 84: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	39,  // 85: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	28,  // 86: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 87: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	28,  // 88: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
+	12,  // 89: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	14,  // 90: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	16,  // 91: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	18,  // 92: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	21,  // 93: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	24,  // 94: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	31,  // 95: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	34,  // 96: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	37,  // 97: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	42,  // 98: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	44,  // 99: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	46,  // 100: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	48,  // 101: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	50,  // 102: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	57,  // 103: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	59,  // 104: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	62,  // 105: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	64,  // 106: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
+	66,  // 107: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	68,  // 108: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
+	71,  // 109: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	74,  // 110: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
+	76,  // 111: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	79,  // 112: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	81,  // 113: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	83,  // 114: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	85,  // 115: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	87,  // 116: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	90,  // 117: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	92,  // 118: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	94,  // 119: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	97,  // 120: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	13,  // 121: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	15,  // 122: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	17,  // 123: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	19,  // 124: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	23,  // 125: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	26,  // 126: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	33,  // 127: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	35,  // 128: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	40,  // 129: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	43,  // 130: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	45,  // 131: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	47,  // 132: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	49,  // 133: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	51,  // 134: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	58,  // 135: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	61,  // 136: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	63,  // 137: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	65,  // 138: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
+	67,  // 139: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	69,  // 140: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
+	72,  // 141: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	75,  // 142: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
+	78,  // 143: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	80,  // 144: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	82,  // 145: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	84,  // 146: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	86,  // 147: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	88,  // 148: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	91,  // 149: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	93,  // 150: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	96,  // 151: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	98,  // 152: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	121, // [121:153] is the sub-list for method output_type
+	89,  // [89:121] is the sub-list for method input_type
+	89,  // [89:89] is the sub-list for extension type_name
+	89,  // [89:89] is the sub-list for extension extendee
+	0,   // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -7158,6 +7307,11 @@ func file_lagbound_v1_lagbound_proto_init() {
 		(*Value_Keyword)(nil),
 		(*Value_Int64)(nil),
 		(*Value_KeywordList)(nil),
+		(*Value_Bool)(nil),
+		(*Value_Float64)(nil),
+		(*Value_TimestampMicros)(nil),
+		(*Value_Text)(nil),
+		(*Value_JsonNumber)(nil),
 	}
 	file_lagbound_v1_lagbound_proto_msgTypes[3].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[4].OneofWrappers = []any{}

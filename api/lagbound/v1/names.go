@@ -13,6 +13,9 @@ const (
 // InitReleaseKey is ignored among the schema's fields in an InitRequest. The Go client of release 0.5.0 sends it.
 const InitReleaseKey = "$requires_release_0.5.0"
 
+// RecordFormat is the ReadBackupRequest.RecordFormat of a caller that keeps everything in a Record.
+const RecordFormat = 2
+
 // IsReservedKey reports whether name is one of the keys above.
 func IsReservedKey(name string) bool { return name == IDKey || name == OrKey || name == ReleaseKey }
 
@@ -25,6 +28,14 @@ func (v *Value) GetTypeName() string {
 		return "keyword_list"
 	case *Value_Int64:
 		return "int64"
+	case *Value_Float64, *Value_JsonNumber:
+		return "float64"
+	case *Value_Bool:
+		return "bool"
+	case *Value_TimestampMicros:
+		return "timestamp"
+	case *Value_Text:
+		return "text"
 	}
 	return ""
 }

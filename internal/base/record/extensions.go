@@ -10,6 +10,7 @@ import (
 const (
 	hasPartsFlag = 1 << (iota + 1)
 	hasSourceVersionFlag
+	hasTextVersionFlag
 	extensionFlagLimit
 )
 
@@ -24,10 +25,13 @@ type Extensions struct {
 	// SourceVersion is the position of the write in the caller's own database, or 0.
 	// An operation without one keeps that of the record.
 	SourceVersion uint64
+	// TextVersion is the version of a Record at which its TextPart was set. Later changes have not logged that text.
+	TextVersion uint64
 }
 
 func (e *Extensions) getFlags() uint64 {
-	return uint64(getFlag(len(e.Parts) > 0, hasPartsFlag) | getFlag(e.SourceVersion != 0, hasSourceVersionFlag))
+	return uint64(getFlag(len(e.Parts) > 0, hasPartsFlag) | getFlag(e.SourceVersion != 0, hasSourceVersionFlag) |
+		getFlag(e.TextVersion != 0, hasTextVersionFlag))
 }
 
 func (e *Extensions) appendMembers(buffer []byte) []byte {
@@ -36,6 +40,9 @@ func (e *Extensions) appendMembers(buffer []byte) []byte {
 	}
 	if e.SourceVersion != 0 {
 		buffer = binary.AppendUvarint(buffer, e.SourceVersion)
+	}
+	if e.TextVersion != 0 {
+		buffer = binary.AppendUvarint(buffer, e.TextVersion)
 	}
 	return buffer
 }
@@ -50,5 +57,8 @@ func (e *Extensions) readMembers(decoder *wire.Decoder, flags uint64) {
 	}
 	if flags&hasSourceVersionFlag != 0 {
 		e.SourceVersion = decoder.ReadUvarint()
+	}
+	if flags&hasTextVersionFlag != 0 {
+		e.TextVersion = decoder.ReadUvarint()
 	}
 }

@@ -31,10 +31,10 @@ func (o Order) GetFieldSet() FieldSet {
 	return NewFieldSet(o.Field)
 }
 
-// ListIndexedFields returns the fields whose index is ready or being built.
+// ListIndexedFields returns the fields whose column is ready or being built. A Text field has none.
 func (s *Schema) ListIndexedFields() (fields []Field) {
 	for _, field := range s.Fields {
-		if !s.Dropped.Contains(field.ID) {
+		if !s.Dropped.Contains(field.ID) && field.LogicalType != Text {
 			fields = append(fields, field)
 		}
 	}

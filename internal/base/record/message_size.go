@@ -11,20 +11,20 @@ func (f Fields) MeasureListOverhead() (size int) {
 	return size
 }
 
-// MeasureMessageOverhead returns the bytes that f takes as a map of messages, beyond its encoding
+// MeasureMessageOverhead returns the bytes that the fields of r take as a map of messages, beyond their encoding
 // and beyond the first includedFieldCount entries, which callers count in a constant for each record.
-func (f Fields) MeasureMessageOverhead() int {
+func (r *Record) MeasureMessageOverhead() int {
 	const includedFieldCount, fieldBytes = 4, 160
 	fieldCount := 0
-	for range f.All() {
+	for range r.AllFields() {
 		fieldCount++
 	}
-	return fieldBytes*max(0, fieldCount-includedFieldCount) + f.MeasureListOverhead()
+	return fieldBytes*max(0, fieldCount-includedFieldCount) + r.Fields.MeasureListOverhead()
 }
 
-// MeasureNames returns the total length of the names that schema gives the fields in f. An encoded message repeats them.
-func (f Fields) MeasureNames(schema *Schema) (size int) {
-	for id := range f.All() {
+// MeasureNames returns the total length of the names that schema gives the fields of r. An encoded message repeats them.
+func (r *Record) MeasureNames(schema *Schema) (size int) {
+	for id := range r.AllFields() {
 		if int(id) < len(schema.Fields) {
 			size += len(schema.Fields[id].Name)
 		}

@@ -82,6 +82,12 @@ func (p Parts) Get(id PartID) (value []byte, isListed bool) {
 	return nil, false
 }
 
+// GetText returns the value of the TextPart, or nil.
+func (p Parts) GetText() Fields {
+	text, _ := p.Get(TextPart)
+	return text
+}
+
 // CountTextBytes returns the total length of the values in a TextPart.
 func CountTextBytes(text Fields) (byteCount int) {
 	for _, value := range text.All() {

@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 	"slices"
 	"unsafe"
@@ -37,6 +38,19 @@ func (r *Record) HasPart(id PartID) bool {
 	default:
 		_, isListed := r.Parts.Get(id)
 		return isListed
+	}
+}
+
+// AllFields iterates over Fields, and then over the text fields if their part was read.
+func (r *Record) AllFields() iter.Seq2[FieldID, Value] {
+	return func(yield func(FieldID, Value) bool) {
+		for _, fields := range [...]Fields{r.Fields, r.Parts.GetText()} {
+			for decoder := wire.NewDecoder(fields); decoder.HasMore(); {
+				if id, value := readField(&decoder); decoder.Err() != nil || !yield(id, value) {
+					return
+				}
+			}
+		}
 	}
 }
 

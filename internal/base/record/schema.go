@@ -1,10 +1,12 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
@@ -14,7 +16,7 @@ import (
 // Schema.Fields and in a FieldSet. An embedding, which can be dropped, has a PartID instead.
 type FieldID uint16
 
-// FieldType is the type of a field's values. Its values are stored on disk.
+// FieldType is the physical type of a field's values. Its values are stored on disk.
 type FieldType uint8
 
 const (
@@ -37,7 +39,12 @@ type Field struct {
 	ID   FieldID   `json:"id"`
 	Name string    `json:"name"`
 	Type FieldType `json:"type"`
+	// LogicalType is empty if the field is declared with the name of Type.
+	LogicalType LogicalType `json:"logical_type,omitempty"`
 }
+
+// GetTypeName returns the type with which the field is declared.
+func (f Field) GetTypeName() string { return cmp.Or(string(f.LogicalType), f.Type.String()) }
 
 // Schema describes every record of a cluster. It is immutable once shared.
 type Schema struct {
@@ -77,17 +84,12 @@ func NewSchema(dimensions int, metric vector.Metric, fieldTypes map[string]strin
 
 // AddField declares a field under the next ID.
 func (s *Schema) AddField(name, typeName string) error {
-	field := Field{ID: FieldID(len(s.Fields)), Name: name}
-	switch typeName {
-	case Int64.String():
-		field.Type = Int64
-	case Keyword.String():
-		field.Type = Keyword
-	case KeywordList.String():
-		field.Type = KeywordList
-	default:
-		return fmt.Errorf("field %.100q has type %.16q, expected keyword, keyword_list or int64", name, typeName)
+	index := slices.Index(ListTypeNames(), typeName)
+	if index < 0 {
+		return fmt.Errorf("field %.100q has type %.16q, expected one of: %s", name, typeName, strings.Join(ListTypeNames(), ", "))
 	}
+	field := declarableTypes[index]
+	field.ID, field.Name = FieldID(len(s.Fields)), name
 	if !fieldNamePattern.MatchString(name) || utf8.RuneCountInString(name) > 64 {
 		return fmt.Errorf("field name %.100q is invalid: expected a letter or _, then up to 63 letters, digits, _, . or -", name)
 	}

@@ -19,5 +19,5 @@ var (
 	SuspendedExpiry = Feature{"a suspended expiry schedule", Current}
 
 	// RecordFormat adds logical field types and a list of parts to records and operations.
-	RecordFormat = Feature{"the new record format", Current}
+	RecordFormat = Feature{"the field types of release 0.6.0", Current}
 )

@@ -154,7 +154,11 @@ func (m *Manager) createCluster(ctx context.Context, proposer *proposer, cluster
 	if err := m.discoverer.CheckSeedQuorum(ctx, hasAnswered); err != nil {
 		return err
 	}
-	proposal, err := metadata.EncodeState(newInitialState(clusterID, nodes, options))
+	state := newInitialState(clusterID, nodes, options)
+	if err := state.CheckActive(version.RecordFormat); err != nil && state.Schema.HasLogicalTypes() {
+		return err
+	}
+	proposal, err := metadata.EncodeState(state)
 	if err != nil {
 		return err
 	}
@@ -207,8 +211,8 @@ func checkSchema(existing, requested *record.Schema) error {
 			requested.Dimensions, requested.Metric, existing.Dimensions, existing.Metric)
 	}
 	for _, field := range requested.Fields {
-		if declared, _ := existing.FindField(field.Name); declared.Type != field.Type {
-			return apierror.New(apierror.InvalidArgument, "the cluster exists already, without the %s field %q", field.Type, field.Name)
+		if declared, _ := existing.FindField(field.Name); declared.GetTypeName() != field.GetTypeName() {
+			return apierror.New(apierror.InvalidArgument, "the cluster exists already, without the %s field %q", field.GetTypeName(), field.Name)
 		}
 	}
 	return nil

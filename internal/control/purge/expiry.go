@@ -28,7 +28,7 @@ func NewExpiry(field string, intervalSeconds uint64, dailyAt string) (metadata.E
 	expiry := metadata.Expiry{Field: field, IntervalSeconds: int64(intervalSeconds), DailyAt: dailyAt}
 	switch {
 	case field == "":
-		return expiry, apierror.New(apierror.InvalidArgument, "field is empty, expected the name of an int64 field")
+		return expiry, apierror.New(apierror.InvalidArgument, "field is empty, expected the name of an int64 or timestamp field")
 	case (intervalSeconds == 0) == (dailyAt == ""):
 		return expiry, apierror.New(apierror.InvalidArgument, "interval_seconds is %d and daily_at is %.16q, expected exactly one of them", intervalSeconds, dailyAt)
 	case intervalSeconds > maxExpiryInterval:
@@ -118,8 +118,8 @@ func replaceExpiry(state *metadata.State, expiry metadata.Expiry, now clusterTim
 
 func findExpiryField(schema *record.Schema, name string) (record.Field, error) {
 	field, _ := schema.FindField(name)
-	if field.Type != record.Int64 || schema.Dropped.Contains(field.ID) {
-		return field, apierror.New(apierror.InvalidArgument, "field is %.64q, expected an int64 field that has an index", name)
+	if !canHoldTimes(field) || schema.Dropped.Contains(field.ID) {
+		return field, apierror.New(apierror.InvalidArgument, "field is %.64q, expected an int64 or timestamp field that has an index", name)
 	}
 	return field, nil
 }
@@ -223,17 +223,18 @@ func startExpiry(state *metadata.State, check expiryCheck, now clusterTime) erro
 	}
 	field, _ := state.Schema.FindField(state.Expiry.Field)
 	lowerBound := min(check.purgeAbove, now.lower)
-	filterJSON := fmt.Sprintf(`{%q:{"gt":%d,"lte":%d}}`, field.Name, lowerBound, now.lower)
+	filterJSON := fmt.Sprintf(`{%q:{"gt":%s,"lte":%s}}`,
+		field.Name, formatTimeValue(field, lowerBound), formatTimeValue(field, now.lower))
 	job, err := addJob(state, newIntervalFilter(field, lowerBound, now.lower), filterJSON)
 	state.Expiry.LastPurgeID = job.ID
 	return err
 }
 
-// newIntervalFilter matches the values of field in (lower, upper].
+// newIntervalFilter matches the values of field in (lower, upper], which are Unix seconds.
 func newIntervalFilter(field record.Field, lower, upper int64) record.Filter {
 	return record.Filter{{
-		Field: field.ID, Lower: record.Bound{Value: record.NewInt64(lower)},
-		Upper: record.Bound{Value: record.NewInt64(upper), Inclusive: true},
+		Field: field.ID, Lower: record.Bound{Value: convertTime(field, lower)},
+		Upper: record.Bound{Value: convertTime(field, upper), Inclusive: true},
 	}}
 }
 

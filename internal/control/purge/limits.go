@@ -30,6 +30,9 @@ func (m *Manager) checkMaxCount(ctx context.Context, filter record.Filter, maxCo
 // checkCutoffUnit refuses a range on an expiry field that includes now and ends at a time in milliseconds.
 func checkCutoffUnit(state *metadata.State, filter record.Filter, now time.Time) (err error) {
 	for _, field := range listExpiryFields(state) {
+		if field.LogicalType == record.Timestamp {
+			continue
+		}
 		filter.VisitConditions(func(condition *record.Condition) {
 			bounds := record.Condition{Lower: condition.Lower, Upper: condition.Upper}
 			cutoff := condition.Upper.Value.Int64
@@ -47,7 +50,7 @@ func checkCutoffUnit(state *metadata.State, filter record.Filter, now time.Time)
 // listExpiryFields returns the fields that are known to hold expiry times.
 func listExpiryFields(state *metadata.State) (fields []record.Field) {
 	for _, name := range []string{defaultExpiryField, state.Expiry.Field} {
-		if field, found := state.Schema.FindField(name); found && field.Type == record.Int64 {
+		if field, found := state.Schema.FindField(name); found && canHoldTimes(field) {
 			fields = append(fields, field)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -56,7 +57,8 @@ func (m *Manager) updateSchema(ctx context.Context, change func(context.Context,
 	_, err := m.cluster.Update(ctx, func(state *metadata.State) error {
 		previous := *state.Schema
 		err := change(ctx, state)
-		if state.Schema.Building != previous.Building || state.Schema.Dropped != previous.Dropped {
+		if state.Schema.Building != previous.Building || state.Schema.Dropped != previous.Dropped ||
+			len(state.Schema.Fields) != len(previous.Fields) {
 			state.Schema.Version++
 		}
 		return err
@@ -79,10 +81,17 @@ func (m *Manager) AddIndex(ctx context.Context, name, typeName string) error {
 				return apierror.New(apierror.InvalidArgument, "%.300s", err)
 			}
 			field = schema.Fields[len(schema.Fields)-1]
-		case field.Type.String() != typeName:
-			return apierror.New(apierror.InvalidArgument, "type is %.16q, but field %q is declared as %s, which cannot change", typeName, name, field.Type)
+		case field.GetTypeName() != typeName:
+			return apierror.New(apierror.InvalidArgument, "type is %.16q, but field %q is declared as %s, which cannot change", typeName, name, field.GetTypeName())
 		case !schema.Dropped.Contains(field.ID):
 			return nil
+		}
+		if err := state.CheckActive(version.RecordFormat); err != nil && field.LogicalType != "" {
+			return err
+		}
+		if field.LogicalType == record.Text {
+			schema.Dropped &^= record.NewFieldSet(field.ID)
+			return nil // It has no column to fill.
 		}
 		// Each estimate counts on the memory that earlier indexes leave.
 		if schema.Building != 0 {

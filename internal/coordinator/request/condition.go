@@ -3,9 +3,9 @@ package request
 import (
 	"slices"
 	"strings"
-	"unsafe"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -25,6 +25,7 @@ const (
 	anyOfOperator
 
 	idOperators     = eqOperator | inOperator | notInOperator
+	boolOperators   = idOperators | existsOperator
 	listOperators   = idOperators | allOperator | existsOperator
 	scalarOperators = idOperators | gtOperator | gteOperator | ltOperator | lteOperator | existsOperator
 )
@@ -76,8 +77,10 @@ func checkFieldOperators(field record.Field, message *lagboundv1.Condition) erro
 		return checkOperators(message, idOperators, "the id")
 	case field.Type == record.KeywordList:
 		return checkOperators(message, listOperators, field.Type.String())
+	case field.LogicalType == record.Bool:
+		return checkOperators(message, boolOperators, field.GetTypeName())
 	}
-	return checkOperators(message, scalarOperators, field.Type.String())
+	return checkOperators(message, scalarOperators, field.GetTypeName())
 }
 
 func parseCondition(field record.Field, message *lagboundv1.Condition) (record.Condition, error) {
@@ -150,19 +153,16 @@ func parseOperand(field record.Field, message *lagboundv1.Value) (record.Value, 
 	if field.Type == record.KeywordList {
 		field.Type = record.Keyword
 	}
-	var scratch [record.MaxKeywordBytes]byte
-	value, err := parseValue(field, message, scratch[:0])
+	value, err := fieldtype.Get(field).DecodeMessage(message, nil)
 	switch {
 	case err != nil:
 		return record.Value{}, err
 	case value.Type == record.Null:
-		return record.Value{}, newInvalidError(" is null, expected a value of type %s", field.Type)
+		return record.Value{}, newInvalidError(" is null, expected a value of type %s", field.GetTypeName())
 	case field.ID == record.KeyField:
 		return record.NewKeyValue(record.NewKey(message.GetKeyword())), ValidateID("", message.GetKeyword())
 	}
-	// Nothing modifies a filter's keywords, so they can alias the message.
-	keyword := message.GetKeyword()
-	return record.Value{Type: value.Type, Int64: value.Int64, Keyword: unsafe.Slice(unsafe.StringData(keyword), len(keyword))}, nil
+	return value, nil
 }
 
 func parseValueList(field record.Field, operator operatorSet, list *lagboundv1.ValueList) ([]record.Value, error) {

@@ -4,8 +4,11 @@ import (
 	"context"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -53,11 +56,20 @@ func NewEncodedRecord(schema *record.Schema, base record.Record, embedding recor
 	var scratch [512]byte
 	head := appendDelimited(scratch[:0], idTag, base.ID)
 	head = protowire.AppendVarint(append(head, versionTag), base.Version)
-	for id, value := range base.Fields.All() {
+	for id, value := range base.AllFields() {
 		if int(id) >= len(schema.Fields) {
 			return nil, newUnknownFieldError(base.ID, id)
 		}
-		head = appendMapEntry(head, schema.Fields[id].Name, value)
+		field := &schema.Fields[id]
+		if field.LogicalType == "" {
+			head = appendMapEntry(head, field.Name, value)
+			continue
+		}
+		encodedValue, err := proto.Marshal(fieldtype.Get(*field).EncodeMessage(value))
+		if err != nil {
+			return nil, apierror.From(err, apierror.Unavailable)
+		}
+		head = append(appendEntryHeader(head, field.Name, len(encodedValue)), encodedValue...)
 	}
 	encoded := append(make([]byte, 0, len(head)+measureDelimited(len(embedding))+measureDelimited(len(base.Payload))), head...)
 	if len(embedding) > 0 {

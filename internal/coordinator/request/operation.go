@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -31,11 +32,12 @@ type OperationEncoder struct {
 	// ProtectsEmbeddings sets ProtectEmbedding in the operations for which OmitsEmbedding is true.
 	ProtectsEmbeddings bool
 
-	id        [record.MaxIDBytes]byte
-	keywords  []byte
-	fields    record.Fields
-	embedding record.Embedding
-	payload   []byte
+	id           [record.MaxIDBytes]byte
+	keywords     []byte
+	fields, text record.Fields
+	parts        record.Parts
+	embedding    record.Embedding
+	payload      []byte
 	// extraFieldsBytes is added to record.MaxFieldsBytes.
 	extraFieldsBytes int
 }
@@ -102,7 +104,13 @@ func (e *OperationEncoder) setContent(operation *record.Operation, schema *recor
 	if limit := record.MaxFieldsBytes + e.extraFieldsBytes; len(e.fields) > limit {
 		return newTooLargeError("fields", len(e.fields), limit)
 	}
-	operation.Fields = e.fields
+	if byteCount := record.CountTextBytes(e.text); byteCount > record.MaxTextBytes {
+		return newTooLargeError("the text in fields", byteCount, record.MaxTextBytes)
+	}
+	if operation.Fields = e.fields; len(e.text) > 0 {
+		e.parts = e.parts[:0].Append(record.TextPart, e.text)
+		operation.Parts = e.parts
+	}
 	operation.ClearEmbedding = isPatch && message.ClearEmbedding
 	operation.ClearPayload = isPatch && message.ClearPayload
 	if len(message.Embedding) > 0 {
@@ -137,7 +145,7 @@ func (e *OperationEncoder) setContent(operation *record.Operation, schema *recor
 }
 
 func (e *OperationEncoder) encodeFields(schema *record.Schema, values map[string]*lagboundv1.Value, keepNulls bool) error {
-	e.fields = e.fields[:0]
+	e.fields, e.text = e.fields[:0], e.text[:0]
 	remainingCount := len(values)
 	if _, isMarked := values[lagboundv1.ReleaseKey]; isMarked {
 		remainingCount--
@@ -149,14 +157,18 @@ func (e *OperationEncoder) encodeFields(schema *record.Schema, values map[string
 			continue
 		}
 		remainingCount--
-		value, err := parseValue(field, message, e.keywords[:0])
+		value, err := fieldtype.Get(field).DecodeMessage(message, e.keywords[:0])
 		if err != nil {
 			return addParameter(err, "fields.%s", field.Name)
 		}
-		if cap(value.Keyword) > cap(e.keywords) {
+		if value.Type == record.KeywordList && cap(value.Keyword) > cap(e.keywords) {
 			e.keywords = value.Keyword
 		}
-		if keepNulls || value.Type != record.Null {
+		switch {
+		case !keepNulls && value.Type == record.Null:
+		case field.LogicalType == record.Text:
+			e.text = e.text.Append(field.ID, value)
+		default:
 			e.fields = e.fields.Append(field.ID, value)
 		}
 	}

@@ -1,10 +1,9 @@
 package request
 
 import (
-	"strings"
-
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -16,6 +15,21 @@ type fieldMessage struct {
 	integer lagboundv1.Value_Int64
 }
 
+// encodeValue is fieldtype.Type.EncodeMessage, and uses the memory of f for the most common types.
+func (f *fieldMessage) encodeValue(field *record.Field, value record.Value) *lagboundv1.Value {
+	switch {
+	case field.LogicalType != "":
+		return fieldtype.Get(*field).EncodeMessage(value)
+	case value.Type == record.KeywordList:
+		return fieldtype.KeywordList.EncodeMessage(value)
+	case value.Type == record.Keyword:
+		f.keyword.Keyword, f.value.Kind = string(value.Keyword), &f.keyword
+	default:
+		f.integer.Int64, f.value.Kind = value.Int64, &f.integer
+	}
+	return &f.value
+}
+
 // NewRecordMessage returns a record in its public form, which does not alias
 // the arguments. It fails with Unavailable if the record has a field that is
 // newer than schema.
@@ -24,7 +38,7 @@ func NewRecordMessage(schema *record.Schema, base record.Record, embedding recor
 		Id: string(base.ID), Version: base.Version, Payload: string(base.Payload), Embedding: embedding.Decode(nil),
 	}
 	fieldCount := 0
-	for range base.Fields.All() {
+	for range base.AllFields() {
 		fieldCount++
 	}
 	if fieldCount == 0 {
@@ -32,36 +46,14 @@ func NewRecordMessage(schema *record.Schema, base record.Record, embedding recor
 	}
 	message.Fields = make(map[string]*lagboundv1.Value, fieldCount)
 	fields := make([]fieldMessage, fieldCount)
-	for id, value := range base.Fields.All() {
+	for id, value := range base.AllFields() {
 		if int(id) >= len(schema.Fields) {
 			return nil, newUnknownFieldError(base.ID, id)
 		}
-		field := &fields[len(message.Fields)]
-		switch value.Type {
-		case record.Keyword:
-			field.keyword.Keyword = string(value.Keyword)
-			field.value.Kind = &field.keyword
-		case record.KeywordList:
-			field.value.Kind = &lagboundv1.Value_KeywordList{KeywordList: newKeywordListMessage(value)}
-		default:
-			field.integer.Int64 = value.Int64
-			field.value.Kind = &field.integer
-		}
-		message.Fields[schema.Fields[id].Name] = &field.value
+		declared := &schema.Fields[id]
+		message.Fields[declared.Name] = fields[len(message.Fields)].encodeValue(declared, value)
 	}
 	return message, nil
-}
-
-// newKeywordListMessage returns a list whose keywords share one allocation.
-func newKeywordListMessage(list record.Value) *lagboundv1.KeywordList {
-	var text strings.Builder
-	text.Grow(len(list.Keyword))
-	keywords := make([]string, 0, list.CountElements())
-	for keyword := range list.Keywords() {
-		text.Write(keyword)
-		keywords = append(keywords, text.String()[text.Len()-len(keyword):])
-	}
-	return &lagboundv1.KeywordList{Keywords: keywords}
 }
 
 func newUnknownFieldError(recordID []byte, field record.FieldID) error {

@@ -82,7 +82,7 @@ func parseGroupBy(schema *record.Schema, message *lagboundv1.GroupBy) (grouping 
 		return nil, err
 	}
 	if field.Type != record.Keyword && field.Type != record.Int64 {
-		return nil, newInvalidError("group_by.field names the %s field %q, expected a keyword or int64 field",
+		return nil, newInvalidError("group_by.field names the %s field %q, expected a field with one value",
 			field.Type, field.Name)
 	}
 	limit, err := parseCount("group_by.limit", message.Limit, 1, record.MaxResultCount)

@@ -7,28 +7,17 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/base/wire"
 )
-
-func validateText(parameter, text string, maxBytes int) error {
-	if len(text) > maxBytes {
-		return newTooLargeError(parameter, len(text), maxBytes)
-	}
-	if !utf8.ValidString(text) {
-		return newInvalidError("%s is %.64q, expected valid UTF-8", parameter, text)
-	}
-	return nil
-}
 
 // ValidateID checks a record id. parameter names it in the error.
 func ValidateID(parameter, id string) error {
 	if id == "" {
 		return newInvalidError("%s is empty, expected 1 to %d bytes", parameter, record.MaxIDBytes)
 	}
-	return validateText(parameter, id, record.MaxIDBytes)
+	return fieldtype.ValidateString(parameter, id, record.MaxIDBytes)
 }
 
 // ValidateBatchSize checks the number of operations or ids in one request.
@@ -64,50 +53,6 @@ func ParseIdempotencyKey(key string) ([]byte, error) {
 	}
 	digest := record.NewKey(key)
 	return digest[:], nil
-}
-
-// expectedValues describes the values of each field type.
-var expectedValues = [...]string{
-	record.Int64: "an int64", record.Keyword: "a keyword string", record.KeywordList: "a list of keyword strings",
-}
-
-// parseValue converts a value of field, appending the bytes of its keywords to buffer. A
-// value with no kind is Null. The caller names the parameter with addParameter.
-func parseValue(field record.Field, value *lagboundv1.Value, buffer []byte) (record.Value, error) {
-	switch kind := value.GetKind().(type) {
-	case *lagboundv1.Value_Int64:
-		if field.Type != record.Int64 {
-			return record.Value{}, newInvalidError(" is the integer %d, expected %s", kind.Int64, expectedValues[field.Type])
-		}
-		return record.NewInt64(kind.Int64), nil
-	case *lagboundv1.Value_Keyword:
-		if field.Type != record.Keyword {
-			return record.Value{}, newInvalidError(" is the string %.64q, expected %s", kind.Keyword, expectedValues[field.Type])
-		}
-		if err := validateText("", kind.Keyword, record.MaxKeywordBytes); err != nil {
-			return record.Value{}, err
-		}
-		return record.Value{Type: record.Keyword, Keyword: append(buffer, kind.Keyword...)}, nil
-	case *lagboundv1.Value_KeywordList:
-		if field.Type != record.KeywordList {
-			return record.Value{}, newInvalidError(" is an array, expected %s", expectedValues[field.Type])
-		}
-		return parseKeywordList(kind.KeywordList.GetKeywords(), buffer)
-	}
-	return record.Value{}, nil
-}
-
-func parseKeywordList(keywords []string, buffer []byte) (record.Value, error) {
-	if count := len(keywords); count > record.MaxListLength {
-		return record.Value{}, newInvalidError(" has %d elements, above the limit of %d", count, record.MaxListLength)
-	}
-	for i, keyword := range keywords {
-		if err := validateText("", keyword, record.MaxKeywordBytes); err != nil {
-			return record.Value{}, addParameter(err, "[%d]", i)
-		}
-		buffer = wire.AppendBytes(buffer, keyword)
-	}
-	return record.Value{Type: record.KeywordList, Keyword: buffer}, nil
 }
 
 func validateEmbedding(schema *record.Schema, values []float32) error {

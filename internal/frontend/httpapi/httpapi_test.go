@@ -116,7 +116,7 @@ func TestInvalidRequestsDoNotReachService(t *testing.T) {
 		{"PUT", "/v1/records/a", "", 400, "the body is empty"},
 		{"PUT", "/v1/records/a", " \n", 400, "the body is empty"},
 		{"PUT", "/v1/records/a?if_version=1", "{}", 400, "is unknown"},
-		{"PUT", "/v1/records/a", `{"fields":{"price":19.99}}`, 400, "fields.price is 19.99"},
+		{"PUT", "/v1/records/a", `{"fields":{"price":{}}}`, 400, "fields.price is an object"},
 		{"PUT", "/v1/records/a", `{"payload":[` + edgetest.MaxPayload + `]}`, 413, "payload is 65538 bytes"},
 		{"DELETE", "/v1/records/a?if_version=", "", 400, "if_version is"},
 		{"DELETE", "/v1/records/a?if_version=1&if_version=2", "", 400, "appears 2 times"},

@@ -98,7 +98,7 @@ func estimateHeapBytes(response proto.Message) (size int64) {
 func estimateRecordBytes(listing *lagboundv1.Record) int64 {
 	size := recordHeapBytes + len(listing.GetId()) + 4*len(listing.GetEmbedding()) + len(listing.GetPayload())
 	for _, value := range listing.GetFields() {
-		size += fieldHeapBytes + len(value.GetKeyword())
+		size += fieldHeapBytes + len(value.GetKeyword()) + len(value.GetText())
 		for _, keyword := range value.GetKeywordList().GetKeywords() {
 			size += elementHeapBytes + len(keyword)
 		}

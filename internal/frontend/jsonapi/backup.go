@@ -7,11 +7,14 @@ import (
 // DecodeReadBackupRequest decodes the body that opens or reads a snapshot.
 func DecodeReadBackupRequest(input Input) (*lagboundv1.ReadBackupRequest, error) {
 	return decode(input, func(d *decoder, request *lagboundv1.ReadBackupRequest) error {
-		return d.readOptions([]string{"first_hash", "cursor"}, func(key string) (err error) {
-			if key == "cursor" {
+		return d.readOptions([]string{"first_hash", "cursor", "record_format"}, func(key string) (err error) {
+			switch key {
+			case "cursor":
 				request.Cursor, err = d.readString()
-			} else {
+			case "first_hash":
 				request.FirstHash, err = readUnsigned[uint64](d)
+			case "record_format":
+				request.RecordFormat, err = readUnsigned[uint32](d)
 			}
 			return err
 		})

@@ -47,7 +47,7 @@ func (d *decoder) readSchema(schema *lagboundv1.Schema) error {
 		case "metric":
 			schema.Metric, err = d.readString()
 		case "fields":
-			schema.Fields, err = readFieldMap(d, (*decoder).readString)
+			schema.Fields, err = readFieldMap(d, (*decoder).readFieldType)
 		}
 		return err
 	})

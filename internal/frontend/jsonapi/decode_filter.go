@@ -58,14 +58,14 @@ func (d *decoder) readDisjunction(alternativeCount *int) (*lagboundv1.Condition,
 func (d *decoder) readCondition() (condition *lagboundv1.Condition, err error) {
 	condition = &lagboundv1.Condition{}
 	switch d.tokens.PeekKind() {
-	case '"', '0':
+	case '"', '0', 't', 'f':
 		condition.Eq, err = d.readValue()
 		return condition, err
 	case '{':
 	case 'n':
-		return nil, d.rejectValue(`a string, an integer or an object of operators such as {"exists": false}`)
+		return nil, d.rejectValue(`a string, a number, true, false or an object of operators such as {"exists": false}`)
 	default:
-		return nil, d.rejectValue(`a string, an integer or an object of operators such as {"in": [...]}`)
+		return nil, d.rejectValue(`a string, a number, true, false or an object of operators such as {"in": [...]}`)
 	}
 	isEmpty := true
 	err = d.readObject(operatorKeys, func(key string) (err error) {

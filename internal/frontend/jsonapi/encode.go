@@ -13,6 +13,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 )
 
 // flushBytes is how much text WriteResponse collects for one write.
@@ -98,27 +99,9 @@ func appendFields(buffer []byte, fields map[string]*lagboundv1.Value) []byte {
 	buffer = append(buffer, '{')
 	for i, name := range names {
 		buffer = append(appendString(appendSeparator(buffer, i), name), ':')
-		switch kind := fields[name].GetKind().(type) {
-		case *lagboundv1.Value_Keyword:
-			buffer = appendString(buffer, kind.Keyword)
-		case *lagboundv1.Value_Int64:
-			buffer = strconv.AppendInt(buffer, kind.Int64, 10)
-		case *lagboundv1.Value_KeywordList:
-			buffer = AppendKeywords(buffer, kind.KeywordList.GetKeywords())
-		default:
-			buffer = append(buffer, "null"...)
-		}
+		buffer = fieldtype.AppendJSON(buffer, fields[name])
 	}
 	return append(buffer, '}')
-}
-
-// AppendKeywords appends an array of strings.
-func AppendKeywords(buffer []byte, keywords []string) []byte {
-	buffer = append(buffer, '[')
-	for i, keyword := range keywords {
-		buffer = appendString(appendSeparator(buffer, i), keyword)
-	}
-	return append(buffer, ']')
 }
 
 func appendSeparator(buffer []byte, index int) []byte {

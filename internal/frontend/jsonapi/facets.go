@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 )
 
 var (
@@ -38,15 +38,21 @@ func (d *decoder) readFacet() (*lagboundv1.Facet, error) {
 			facet.Limit, err = readOptionalUnsigned[uint32](d)
 			return err
 		}
-		return d.readArray(record.MaxFilterValues, func() error {
-			boundary, err := d.readInt64()
-			if err != nil {
-				return err
-			}
-			facet.Boundaries = append(facet.Boundaries, boundary)
-			return d.charge(16)
-		})
+		boundaries, err := d.readValueList()
+		SetBoundaries(facet, boundaries.Values)
+		return err
 	})
+}
+
+// SetBoundaries prefers Facet.Boundaries, which a node of release 0.5.0 also reads.
+func SetBoundaries(facet *lagboundv1.Facet, boundaries []*lagboundv1.Value) {
+	for _, boundary := range boundaries {
+		if _, isInt64 := boundary.GetKind().(*lagboundv1.Value_Int64); !isInt64 {
+			facet.Boundaries, facet.TypedBoundaries = nil, boundaries
+			return
+		}
+		facet.Boundaries = append(facet.Boundaries, boundary.GetInt64())
+	}
 }
 
 func (d *decoder) readGroupBy() (*lagboundv1.GroupBy, error) {
@@ -83,6 +89,12 @@ func appendFacetBucket(buffer []byte, bucket *lagboundv1.FacetBucket) []byte {
 	}
 	if bucket.Lt != nil {
 		buffer = append(strconv.AppendInt(append(buffer, `"lt":`...), *bucket.Lt, 10), ',')
+	}
+	keys := [...]string{`"value":`, `"gte":`, `"lt":`}
+	for i, value := range [...]*lagboundv1.Value{bucket.TypedValue, bucket.TypedGte, bucket.TypedLt} {
+		if value != nil {
+			buffer = append(fieldtype.AppendJSON(append(buffer, keys[i]...), value), ',')
+		}
 	}
 	return append(appendUint64(append(buffer, `"count":`...), bucket.Count), '}')
 }

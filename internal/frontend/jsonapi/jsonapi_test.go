@@ -71,34 +71,32 @@ func TestPayloadKeepsUnpairedSurrogates(t *testing.T) {
 
 func TestInvalidPutNamesPathAndValue(t *testing.T) {
 	for body, expected := range map[string]string{
-		`{"field":{}}`:                              "field is an unknown key, expected one of: fields,",
-		`{"payload":1,"p\u0061yload":2}`:            "payload is a duplicate key",
-		`{"fields":{"a":1,"a":null}}`:               "fields.a is a duplicate key",
-		`{"fields":{"price":19.99}}`:                "fields.price is 19.99, expected an int64",
-		`{"fields":{"price":9223372036854775808}}`:  "fields.price is 9223372036854775808, outside the int64 range",
-		`{"fields":{"price":true}}`:                 "fields.price is true, expected a string or an integer",
-		`{"fields":[]}`:                             "fields is an array, expected an object",
-		"{\"fields\":{\"a\":\"\xff\"}}":             "invalid UTF-8",
-		"{\"payload\":[\"\xff\"]}":                  "invalid JSON in payload at byte offset 11: invalid UTF-8",
-		"{\"payload\":{\"\xed\xa0\xbd\":1}}":        "invalid UTF-8",
-		`{"fields":{"a":"x\ud83d"}}`:                "invalid JSON in fields.a at byte offset 15",
-		`{"fields":{"a":["\udc00"]}}`:               "invalid JSON in fields.a[0]",
-		`{"fields":{"\ud83d":1}}`:                   "invalid JSON",
-		`{"embedding":[ ]}`:                         "embedding is an empty array",
-		`{"embedding":[1,1e39]}`:                    "embedding[1] is 1e39, outside the float32 range",
-		`{"embedding":[1,"NaN"]}`:                   `embedding[1] is "NaN", expected a number`,
-		`{"embedding":[1,null]}`:                    "embedding[1] is null",
-		`{"embedding":[[1,2]]}`:                     "embedding[0] is [1",
-		`{"embedding":[NaN]}`:                       "invalid JSON in embedding[0]",
-		`{"if_version":-1}`:                         "if_version is -1",
-		`{} {}`:                                     "unexpected data after",
-		`{}]`:                                       "unexpected data after",
-		`{"fields":`:                                "unexpected EOF",
-		`{"fields":{},}`:                            "invalid JSON",
-		`[]`:                                        "the document is an array, expected an object",
-		`null`:                                      "the document is null",
-		`}`:                                         "invalid JSON",
-		`a=b`:                                       "invalid JSON",
+		`{"field":{}}`:                       "field is an unknown key, expected one of: fields,",
+		`{"payload":1,"p\u0061yload":2}`:     "payload is a duplicate key",
+		`{"fields":{"a":1,"a":null}}`:        "fields.a is a duplicate key",
+		`{"fields":{"price":{}}}`:            "fields.price is an object, expected a string, a number, true or false",
+		`{"fields":[]}`:                      "fields is an array, expected an object",
+		"{\"fields\":{\"a\":\"\xff\"}}":      "invalid UTF-8",
+		"{\"payload\":[\"\xff\"]}":           "invalid JSON in payload at byte offset 11: invalid UTF-8",
+		"{\"payload\":{\"\xed\xa0\xbd\":1}}": "invalid UTF-8",
+		`{"fields":{"a":"x\ud83d"}}`:         "invalid JSON in fields.a at byte offset 15",
+		`{"fields":{"a":["\udc00"]}}`:        "invalid JSON in fields.a[0]",
+		`{"fields":{"\ud83d":1}}`:            "invalid JSON",
+		`{"embedding":[ ]}`:                  "embedding is an empty array",
+		`{"embedding":[1,1e39]}`:             "embedding[1] is 1e39, outside the float32 range",
+		`{"embedding":[1,"NaN"]}`:            `embedding[1] is "NaN", expected a number`,
+		`{"embedding":[1,null]}`:             "embedding[1] is null",
+		`{"embedding":[[1,2]]}`:              "embedding[0] is [1",
+		`{"embedding":[NaN]}`:                "invalid JSON in embedding[0]",
+		`{"if_version":-1}`:                  "if_version is -1",
+		`{} {}`:                              "unexpected data after",
+		`{}]`:                                "unexpected data after",
+		`{"fields":`:                         "unexpected EOF",
+		`{"fields":{},}`:                     "invalid JSON",
+		`[]`:                                 "the document is an array, expected an object",
+		`null`:                               "the document is null",
+		`}`:                                  "invalid JSON",
+		`a=b`:                                "invalid JSON",
 		`{"` + strings.Repeat("k", 9999) + `":1}`:   "k... is an unknown key",
 		`{"payload":` + strings.Repeat("[", 20_000): "invalid JSON",
 
@@ -192,7 +190,7 @@ func TestInvalidFilter(t *testing.T) {
 
 func TestInvalidOperationFailsAlone(t *testing.T) {
 	request, operationErrors, err := DecodeWriteRequest(newTextInput(`{"operations":[
-		{"fields":{"price":1.5,"b":{"c":[1]}},"extra":{"id":"z"},"op":"put","id":"a"},
+		{"fields":{"price":[1.5],"b":{"c":[1]}},"extra":{"id":"z"},"op":"put","id":"a"},
 		{"unknown":[{}],"id":"b"},
 		[1,[2]],
 		{"id":"c"},
@@ -204,7 +202,7 @@ func TestInvalidOperationFailsAlone(t *testing.T) {
 		{Id: "a"}, {Id: "b"}, {}, {Id: "c"}, {Id: "d"}, {Id: "e"}, {Id: "g", Op: patchKind, ClearPayload: true},
 	}}, request)
 	require.Len(t, operationErrors, 6)
-	for i, expected := range []string{".fields.price is 1.5", ".unknown is an unknown", " is an array", ".op is missing", `.op is "upsert"`, ".id is a duplicate"} {
+	for i, expected := range []string{".fields.price[0] is 1.5", ".unknown is an unknown", " is an array", ".op is missing", `.op is "upsert"`, ".id is a duplicate"} {
 		requireInvalid(t, operationErrors[i], fmt.Sprintf("operations[%d]%s", i, expected))
 	}
 }

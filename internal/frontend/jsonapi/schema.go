@@ -33,3 +33,15 @@ func DecodeSetExpiryRequest(input Input) (*lagboundv1.SetExpiryRequest, error) {
 		})
 	})
 }
+
+// readFieldType reads an entry of a schema's fields: a type's name, or an object with the key type.
+func (d *decoder) readFieldType() (typeName string, err error) {
+	if d.tokens.PeekKind() != '{' {
+		return d.readString()
+	}
+	err = d.readOptions([]string{"type"}, func(string) (err error) {
+		typeName, err = d.readString()
+		return err
+	})
+	return typeName, err
+}

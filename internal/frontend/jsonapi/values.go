@@ -9,6 +9,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -41,19 +42,13 @@ func (d *decoder) readBool() (bool, error) {
 	return kind == 't', d.skipToken()
 }
 
-func (d *decoder) readInt64() (int64, error) {
-	text, err := d.readRaw('0', "an integer")
+func (d *decoder) readNumber() (*lagboundv1.Value, error) {
+	text, err := d.readRaw('0', "a number")
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	if bytes.ContainsAny(text, ".eE") {
-		return 0, d.newError(" is %s, expected an int64: an integer without a fraction or an exponent", truncateText(text))
-	}
-	value, err := strconv.ParseInt(string(text), 10, 64)
-	if err != nil {
-		return 0, d.newError(" is %s, outside the int64 range of %d to %d", truncateText(text), int64(math.MinInt64), int64(math.MaxInt64))
-	}
-	return value, nil
+	value := fieldtype.NewJSONNumber(text)
+	return value, d.charge(len(value.GetJsonNumber()))
 }
 
 func readUnsigned[T uint32 | uint64](d *decoder) (T, error) {
@@ -73,7 +68,8 @@ func readOptionalUnsigned[T uint32 | uint64](d *decoder) (*T, error) {
 	return &value, err
 }
 
-// readValue reads a keyword or an int64.
+// readValue reads a scalar. It does not know the schema: every string is a keyword, and a number is
+// an int64 if it can be. The field's type converts them.
 func (d *decoder) readValue() (*lagboundv1.Value, error) {
 	if err := d.charge(valueHeapBytes); err != nil {
 		return nil, err
@@ -81,12 +77,14 @@ func (d *decoder) readValue() (*lagboundv1.Value, error) {
 	switch d.tokens.PeekKind() {
 	case '"':
 		keyword, err := d.readString()
-		return &lagboundv1.Value{Kind: &lagboundv1.Value_Keyword{Keyword: keyword}}, err
+		return fieldtype.NewKeyword(keyword), err
 	case '0':
-		number, err := d.readInt64()
-		return &lagboundv1.Value{Kind: &lagboundv1.Value_Int64{Int64: number}}, err
+		return d.readNumber()
+	case 't', 'f':
+		value, err := d.readBool()
+		return fieldtype.NewBool(value), err
 	default:
-		return nil, d.rejectValue("a string or an integer")
+		return nil, d.rejectValue("a string, a number, true or false")
 	}
 }
 

@@ -129,6 +129,8 @@ type LoggedChange struct {
 	Embedding        []byte                 `protobuf:"bytes,7,opt,name=embedding,proto3" json:"embedding,omitempty"`
 	Payload          []byte                 `protobuf:"bytes,8,opt,name=payload,proto3" json:"payload,omitempty"`
 	Superseded       bool                   `protobuf:"varint,9,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// A record.Parts.
+	Parts []byte `protobuf:"bytes,10,opt,name=parts,proto3" json:"parts,omitempty"`
 	// 0 for a change from before the shard's first epoch.
 	Epoch         uint64 `protobuf:"fixed64,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -228,6 +230,13 @@ func (x *LoggedChange) GetSuperseded() bool {
 	return false
 }
 
+func (x *LoggedChange) GetParts() []byte {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 func (x *LoggedChange) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
@@ -319,7 +328,7 @@ const file_lagbound_peer_v1_changelog_proto_rawDesc = "" +
 	"\fwith_payload\x18\x06 \x01(\bR\vwithPayload\x12\x1f\n" +
 	"\vafter_epoch\x18\a \x01(\x06R\n" +
 	"afterEpochB\x11\n" +
-	"\x0f_after_sequence\"\xa1\x02\n" +
+	"\x0f_after_sequence\"\xb7\x02\n" +
 	"\fLoggedChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
@@ -332,6 +341,8 @@ const file_lagbound_peer_v1_changelog_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\t \x01(\bR\n" +
 	"superseded\x12\x14\n" +
+	"\x05parts\x18\n" +
+	" \x01(\fR\x05parts\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\x06R\x05epoch\"\xc8\x01\n" +
 	"\x13ScanChangesResponse\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.lagbound.peer.v1.RefusalR\arefusal\x128\n" +

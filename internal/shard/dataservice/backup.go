@@ -170,42 +170,17 @@ func (l *lease) readPage(after record.Key) (*peerpb.ReadSnapshotResponse, error)
 	}
 	l.expiry.Reset(leaseDuration)
 	page := &peerpb.ReadSnapshotResponse{Done: true}
-	return page, l.snapshot.WithView(func(view *store.View) error {
-		size, separatedKeys := 0, map[int]record.Key{}
-		err := view.ScanRecords(l.keyRange, after, func(key record.Key, stored *record.Record, embedding record.Embedding) (bool, error) {
-			if store.HasSeparatedPayload(stored) {
-				separatedKeys[len(page.Records)] = key
-			}
-			element := &peerpb.StoredRecord{Record: stored.Append(nil), Embedding: bytes.Clone(embedding)}
-			page.Records = append(page.Records, element)
-			size += len(element.Record) + len(element.Embedding) + stored.Fields.MeasureMessageOverhead()
-			page.Done = size < peerpb.SnapshotPageBytes && len(page.Records) < record.MaxBatchSize
-			return page.Done, nil
-		})
-		if err != nil {
-			return err
-		}
-		return readSeparatedPayloads(view, page, separatedKeys)
-	})
-}
-
-// readSeparatedPayloads completes the records at the indexes in keys, and cuts
-// the page where that takes it past its size.
-func readSeparatedPayloads(view *store.View, page *peerpb.ReadSnapshotResponse, keys map[int]record.Key) (err error) {
 	size := 0
-	for i, element := range page.Records {
-		if size >= peerpb.SnapshotPageBytes {
-			page.Records, page.Done = page.Records[:i], false
-			return nil
-		}
-		if key, isSeparated := keys[i]; isSeparated {
-			if element.Record, err = view.ReadRecord(key); err != nil {
-				return err
-			}
-		}
-		size += len(element.Record) + len(element.Embedding)
+	addRecord := func(_ record.Key, stored *record.Record, embedding record.Embedding) (bool, error) {
+		element := &peerpb.StoredRecord{Record: stored.Append(nil), Embedding: bytes.Clone(embedding)}
+		page.Records = append(page.Records, element)
+		size += len(element.Record) + len(element.Embedding) + stored.MeasureMessageOverhead()
+		page.Done = size < peerpb.SnapshotPageBytes && len(page.Records) < record.MaxBatchSize
+		return page.Done, nil
 	}
-	return nil
+	return page, l.snapshot.WithView(func(view *store.View) error {
+		return view.ScanParts(l.keyRange, after, store.SelectAllParts, addRecord)
+	})
 }
 
 // Restore implements peerpb.BackupServer.

@@ -53,11 +53,14 @@ type changeScan struct {
 	request  *peerpb.ScanChangesRequest
 	maxBytes int
 	response *peerpb.ScanChangesResponse
+	// keepsText holds the store.Change.KeepsText of each change in response.
+	keepsText []bool
 }
 
 func measureChange(change *peerpb.LoggedChange) int {
+	base := record.Record{Fields: change.Fields, Extensions: record.Extensions{Parts: change.Parts}}
 	return loggedChangeBytes + len(change.Id) + len(change.Fields) + len(change.Embedding) + len(change.Payload) +
-		record.Fields(change.Fields).MeasureMessageOverhead()
+		len(change.Parts) + base.MeasureMessageOverhead()
 }
 
 // getFeedPosition returns what a cursor holds for sequence, whose epoch state must know.
@@ -96,6 +99,10 @@ func (c *changeScan) run(view *store.View, shardID uint64) error {
 			Deleted: change.Deleted, Fields: bytes.Clone(change.Fields), EmbeddingChanged: change.EmbeddingChanged,
 		}
 		logged.Sequence, logged.Epoch = getFeedPosition(state, change.Sequence)
+		if text := change.Parts.GetText(); len(text) > 0 {
+			logged.Parts = record.Parts{}.Append(record.TextPart, text)
+		}
+		c.keepsText = append(c.keepsText, change.KeepsText)
 		if c.request.GetWithEmbedding() {
 			logged.Embedding = bytes.Clone(change.Embedding)
 		}
@@ -109,28 +116,20 @@ func (c *changeScan) run(view *store.View, shardID uint64) error {
 		}
 		err = nil // Another replica may have the changes in the gap.
 	}
-	if err != nil || !c.request.GetWithPayload() {
+	if err != nil {
 		return err
 	}
-	return c.readPayloads(view)
+	return c.readUnloggedParts(view)
 }
 
-// readPayloads adds the payloads, which only base records hold, and cuts the page
+// readUnloggedParts adds the payloads and unchanged texts, which only base records hold, and cuts the page
 // where that takes it past its size.
-func (c *changeScan) readPayloads(view *store.View) error {
+func (c *changeScan) readUnloggedParts(view *store.View) error {
 	size := 0
 	for i, change := range c.response.Changes {
-		if !change.Deleted {
-			encoded, err := view.ReadRecord(record.NewKey(string(change.Id)))
-			var stored record.Record
-			if encoded != nil {
-				stored, err = record.DecodeRecord(encoded)
-			}
-			if err != nil {
+		if needsPayload := c.request.GetWithPayload() && !change.Deleted; needsPayload || c.keepsText[i] {
+			if err := completeChange(view, change, needsPayload, c.keepsText[i]); err != nil {
 				return err
-			}
-			if change.Superseded = stored.Version != change.Version; !change.Superseded {
-				change.Payload = stored.Payload
 			}
 		}
 		if size += measureChange(change); size >= c.maxBytes {
@@ -140,4 +139,23 @@ func (c *changeScan) readPayloads(view *store.View) error {
 		}
 	}
 	return nil
+}
+
+// completeChange marks change as superseded if a later one may have replaced a part that it needs.
+func completeChange(view *store.View, change *peerpb.LoggedChange, needsPayload, needsText bool) error {
+	encoded, err := view.ReadRecord(record.NewKey(string(change.Id)))
+	var stored record.Record
+	if encoded != nil {
+		stored, err = record.DecodeRecord(encoded)
+	}
+	hasSamePayload := stored.Version == change.Version
+	hasSameText := stored.TextVersion != 0 && stored.TextVersion <= change.Version
+	if needsPayload && hasSamePayload {
+		change.Payload = bytes.Clone(stored.Payload)
+	}
+	if needsText && hasSameText {
+		change.Parts = record.Parts{}.Append(record.TextPart, stored.Parts.GetText())
+	}
+	change.Superseded = needsPayload && !hasSamePayload || needsText && !hasSameText
+	return err
 }

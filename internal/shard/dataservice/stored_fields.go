@@ -14,11 +14,14 @@ func (b *BackfillServer) ListStoredFields(
 	ctx context.Context, _ *peerpb.ListStoredFieldsRequest,
 ) (*peerpb.ListStoredFieldsResponse, error) {
 	types := map[uint32]uint32{}
+	collectTypes := func(_ record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
+		stored.Fields.CollectTypes(types)
+		stored.Parts.CollectTypes(types)
+		return true, ctx.Err()
+	}
+	isText := func(id record.PartID) bool { return id == record.TextPart }
 	err := b.service.config.Store.WithView(func(view *store.View) error {
-		return view.ScanFields(func(fields record.Fields) error {
-			fields.CollectTypes(types)
-			return ctx.Err()
-		})
+		return view.ScanParts(record.FullRange, record.Key{}, isText, collectTypes)
 	})
 	if err != nil {
 		return nil, apierror.From(err, apierror.Unavailable)

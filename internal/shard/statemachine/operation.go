@@ -132,6 +132,7 @@ func (t *transaction) updateRow(target *row, operation *record.Operation, fields
 	stored.SourceVersion = cmp.Or(operation.SourceVersion, stored.SourceVersion)
 	t.setParts(target, parts)
 	change := store.Change{Key: target.key, ID: stored.ID, Version: stored.Version, Fields: stored.Fields, Parts: parts}
+	change.KeepsText = stored.TextVersion != 0 && stored.TextVersion != stored.Version
 	if isPut || operation.ClearEmbedding || len(operation.Embedding) > 0 {
 		target.setEmbedding(operation.Embedding)
 		change.EmbeddingChanged, change.Embedding = true, operation.Embedding

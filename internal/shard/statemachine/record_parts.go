@@ -92,8 +92,7 @@ func checkPartLimits(operation *record.Operation, target *row, changed record.Pa
 	if len(changed) == 0 {
 		return nil
 	}
-	text, _ := changed.Get(record.TextPart)
-	if byteCount := record.CountTextBytes(text); byteCount > record.MaxTextBytes {
+	if byteCount := record.CountTextBytes(changed.GetText()); byteCount > record.MaxTextBytes {
 		return apierror.New(apierror.InvalidArgument,
 			"the patched text fields of record %q would have %d bytes, above the limit of %d",
 			operation.ID, byteCount, record.MaxTextBytes)
@@ -114,7 +113,9 @@ func (t *transaction) setParts(target *row, changed record.Parts) {
 	t.partBytes += cap(changed)
 	for id, value := range changed.All() {
 		if target.changedParts.setPart(id, value); id == record.TextPart {
-			target.text = value
+			if target.text, target.record.TextVersion = value, 0; len(value) > 0 {
+				target.record.TextVersion = target.record.Version
+			}
 		}
 	}
 	var buffer [record.MaxPartCount]record.PartID

@@ -203,6 +203,8 @@ func TestPartsMatchAModelForAnyBatchingAndAfterAnInstall(t *testing.T) {
 		recordCount := 0
 		compareRecord := func(key record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
 			recordCount++
+			require.Equal(t, stored.HasPart(record.TextPart), stored.TextVersion != 0)
+			stored.TextVersion = 0
 			require.Equal(t, models[key].encodeExtensions(), stored.Extensions)
 			return true, nil
 		}

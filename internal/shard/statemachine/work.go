@@ -93,6 +93,9 @@ func (e *estimator) addOperation(operation *record.Operation, stored record.Fiel
 		e.Work[admission.GraphWork] += admission.ComputeGraphWork(e.schema.Dimensions)
 	}
 	keepsFields := operation.KeepsFields()
+	if keepsFields && len(operation.Parts.GetText()) > 0 {
+		e.RewrittenBytes += record.MaxTextBytes
+	}
 	if e.view == nil {
 		if keepsFields {
 			e.RewrittenBytes += uint64(e.maxFieldsBytes)

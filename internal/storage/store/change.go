@@ -15,6 +15,7 @@ const (
 	embeddingPointerFlag
 	// With changedPartsFlag, the ID and the content of each of Change.Parts follow, and then the ID 0.
 	changedPartsFlag
+	keepsTextFlag
 	changeFlagLimit
 )
 
@@ -33,6 +34,8 @@ type Change struct {
 	// Parts holds the other parts that the change has set, and an empty value for each that it has removed.
 	// A change never has the payload, and a delete lists no parts.
 	Parts record.Parts
+	// KeepsText says that the record has a record.TextPart from an earlier change.
+	KeepsText bool
 }
 
 // GetPart returns the new value of part id, which is empty if the change has removed it.
@@ -62,6 +65,9 @@ func (c *chunk) appendChange(buffer []byte, change *Change) []byte {
 	}
 	if len(change.Parts) > 0 {
 		flags |= changedPartsFlag
+	}
+	if change.KeepsText {
+		flags |= keepsTextFlag
 	}
 	buffer = c.appendPart(buffer, change.Key, record.EmbeddingPart, flags, embeddingPointerFlag, change.Embedding)
 	if len(change.Parts) == 0 {
@@ -115,6 +121,7 @@ func (r *changeReader) readChange(decoder *wire.Decoder, sequence uint64) {
 		decoder.Fail()
 	}
 	r.change.EmbeddingChanged, r.parts = flags&embeddingChangedFlag != 0, r.parts[:0]
+	r.change.KeepsText = flags&keepsTextFlag != 0
 	if r.hasBlob = flags&embeddingPointerFlag != 0; r.hasBlob {
 		r.embedding = part{pointer: datalog.ReadPointer(decoder)}
 	} else {

@@ -106,14 +106,3 @@ func (v *View) ScanParts(keyRange record.Range, after record.Key, selected PartF
 		return visit(stored.key, &decoded, values.embedding)
 	})
 }
-
-// ScanFields visits the fields of every record in the store, until visit returns an error.
-func (v *View) ScanFields(visit func(record.Fields) error) error {
-	return v.scanItems(record.FullRange, nil, func(stored *item) (bool, error) {
-		decoded, err := v.store.decodeRecord(stored)
-		if err != nil {
-			return false, err
-		}
-		return true, visit(decoded.Fields)
-	})
-}

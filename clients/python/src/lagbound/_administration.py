@@ -1,15 +1,17 @@
 """The calls that concern the whole cluster: status, schema, backup and restore."""
 
 from collections.abc import Iterable
-from typing import Any, Literal, cast
+from typing import Any, cast
 from urllib.parse import quote
 
 from lagbound._backup import BackupPage, batch_records, parse_backup_page
+from lagbound._errors import InvalidArgumentError
 from lagbound._results import Expiry, Schema, Status, Verification
 from lagbound._transport import Affinity, Policy, Transport
-from lagbound._values import encode_members
+from lagbound._values import FieldType, encode_members
 
 _MAX_CURSOR_COUNT = 4096
+_RECORD_FORMAT = 2
 
 
 class Administration:
@@ -41,7 +43,7 @@ class Administration:
         path = f"/v1/indexes/{quote(field, safe='')}"
         self._transport.send(method, path, body, Policy.IDEMPOTENT)
 
-    def add_index(self, field: str, type: Literal["keyword", "keyword_list", "int64"]) -> None:
+    def add_index(self, field: str, type: FieldType) -> None:
         """Declare `field` if it is new, and start building its index.
 
         `get_status()["indexes"]` reports the progress.
@@ -87,12 +89,21 @@ class Administration:
 
         It raises NotFoundError if the snapshot is lost. Open it again, and discard its pages.
         """
-        body = encode_members(first_hash=first_hash, cursor=cursor)
         # Another endpoint may be cut off from the snapshot's node, and would report it as lost.
         affinity = self._backup_affinities.pop(cursor, Affinity())
-        page = self._transport.send(
-            "POST", "/v1/backup/read", body, parse=parse_backup_page, affinity=affinity
-        )
+
+        def read_page(record_format: int | None) -> Any:  # noqa: ANN401
+            body = encode_members(first_hash=first_hash, cursor=cursor, record_format=record_format)
+            return self._transport.send(
+                "POST", "/v1/backup/read", body, parse=parse_backup_page, affinity=affinity
+            )
+
+        try:
+            page = read_page(None)  # A node of release 0.5.0 refuses record_format.
+        except InvalidArgumentError as error:
+            if error.reason != "RECORD_FORMAT_REQUIRED":
+                raise
+            page = read_page(_RECORD_FORMAT)
         if len(self._backup_affinities) >= _MAX_CURSOR_COUNT:
             self._backup_affinities.clear()
         if page["next_cursor"]:

@@ -2,23 +2,27 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from datetime import datetime
 from typing import Any, NamedTuple, TypedDict
 
 from lagbound._results import HashRange, decode_missing_shards
 
 
 class Facet(TypedDict, total=False):
-    """How to count one field: `boundaries` for an int64 field, and otherwise a `limit` (10)."""
+    """How to count one field: `boundaries` for numbers and timestamps, or else a `limit` (10)."""
 
     limit: int
-    boundaries: Sequence[int]
+    boundaries: Sequence[float | datetime | str]
 
 
 class RangeCount(NamedTuple):
-    """The number of matches from `gte` up to, but not including, `lt`. None is an open end."""
+    """The number of matches from `gte` up to, but not including, `lt`. None is an open end.
 
-    gte: int | None
-    lt: int | None
+    Both have the type of the field's values: int, float, or str for a timestamp.
+    """
+
+    gte: Any
+    lt: Any
     record_count: int
 
 
@@ -26,12 +30,12 @@ class RangeCount(NamedTuple):
 class Facets:
     """The number of matches, and their counts by field.
 
-    `values` has the keyword fields, each ordered by falling count. `ranges` has the int64 fields.
+    `values` has the keyword and bool fields, each by falling count. `ranges` has the others.
     For a field in `incomplete_facets`, an omitted value may rank before a listed one.
     """
 
     count: int
-    values: dict[str, dict[str, int]]
+    values: dict[str, dict[Any, int]]
     ranges: dict[str, list[RangeCount]]
     incomplete_facets: Sequence[str]
     missing_shards: Sequence[int]

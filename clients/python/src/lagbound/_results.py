@@ -9,7 +9,7 @@ from typing import Any, Literal, NamedTuple, Self, TypeAlias, TypedDict
 import numpy as np
 from numpy.typing import NDArray
 
-from lagbound._values import UNCHANGED, UNREAD_EMBEDDING
+from lagbound._values import UNCHANGED, UNREAD_EMBEDDING, FieldType
 
 # JSON numbers are parsed as float64. The shortest text of one float32 magnitude lands on
 # the midpoint between two float32 values, from where a cast rounds to the wrong one.
@@ -29,7 +29,7 @@ class Record:
 
     id: str
     version: int
-    fields: dict[str, str | int | list[str]]
+    fields: dict[str, str | int | float | list[str]]
     embedding: NDArray[np.float32] | None = None
     payload: Any = None
     distance: float | None = None
@@ -151,7 +151,7 @@ class ChangePage:
 class Schema(TypedDict):
     dimensions: int
     metric: Literal["cosine", "l2", "dot"]
-    fields: dict[str, Literal["keyword", "keyword_list", "int64"]]
+    fields: dict[str, FieldType]
 
 
 class NodeStatus(TypedDict):

@@ -19,11 +19,16 @@ from numpy.typing import ArrayLike, NDArray
 from lagbound._errors import InvalidArgumentError
 
 Keywords: TypeAlias = list[str] | tuple[str, ...] | set[str] | frozenset[str] | NDArray[Any]
-Fields: TypeAlias = Mapping[str, str | int | np.integer[Any] | Keywords | None]
+Scalar: TypeAlias = str | float | datetime | np.integer[Any] | np.floating[Any] | np.bool_
+Fields: TypeAlias = Mapping[str, Scalar | Keywords | None]
+FieldType: TypeAlias = Literal[
+    "keyword", "keyword_list", "int64", "float64", "bool", "timestamp", "text"
+]
 Filter: TypeAlias = Mapping[str, object]
 Consistency: TypeAlias = Literal["bounded", "strong"]
 Ids: TypeAlias = Iterable[str] | NDArray[np.str_]
 
+_SCALAR_TYPES = (str, int, float, np.integer, np.floating, np.bool_)
 _SURROGATE = re.compile(r"[\ud800-\udfff]")
 
 
@@ -305,23 +310,22 @@ def _convert_keywords(name: str, keywords: Keywords) -> list[str]:
 
 
 def convert_fields(fields: Fields) -> Fields:
-    """Convert collections to lists, and reject floats and durations.
-
-    NaN and NaT would be encoded as null, which clears a field.
-    """
+    """Convert collections to lists, and reject durations and times without a zone."""
     converted = dict(fields)
     for name, value in fields.items():
-        is_scalar = value is None or isinstance(value, (str, int, np.integer))
+        is_scalar = value is None or isinstance(value, _SCALAR_TYPES)
         if is_scalar and not isinstance(value, np.timedelta64):
             continue
-        if isinstance(value, (list, tuple, set, frozenset)) or (
+        if isinstance(value, datetime) and value.tzinfo is not None:
+            converted[name] = value.isoformat()
+        elif isinstance(value, (list, tuple, set, frozenset)) or (
             isinstance(value, np.ndarray) and value.ndim == 1
         ):
             converted[name] = _convert_keywords(name, value)
         else:
             raise InvalidArgumentError(
-                f"fields.{name} is {value!r}, expected a str, an int, a list of str or None: "
-                "an int64 has no fraction, so give a price in minor units"
+                f"fields.{name} is {value!r}, expected a str, a number, a bool, "
+                "a datetime with a time zone, a list of str or None"
             )
     return converted
 

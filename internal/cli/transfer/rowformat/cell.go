@@ -61,8 +61,11 @@ func (b *rowBuilder) setCell(destination column, value cell) {
 		b.operation.Id, err = parseKeyword(value)
 	case keywordRole:
 		var keyword string
-		keyword, err = parseKeyword(value)
-		b.operation.Fields[destination.name] = client.Keyword(keyword)
+		if keyword, err = parseKeyword(value); err == nil {
+			b.operation.Fields[destination.name], err = destination.fieldType.ParseText(keyword)
+		}
+	case scalarRole:
+		b.operation.Fields[destination.name], err = destination.fieldType.ParseText(value.text)
 	case listRole:
 		var keywords []string
 		keywords, err = parseListCell(value, b.listSeparator)
@@ -103,7 +106,7 @@ func (b *rowBuilder) setJSON(destination column, value string) {
 // clearCell makes the patch remove the stored value of destination.
 func (b *rowBuilder) clearCell(destination column) {
 	switch destination.role {
-	case keywordRole, listRole, int64Role:
+	case keywordRole, listRole, int64Role, scalarRole:
 		b.operation.Fields[destination.name] = client.Null()
 	case embeddingRole:
 		b.operation.ClearEmbedding = true

@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -24,9 +25,12 @@ const (
 	embeddingRole
 	payloadRole
 	payloadMemberRole
+	// keywordRole includes text fields.
 	keywordRole
 	listRole
 	int64Role
+	// scalarRole is that of the other fields with one value, which their fieldtype.Type parses.
+	scalarRole
 )
 
 func (r columnRole) isText() bool { return r == idRole || r == keywordRole || r == listRole }
@@ -38,11 +42,16 @@ type column struct {
 	role columnRole
 	// name is the reserved name, the field's name, or the payload member's key.
 	name string
+	// fieldType is nil unless the column is a field.
+	fieldType *fieldtype.Type
 }
 
 func newFieldColumn(field record.Field) column {
 	roles := [...]columnRole{record.Int64: int64Role, record.Keyword: keywordRole, record.KeywordList: listRole}
-	return column{roles[field.Type], field.Name}
+	if field.Type == record.Int64 && field.LogicalType != "" {
+		return column{scalarRole, field.Name, fieldtype.Get(field)}
+	}
+	return column{roles[field.Type], field.Name, fieldtype.Get(field)}
 }
 
 // normalizeName maps the spellings of a name, such as " Expires At" and "expiresAt", to one string.
@@ -106,13 +115,13 @@ func (o *ReadOptions) resolveColumnWith(findIndex func([]string, string) int, na
 		return column{}, nil
 	}
 	if index := findName(o.PayloadColumns, name); index >= 0 {
-		return column{payloadMemberRole, o.PayloadColumns[index]}, nil
+		return column{role: payloadMemberRole, name: o.PayloadColumns[index]}, nil
 	}
 	if role, isReserved := reservedRoles[normalizeName(name)]; isReserved {
 		if role == payloadRole && len(o.PayloadColumns) > 0 {
 			return column{}, fmt.Errorf("column %q conflicts with --payload-columns: add it to that flag or to --ignore-columns", name)
 		}
-		return column{role, normalizeName(name)}, nil
+		return column{role: role, name: normalizeName(name)}, nil
 	}
 	fieldName := strings.TrimPrefix(strings.TrimSpace(name), fieldPrefix)
 	if field, found := o.Schema.FindField(fieldName); found {
@@ -177,7 +186,7 @@ func (o *ReadOptions) resolveHeader(names []string) ([]column, error) {
 		}
 		columns[index] = resolved
 	}
-	if !slices.Contains(columns, column{idRole, "id"}) {
+	if !slices.Contains(columns, column{role: idRole, name: "id"}) {
 		return nil, fmt.Errorf("the columns are %.64q, expected one called id", names)
 	}
 	for _, name := range o.PayloadColumns {
@@ -199,7 +208,7 @@ func getColumnName(field record.Field) string {
 // checkFields fails if a table with the columns of schema would drop a field of source.
 func checkFields(schema *record.Schema, source *lagboundv1.Record) error {
 	for name, value := range source.GetFields() {
-		if field, found := schema.FindField(name); !found || value.GetTypeName() != field.Type.String() {
+		if field, found := schema.FindField(name); !found || value.GetTypeName() != field.GetTypeName() {
 			return fmt.Errorf("field %q of record %q has no column, because the schema changed: restart the export", name, source.GetId())
 		}
 	}

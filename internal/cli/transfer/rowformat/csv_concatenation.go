@@ -31,7 +31,7 @@ func isDelimiter(character rune) bool { return strings.ContainsRune(csvDelimiter
 
 // hasVector reports whether the cell of the embedding column has several numbers, as no column name does.
 func (r *csvReader) hasVector(cells []string) bool {
-	index := slices.Index(r.columns, column{embeddingRole, "embedding"})
+	index := slices.Index(r.columns, column{role: embeddingRole, name: "embedding"})
 	if index < 0 || !r.isValidCellCount(len(cells)) {
 		return false
 	}

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 )
 
 // groupedNumberPattern matches a number such as 1,250.
@@ -67,11 +69,18 @@ func (r *csvReader) isWholeRow(cells []string) bool {
 	return len(cells) >= r.requiredCount && !areBlank(cells)
 }
 
-// hasSplitNumber reports whether an int64 cell and the next one may be one number with a thousands separator.
+// hasSplitNumber reports whether a numeric cell and the next one may be one number with a thousands separator
+// or a decimal comma.
 // cells is longer than r.columns.
 func (r *csvReader) hasSplitNumber(cells []string) bool {
 	for index, current := range r.columns {
-		if current.role == int64Role && groupedNumberPattern.MatchString(cells[index]+string(r.rows.Comma)+cells[index+1]) {
+		if current.fieldType == fieldtype.Float64 && cells[index+1] != "" {
+			if _, err := fieldtype.Float64.ParseText(cells[index] + "." + cells[index+1]); err == nil {
+				return true
+			}
+		}
+		isNumeric := current.role == int64Role || current.fieldType == fieldtype.Float64
+		if isNumeric && groupedNumberPattern.MatchString(cells[index]+string(r.rows.Comma)+cells[index+1]) {
 			return true
 		}
 	}

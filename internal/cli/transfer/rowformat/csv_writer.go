@@ -6,8 +6,8 @@ import (
 	"strconv"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
 // CSVWriter writes the columns id, each field, embedding and payload, without
@@ -47,7 +47,7 @@ func (w *CSVWriter) WriteRecords(records []*lagboundv1.Record) error {
 		}
 		w.cells = append(w.cells[:0], escapeCell(source.GetId()))
 		for _, field := range w.schema.Fields {
-			w.cells = append(w.cells, formatField(source.GetFields()[field.Name]))
+			w.cells = append(w.cells, formatField(field, source.GetFields()[field.Name]))
 		}
 		payload := source.GetPayload()
 		if payload != "" {
@@ -62,16 +62,12 @@ func (w *CSVWriter) WriteRecords(records []*lagboundv1.Record) error {
 	return w.rows.Error()
 }
 
-func formatField(value *lagboundv1.Value) string {
-	switch kind := value.GetKind().(type) {
-	case *lagboundv1.Value_Keyword:
-		return escapeCell(kind.Keyword)
-	case *lagboundv1.Value_KeywordList:
-		return escapeCell(string(jsonapi.AppendKeywords(nil, kind.KeywordList.GetKeywords())))
-	case *lagboundv1.Value_Int64:
-		return strconv.FormatInt(kind.Int64, 10)
+// formatField leaves numbers, booleans and timestamps for a spreadsheet to convert.
+func formatField(field record.Field, value *lagboundv1.Value) string {
+	if value == nil || field.Type == record.Int64 {
+		return fieldtype.FormatText(value)
 	}
-	return ""
+	return escapeCell(fieldtype.FormatText(value))
 }
 
 func (w *CSVWriter) formatEmbedding(embedding []float32) string {

@@ -10,12 +10,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
 	"github.com/x448/float16"
 
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 )
 
 const (
@@ -152,6 +154,13 @@ func newParquetColumn(destination column, leaf *parquet.Column, timeType string)
 		return result, nil
 	}
 	result.convertValue = selectConverter(leaf.Type())
+	timestampType, isTimestamp := getLogicalType(leaf.Type()).(*format.TimestampType)
+	if isTimestamp && destination.fieldType == fieldtype.Timestamp {
+		if !timestampType.IsAdjustedToUTC {
+			return result, errors.New("has timestamps without a time zone: give it one, with tz_localize in pandas for example")
+		}
+		result.convertValue = func(value parquet.Value) cell { return convertTimestamp(value, timestampType) }
+	}
 	_, result.isJSON = getLogicalType(leaf.Type()).(*format.JsonType)
 	switch {
 	case result.convertValue == nil:
@@ -266,6 +275,17 @@ func convertUnsigned(value parquet.Value) cell {
 		return cell{strconv.FormatUint(uint64(value.Uint32()), 10), true}
 	}
 	return cell{strconv.FormatUint(value.Uint64(), 10), true}
+}
+
+func convertTimestamp(value parquet.Value, timestampType *format.TimestampType) cell {
+	instant := time.Unix(0, value.Int64())
+	switch timestampType.Unit.Value.(type) {
+	case *format.MilliSeconds:
+		instant = time.UnixMilli(value.Int64())
+	case *format.MicroSeconds:
+		instant = time.UnixMicro(value.Int64())
+	}
+	return cell{text: instant.UTC().Format(time.RFC3339Nano)}
 }
 
 func convertUUID(value parquet.Value) cell {

@@ -7,11 +7,38 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 // rowGroupBytes bounds the records that the writer holds in memory.
 const rowGroupBytes = 32 << 20
+
+var parquetNodes = map[*fieldtype.Type]parquet.Node{
+	fieldtype.Keyword:     parquet.String(),
+	fieldtype.KeywordList: parquet.List(parquet.String()),
+	fieldtype.Int64:       parquet.Int(64),
+	fieldtype.Float64:     parquet.Leaf(parquet.DoubleType),
+	fieldtype.Bool:        parquet.Leaf(parquet.BooleanType),
+	fieldtype.Timestamp:   parquet.Timestamp(parquet.Microsecond),
+	fieldtype.Text:        parquet.String(),
+}
+
+// newParquetValue converts any value but a list for its element of parquetNodes.
+func newParquetValue(value *lagboundv1.Value) parquet.Value {
+	switch kind := value.GetKind().(type) {
+	case *lagboundv1.Value_Int64:
+		return parquet.Int64Value(kind.Int64)
+	case *lagboundv1.Value_Float64:
+		return parquet.DoubleValue(kind.Float64)
+	case *lagboundv1.Value_Bool:
+		return parquet.BooleanValue(kind.Bool)
+	case *lagboundv1.Value_TimestampMicros:
+		return parquet.Int64Value(kind.TimestampMicros)
+	default:
+		return parquet.ByteArrayValue([]byte(fieldtype.FormatText(value)))
+	}
+}
 
 type parquetWriter struct {
 	rows   *parquet.GenericWriter[any]
@@ -32,14 +59,11 @@ func NewParquetWriter(output io.Writer, schema *record.Schema) Writer {
 	}
 	columns := map[string]column{}
 	for name, role := range reservedRoles {
-		columns[name] = column{role, name}
-	}
-	fieldNodes := [...]parquet.Node{
-		record.Int64: parquet.Int(64), record.Keyword: parquet.String(), record.KeywordList: parquet.List(parquet.String()),
+		columns[name] = column{role: role, name: name}
 	}
 	for _, field := range schema.Fields {
 		name := getColumnName(field)
-		nodes[name], columns[name] = parquet.Optional(fieldNodes[field.Type]), newFieldColumn(field)
+		nodes[name], columns[name] = parquet.Optional(parquetNodes[fieldtype.Get(field)]), newFieldColumn(field)
 	}
 	fileSchema := parquet.NewSchema("record", nodes)
 	w := &parquetWriter{schema: schema, rows: parquet.NewGenericWriter[any](output, fileSchema, parquet.Compression(&parquet.Snappy),
@@ -81,8 +105,6 @@ func appendParquetValues(row parquet.Row, columnIndex int, destination column, s
 		return append(row, parquet.ByteArrayValue([]byte(source.GetId())).Level(0, requiredLevel, columnIndex))
 	case destination.role == payloadRole && source.GetPayload() != "":
 		return append(row, parquet.ByteArrayValue([]byte(source.GetPayload())).Level(0, optionalLevel, columnIndex))
-	case destination.role == keywordRole && field != nil:
-		return append(row, parquet.ByteArrayValue([]byte(field.GetKeyword())).Level(0, optionalLevel, columnIndex))
 	case destination.role == listRole && field != nil:
 		keywords := field.GetKeywordList().GetKeywords()
 		if len(keywords) == 0 {
@@ -92,8 +114,8 @@ func appendParquetValues(row parquet.Row, columnIndex int, destination column, s
 			row = append(row, parquet.ByteArrayValue([]byte(keyword)).Level(min(index, 1), elementLevel, columnIndex))
 		}
 		return row
-	case destination.role == int64Role && field != nil:
-		return append(row, parquet.Int64Value(field.GetInt64()).Level(0, optionalLevel, columnIndex))
+	case destination.fieldType != nil && field != nil:
+		return append(row, newParquetValue(field).Level(0, optionalLevel, columnIndex))
 	case destination.role == embeddingRole && len(source.GetEmbedding()) > 0:
 		for index, value := range source.GetEmbedding() {
 			row = append(row, parquet.FloatValue(value).Level(min(index, 1), elementLevel, columnIndex))

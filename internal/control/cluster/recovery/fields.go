@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -47,8 +46,7 @@ func declareLostFields(schema *record.Schema, types map[uint32]uint32) (names []
 		for slices.ContainsFunc(schema.Fields, func(field record.Field) bool { return field.Name == name }) {
 			name += "_"
 		}
-		// A field without values may have any type.
-		if err := schema.AddField(name, cmp.Or(record.FieldType(types[uint32(id)]), record.Int64).String()); err != nil {
+		if err := schema.AddField(name, record.GetCollectedTypeName(types[uint32(id)])); err != nil {
 			return nil, err
 		}
 		schema.Dropped |= record.NewFieldSet(record.FieldID(id))

@@ -24,7 +24,7 @@ export function parseRecords(text) {
     } else if (token === ":") {
       keys[keys.length - 1] = JSON.parse(previous);
       if (isInRecord) valueStart = index + 1;
-    } else if (keys[RECORD_DEPTH - 1] === "fields" && /^-?\d/.test(token)) {
+    } else if (keys[RECORD_DEPTH - 1] === "fields" && /^-?\d+$/.test(token)) {
       records[recordIndex].fields[keys.at(-1)] = BigInt(token);
     }
     previous = token;

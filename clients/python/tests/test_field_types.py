@@ -1,0 +1,54 @@
+"""Floats, booleans, timestamps and text."""
+
+import json
+from collections.abc import Iterator
+from datetime import UTC, datetime, timedelta, timezone
+from pathlib import Path
+
+import numpy as np
+import pytest
+from conftest import start_cluster
+
+from lagbound import Client, InvalidArgumentError
+
+
+@pytest.fixture
+def client(binary: str, tmp_path: Path) -> Iterator[Client]:
+    fields = {"rating": "float64", "promoted": "bool", "listed_at": "timestamp", "title": "text"}
+    schema_path = tmp_path / "schema.json"
+    schema_path.write_text(json.dumps({"fields": fields}))
+    with (
+        start_cluster(binary, tmp_path, "--schema", str(schema_path)) as cluster,
+        Client(cluster.http_addresses) as client,
+    ):
+        yield client
+
+
+def test_field_types_are_written_filtered_and_backed_up(client: Client) -> None:
+    noon = datetime(2027, 1, 9, 13, tzinfo=timezone(timedelta(hours=1)))
+    client.put("a", fields={"rating": 4, "promoted": np.True_, "listed_at": noon, "title": "Coat"})
+    client.put("b", fields={"rating": np.float32(0.1), "promoted": False})
+    stored = client.get("a").fields
+    assert stored == {
+        "rating": 4.0,
+        "promoted": True,
+        "listed_at": "2027-01-09T12:00:00Z",
+        "title": "Coat",
+    }
+    assert (type(stored["rating"]), type(stored["promoted"])) == (float, bool)
+    client.put("a", fields=stored)
+
+    conditions = {"promoted": True, "rating": {"gt": 0.1}, "listed_at": {"gte": noon}}
+    assert client.query(filter=conditions, consistency="strong").ids == ["a"]
+    boundary = datetime(2027, 1, 1, tzinfo=UTC)
+    facets = client.count_facets(
+        {"promoted": {}, "listed_at": {"boundaries": [boundary]}}, consistency="strong"
+    )
+    assert facets.values == {"promoted": {False: 1, True: 1}}
+    assert facets.ranges["listed_at"][1] == ("2027-01-01T00:00:00Z", None, 1)
+    assert client.read_backup().next_cursor
+
+    with pytest.raises(InvalidArgumentError, match="time zone"):
+        client.patch("a", fields={"listed_at": noon.replace(tzinfo=None)})
+    with pytest.raises(InvalidArgumentError, match="NaN"):
+        client.patch("a", fields={"rating": float("nan")})
