@@ -3,12 +3,14 @@ package compatibility
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
+	"github.com/lagbound/lagbound/internal/node"
 	"github.com/lagbound/lagbound/test/clustertest"
 	"github.com/lagbound/lagbound/test/testtier"
 )
@@ -27,9 +29,15 @@ type testNode struct {
 	cluster *localcluster.Cluster
 }
 
-// startNode starts a node whose data directory is directory/n1.
+// startNode starts a node whose data directory is directory/n1. It gets new ports, which for existing data is a move.
 func startNode(t *testing.T, directory string) *testNode {
-	cluster, err := localcluster.Start(localcluster.Config{Binary: os.Args[0], Directory: directory, NodeCount: 1})
+	clusterConfig := localcluster.Config{Binary: os.Args[0], Directory: directory, NodeCount: 1}
+	state, err := node.ReadClusterState(filepath.Join(directory, "n1"))
+	require.NoError(t, err)
+	if state != nil {
+		clusterConfig.Arguments = []string{"--moved-from", state.Nodes[0].PeerAddress}
+	}
+	cluster, err := localcluster.Start(clusterConfig)
 	require.NoError(t, err)
 	t.Cleanup(cluster.Kill)
 	config := cluster.GetClientConfig()
