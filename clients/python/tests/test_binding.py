@@ -1,5 +1,8 @@
 """A client stays with its cluster when another one has some of its addresses."""
 
+import os
+import signal
+import subprocess
 from pathlib import Path
 
 from conftest import Cluster, start_cluster
@@ -21,6 +24,21 @@ def test_writes_go_to_one_cluster(
             mixed_client.put(record_id, fields={"price": 1})
         counts = [each.count(consistency="strong") for each in (client, other_client)]
         assert sorted(counts) == [0, len(ids)]
+
+
+def test_client_continues_after_a_recovery(binary: str, tmp_path: Path) -> None:
+    with (
+        start_cluster(binary, tmp_path) as cluster,
+        lagbound.Client(cluster.http_addresses) as client,
+    ):
+        client.put("before", fields={"price": 1})
+        client.verify()  # Every replica has the record afterwards.
+        for pid in cluster.pids[1:]:
+            os.kill(pid, signal.SIGKILL)
+        command = [binary, "recover", "n2", "n3", "--accept-data-loss"]
+        subprocess.run([*command, "--endpoints", cluster.grpc_addresses[0]], check=True)
+        client.put("after", fields={"price": 1})
+        assert client.count(consistency="strong") == 2
 
 
 def test_binding_follows_only_successors() -> None:
