@@ -35,7 +35,9 @@ func searchWithCells(ctx editingContext, t *testing.T, x *Index, request SearchR
 
 // scanAllMatches returns the nearest codes.
 func scanAllMatches(t testing.TB, x *Index, request SearchRequest) []Candidate {
-	s := inspect(x).NewSearch(openReader(t.Context(), t, x), &request)
+	r := x.rows.OpenUnchargedReader(t.Context())
+	defer r.Close()
+	s := inspect(x).NewSearch(r, &request)
 	require.NoError(t, s.MakePlans())
 	require.NoError(t, s.ScanRowRange(0, x.table.GetRowLimit()))
 	return s.GetResults()

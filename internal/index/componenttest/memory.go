@@ -1,6 +1,7 @@
 package componenttest
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 
@@ -29,7 +30,10 @@ func checkExhaustion(t *testing.T, subject Subject) {
 		previous := maps.Clone(f.records)
 		changes := f.generateChanges(300, 30)
 		for number := range 1500 {
-			changes = append(changes, f.commitChange(f.generatePut(getKey(round*1500+number), 20)))
+			// Long new keywords make the columns fail within a slice.
+			put := f.generatePut(getKey(round*1500+number), 0)
+			put.Fields = record.Fields{}.Append(sellerField, record.NewKeyword(fmt.Sprintf("%100d", len(f.log))))
+			changes = append(changes, f.commitChange(put))
 		}
 		err := memory.ErrExhausted
 		for freeBytes := int64(0); err != nil; freeBytes += memory.EstimateArrayBytes(1) {

@@ -120,7 +120,7 @@ func checkUnreadableSection(t *testing.T, subject Subject) {
 	f, d := newFixture(t, subject, 5, defaultBudgetBytes), newDisk()
 	f.applyRandomChanges(2000, 10)
 	f.saveCheckpoint(d, 30)
-	f.applyRandomChanges(1000, 10)
+	f.applyRandomChanges(100, 10)
 	f.definitions[1].Kind = truncatingKind{subject.Kind}
 	f.crashAndReplay(d)
 	require.Error(t, f.index.GetSectionError())
@@ -128,9 +128,14 @@ func checkUnreadableSection(t *testing.T, subject Subject) {
 
 	f.definitions[1].Kind = subject.Kind
 	f.setInstanceCount(2)
-	f.fillRows(f.listRecords())
-	f.requireExact()
+	f.putRecords(keyCount, keyCount+200)
 	f.saveCheckpoint(d, 0)
 	f.crashAndReplay(d)
+	for number := range keyCount {
+		if stored, exists := f.records[getKey(number)]; exists {
+			require.Equal(t, index.Equal, f.compareRecord(replacePart(stored, partIDs[0], nil)), "before the backfill")
+		}
+	}
+	f.fillRows(f.listRecords())
 	f.requireExact()
 }
