@@ -20,8 +20,8 @@ const (
 	changesPerParallelSlice = 384
 )
 
-// ErrRowWrite accompanies an error of Apply that is not from a component's Prepare, so that
-// reclaiming tombstones does not help.
+// ErrRowWrite accompanies an error of Apply that may have followed a successful Prepare. Each such attempt leaves new
+// tombstones, so alternating sweeps and attempts would not end.
 var ErrRowWrite = errors.New("could not write a row")
 
 // writeDirectRows applies the writes that need no Prepare, unless they are applied already.

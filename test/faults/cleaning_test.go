@@ -15,7 +15,7 @@ import (
 var frequentCleaning = []patch{
 	shortRaftLog, shortAbsence,
 	{"internal/storage/datalog/address.go", "MaxSegmentBytes = 32 << 20", "MaxSegmentBytes = 256 << 10"},
-	{"internal/index/builder/checkpoint.go", "idleCheckpointFactor = 6", "idleCheckpointFactor = 0"},
+	{"internal/index/builder/scheduler/checkpoint.go", "idleCheckpointFactor = 6", "idleCheckpointFactor = 0"},
 }
 
 // TestSeededCleaningSchedules runs the client workload while the store's cleaner

@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/builder/scheduler"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
@@ -112,7 +113,7 @@ func (r *run) setColumns(fields []record.Field) error {
 			}
 		}
 	})
-	return r.runWithCellMemory(func() error { return r.index.SetFields(fields) })
+	return r.writeWithRemedies(scheduler.DropCache, scheduler.DropCache, func() error { return r.index.SetFields(fields) })
 }
 
 func (r *run) publishBackfill() {
@@ -165,10 +166,9 @@ func (r *run) fillSlice() error {
 		})
 	})
 	if err == nil {
-		err = r.fillFields()
-	}
-	if errors.Is(err, memory.ErrExhausted) {
-		err = r.runWithCellMemory(func() error { return r.compactAndRetry(r.fillFields) })
+		err = r.writeWithRemedies(scheduler.DropCache, scheduler.DropCache, func() error {
+			return r.writeWithRemedies(scheduler.FinishSweep, scheduler.CompactNow, r.fillFields)
+		})
 	}
 	if err != nil {
 		return err

@@ -33,7 +33,7 @@ func (r *run) getBatchLimits() batchLimits {
 	maxScale := int(max(1, config.Index.Budget.Limit()/indexBytesPerBatchScale))
 	changeScale := concurrent.CountParts(config.Index.Workers, workersPerBatchScale, catchUpBatchScale)
 	byteScale := max(1, config.Index.Workers)
-	if r.catchUp.isActive {
+	if r.scheduler.IsCatchingUp() {
 		changeScale, byteScale = catchUpBatchScale, max(catchUpBatchScale, config.getCatchUpWorkerCount())
 	}
 	return batchLimits{maxBatchChanges * min(changeScale, maxScale), maxBatchBytes * min(byteScale, maxScale)}

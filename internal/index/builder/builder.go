@@ -22,6 +22,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/builder/scheduler"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
@@ -168,7 +169,7 @@ func (b *Builder) GetDrainRate() float64 { return b.meter.GetRate() }
 func (b *Builder) GetWorkRates() admission.WorkRates {
 	if current := b.run.Load(); current != nil {
 		rates := current.index.GetWorkRates()
-		rates[admission.GraphWork] /= 1 + current.getSweepPace(current.index.GetStats()).timeRatio
+		rates[admission.GraphWork] /= 1 + scheduler.ComputeSweepTimeRatio(current.getSweepStats())
 		return rates
 	}
 	return admission.WorkRates{}

@@ -13,18 +13,13 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/builder/scheduler"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 const (
-	// A checkpoint is due at once if a restart would repeat urgentBusyShare of Config.CheckpointInterval,
-	// and after idleCheckpointFactor intervals if it would repeat anything.
-	urgentBusyShare      = 0.1
-	idleCheckpointFactor = 6
-	checksPerInterval    = 50
-	// A busy builder yields this part of each turn's time to a checkpoint in progress.
-	checkpointShareDivisor = 3
+	checksPerInterval = 50
 	// A checkpoint that shows no activity for sliceTimeout is complete, or waits for the disk.
 	sliceTimeout = 3 * time.Millisecond
 	// After maxCheckpointFailures consecutive failures, the change logs are no longer kept for the durable checkpoint.
@@ -39,11 +34,12 @@ func (r *run) saveCheckpoints() error {
 	previous, failureCount := time.Now(), 0
 	for concurrent.WaitForTick(r.ctx, config.CheckpointInterval/checksPerInterval) {
 		r.turn.Lock()
-		busyTime, isCatchingUp, unsavedFields := r.busyTime, r.catchUp.isActive, r.fieldStatus.Load().Unsaved
+		busyTime, isCatchingUp, unsavedFields := r.busyTime, r.scheduler.IsCatchingUp(), r.fieldStatus.Load().Unsaved
 		r.turn.Unlock()
 		elapsed := time.Since(previous)
 		isRefreshDue := elapsed >= config.CheckpointInterval && r.needsRefresh()
-		if unsavedFields == 0 && !isRefreshDue && !isCheckpointDue(config.CheckpointInterval, elapsed, busyTime, isCatchingUp) {
+		if unsavedFields == 0 && !isRefreshDue &&
+			!scheduler.IsCheckpointDue(config.CheckpointInterval, elapsed, busyTime, isCatchingUp) {
 			continue
 		}
 		err := r.saveCheckpoint(r.ctx)
@@ -84,13 +80,6 @@ func (r *run) needsRefresh() bool {
 	r.checkpointMutex.Lock()
 	defer r.checkpointMutex.Unlock()
 	return slices.ContainsFunc(r.index.ListLogs(), (*itemlog.Log).NeedsRefresh)
-}
-
-// isCheckpointDue takes the time since the previous checkpoint, and the builder's
-// time that a restart from it would repeat. See journal/restart.md.
-func isCheckpointDue(interval, elapsed, busyTime time.Duration, isCatchingUp bool) bool {
-	return float64(busyTime)/float64(interval) >= urgentBusyShare && (!isCatchingUp || elapsed >= interval) ||
-		busyTime > 0 && elapsed >= idleCheckpointFactor*interval
 }
 
 // listWatermarks returns the watermarks of the feeds that have one, and the
@@ -214,7 +203,7 @@ func (r *run) writeManifest(header *loadedCheckpoint, indexManifest []byte, rese
 
 // yieldToCheckpoint follows a turn under a backlog, which may change more than one slice can save.
 func (r *run) yieldToCheckpoint(turnDuration time.Duration) {
-	deadline := time.Now().Add(turnDuration / checkpointShareDivisor)
+	deadline := time.Now().Add(scheduler.ComputeCheckpointPause(turnDuration))
 	for time.Now().Before(deadline) && r.isCopying.Swap(false) {
 		time.Sleep(min(sliceTimeout, time.Until(deadline)))
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/index/component"
 )
 
 const (
@@ -44,7 +43,7 @@ type reconciliation struct {
 // further slice while it applies the previous one, and keeps none for a later turn, in which it could be out of date.
 func (r *run) repairSlices(pass *reconciliation) (result comparison, err error) {
 	limits, deadline := r.getBatchLimits(), time.Now()
-	if r.catchUp.isActive {
+	if r.scheduler.IsCatchingUp() {
 		deadline = deadline.Add(catchUpTurnDuration)
 	} else {
 		limits = limits.divide(slicesPerBatch)
@@ -97,36 +96,28 @@ func (r *run) advanceReconciliation(pass *reconciliation) (isDone bool, err erro
 	return result.isFinal, nil
 }
 
-// advanceRecovery does one slice of the most useful recovery work: replaying for
-// feeds that are close to ready, then freeing memory, then reconciling, then
-// filling added fields.
-func (r *run) advanceRecovery() (hasWorked bool, err error) {
-	b := r.builder
-	start := time.Now()
-	weight, _, err := r.replayChanges(false)
-	if weight > 0 {
-		b.meter.Record(weight, time.Since(start))
+// removeOrphanRows advances the first pass over the range of a removed replica.
+func (r *run) removeOrphanRows() (hasWorked bool, err error) {
+	orphan := r.builder.getFirstOrphan()
+	if orphan == nil {
+		return false, nil
 	}
-	if weight > 0 || err != nil {
-		return true, err
+	isDone, err := r.advanceReconciliation(orphan)
+	if isDone {
+		r.builder.removeOrphan(orphan)
 	}
-	if hasReleased, err := r.index.RunTask(component.ReleaseDropped); hasReleased || err != nil {
-		return true, err
-	}
-	if orphan := b.getFirstOrphan(); orphan != nil {
-		isDone, err := r.advanceReconciliation(orphan)
-		if isDone {
-			b.removeOrphan(orphan)
-		}
-		return true, err
-	}
-	for _, feed := range b.listFeeds() {
+	return true, err
+}
+
+// reconcileFirstFeed advances the first pass over a replica's range that is not waiting for its retry.
+func (r *run) reconcileFirstFeed() (hasWorked bool, err error) {
+	for _, feed := range r.builder.listFeeds() {
 		from := feed.getPosition()
-		if from.reconciliation != nil && start.After(from.reconciliation.retryAt) {
+		if from.reconciliation != nil && time.Now().After(from.reconciliation.retryAt) {
 			return true, r.reconcileFeed(feed, from)
 		}
 	}
-	return r.advanceBackfill()
+	return false, nil
 }
 
 // reconcileFeed repairs one slice of a feed's range.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/builder/scheduler"
 )
 
 // loadedCheckpoint is the content of a checkpoint.
@@ -75,35 +76,23 @@ func (r *run) prefetchChanges() {
 	}
 }
 
-// catchUpIdleTimeout ends a catch-up that has had no backlog for that long. A replica without a leader never catches up.
-const catchUpIdleTimeout = 5 * time.Second
-
-// catchUp lasts from a moment at which no feed is ready until all are, and
-// Config.IsCaughtUp agrees. The node answers few queries meanwhile, so the index
-// gets every processor and defers sweeps.
-type catchUp struct {
-	isActive             bool
-	start, lastBacklogAt time.Time
-}
-
+// updateCatchUp gives the index every processor for as long as the scheduler reports a catch-up.
 func (r *run) updateCatchUp(isBacklogged bool) error {
-	c, config := &r.catchUp, &r.builder.config
-	readyCount, recoveringCount := r.builder.countFeeds()
-	if isBacklogged || recoveringCount > 0 {
-		c.lastBacklogAt = time.Now()
+	config, readiness := &r.builder.config, scheduler.Readiness{IsBacklogged: isBacklogged}
+	readiness.ReadyCount, readiness.RecoveringCount = r.builder.countFeeds()
+	if r.scheduler.IsCatchingUp() && readiness.RecoveringCount == 0 {
+		readiness.HasCurrentLogs = config.IsCaughtUp == nil || config.IsCaughtUp()
 	}
-	switch {
-	case !c.isActive && readyCount == 0 && recoveringCount > 0:
-		c.isActive, c.start = true, time.Now()
-		return r.index.SetWorkerCount(config.getCatchUpWorkerCount())
-	case c.isActive && recoveringCount == 0 &&
-		(config.IsCaughtUp == nil || config.IsCaughtUp() || time.Since(c.lastBacklogAt) >= catchUpIdleTimeout):
-		c.isActive, r.batch, r.readAhead = false, batch{}, readAhead{}
-		config.Logger.Info("the index caught up", "duration", time.Since(c.start))
-		return r.index.SetWorkerCount(config.Index.Workers)
-	default:
+	if !r.scheduler.UpdateCatchUp(time.Now(), readiness) {
 		return nil
 	}
+	if r.scheduler.IsCatchingUp() {
+		r.catchUpStart = time.Now()
+		return r.index.SetWorkerCount(config.getCatchUpWorkerCount())
+	}
+	r.batch, r.readAhead = batch{}, readAhead{}
+	config.Logger.Info("the index caught up", "duration", time.Since(r.catchUpStart))
+	return r.index.SetWorkerCount(config.Index.Workers)
 }
 
 // countFeeds omits the feeds that wait for deletes, which may take any time.

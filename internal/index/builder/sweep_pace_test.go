@@ -13,27 +13,9 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/builder/scheduler"
 	"github.com/lagbound/lagbound/test/testtier"
 )
-
-func TestPacedSweepEndsBeforeTheSpareSlots(t *testing.T) {
-	const insertSeconds, batchSize, sweepDuration = 200e-6, 1000, 45 * time.Second
-	stats := index.Stats{RowCount: 735_000, TombstoneCount: 735_000, SpareSlotCount: 100_000}
-	for remaining := sweepDuration; remaining > 0; remaining -= computeSweepPace(stats, insertSeconds).computeSlice(batchSize) {
-		stats.RowCount, stats.SpareSlotCount = stats.RowCount+batchSize, stats.SpareSlotCount-batchSize
-		require.Positive(t, stats.SpareSlotCount)
-	}
-}
-
-func TestSweepIsNotPacedIfItIsShortOrSlotsAreSpare(t *testing.T) {
-	for _, stats := range []index.Stats{
-		{},
-		{RowCount: 920_000, TombstoneCount: 80_000, SpareSlotCount: 200_000},
-		{RowCount: 10_000, TombstoneCount: 700},
-	} {
-		require.Zero(t, computeSweepPace(stats, 200e-6).timeRatio, "%+v", stats)
-	}
-}
 
 // newRunWithFullIndex also returns a put and a delete for each row.
 func newRunWithFullIndex(t *testing.T) (r *run, puts, deletes []index.Change) {
@@ -62,10 +44,12 @@ func TestInsertsOfARecoveryAdvanceTheSweep(t *testing.T) {
 	require.NoError(t, r.index.Apply(deletes[:len(deletes)/2]))
 	// A reconciliation applies its slice in this way, at the end of a turn.
 	require.NoError(t, r.applyChanges(puts[:100]))
+	// A checkpoint pauses the compaction, which would follow the sweep and leave new tombstones.
+	defer r.index.BeginCheckpoint().Abort()
 	start := time.Now()
 	_, err := r.advance()
 	require.NoError(t, err)
-	require.True(t, r.index.GetStats().TombstoneCount == 0 || time.Since(start) >= maxPacedSlice)
+	require.True(t, r.index.GetStats().TombstoneCount == 0 || time.Since(start) >= scheduler.MaxPacedSlice)
 }
 
 func TestInsertsAfterAPurgeOfAFullIndexAdvanceTheSweep(t *testing.T) {
@@ -79,6 +63,11 @@ func TestInsertsAfterAPurgeOfAFullIndexAdvanceTheSweep(t *testing.T) {
 	require.Less(t, r.builder.GetWorkRates()[admission.GraphWork], x.GetWorkRates()[admission.GraphWork]/2)
 	r.builder.urgent <- struct{}{}
 	start := time.Now()
-	require.True(t, r.advanceSweep(0, 1000, false))
-	require.True(t, x.GetStats().TombstoneCount == 0 || time.Since(start) >= maxPacedSlice, "a reader does not end the slice")
+	r.scheduler.BeginBatch(start, r.getSweepStats(), 1000)
+	r.scheduler.BeginSlices(scheduler.Turn{Start: start, Sweep: r.getSweepStats()})
+	slice, _ := r.scheduler.PlanSlice(start)
+	require.Equal(t, scheduler.Sweep, slice.Task)
+	_, err := r.runSlice(slice)
+	require.NoError(t, err)
+	require.True(t, x.GetStats().TombstoneCount == 0 || time.Since(start) >= scheduler.MaxPacedSlice, "a reader does not end the slice")
 }

@@ -1,4 +1,4 @@
-package builder
+package scheduler
 
 import (
 	"testing"
@@ -18,6 +18,6 @@ func TestCheckpointScheduleFollowsTheReplayTime(t *testing.T) {
 		{4, 4000, true, false}, {10, 10_000, true, true},
 	} {
 		elapsed, busyTime := time.Duration(test.elapsedSeconds)*time.Second, time.Duration(test.busyMilliseconds)*time.Millisecond
-		require.Equal(t, test.expected, isCheckpointDue(10*time.Second, elapsed, busyTime, test.isCatchingUp), "%+v", test)
+		require.Equal(t, test.expected, IsCheckpointDue(10*time.Second, elapsed, busyTime, test.isCatchingUp), "%+v", test)
 	}
 }
