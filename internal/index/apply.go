@@ -142,7 +142,7 @@ func (x *Index) beginUpdates() error {
 }
 
 // appendPartChanges fills an empty buffer with component.Batch.PartChanges.
-func (b *batch) appendPartChanges(buffer []int32, id component.PartID) []int32 {
+func (b *batch) appendPartChanges(buffer []int32, id record.PartID) []int32 {
 	for range b.all {
 		buffer = append(buffer, -1)
 	}

@@ -69,6 +69,8 @@ type section struct {
 	checkpoint component.Checkpoint
 	// rowStates is nil unless the component has them.
 	rowStates component.RowStateHolder
+	// wasPending is member.isPending at the start of the checkpoint.
+	wasPending bool
 	// isEnded says that checkpoint is committed or aborted. Only the writer uses it.
 	isEnded bool
 	content []byte
@@ -89,7 +91,9 @@ func (x *Index) BeginCheckpoint() *Checkpoint {
 	}
 	for _, m := range x.listCurrentMembers() {
 		rowStates, _ := m.Component.(component.RowStateHolder)
-		c.sections = append(c.sections, section{member: m, checkpoint: m.BeginCheckpoint(), rowStates: rowStates})
+		c.sections = append(c.sections, section{
+			member: m, checkpoint: m.BeginCheckpoint(), rowStates: rowStates, wasPending: m.isPending.Load(),
+		})
 	}
 	slices.SortFunc(c.sections, func(a, b section) int { return cmp.Compare(a.ID, b.ID) })
 	x.saved.pending = c

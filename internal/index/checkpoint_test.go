@@ -83,7 +83,7 @@ func TestKeyCapturedTwiceIsLoadedOnce(t *testing.T) {
 	require.Equal(t, [2]int{1, 2}, [2]int{loaded.table.GetRowCount(), loaded.table.GetRowLimit()})
 	requireValidStructure(t, loaded)
 	require.NoError(t, loaded.Apply(replay))
-	comparison, err := loaded.Compare(recreated.Key, recreated.Version, recreated.Fields, recreated.Embedding)
+	comparison, err := loaded.compareRecord(recreated.Key, recreated.Version, recreated.Fields, recreated.Embedding)
 	require.NoError(t, err)
 	require.Equal(t, Equal, comparison)
 

@@ -210,7 +210,7 @@ func (m *model) getMatches(scope Scope) []Change {
 func (m *model) requireSameRows(t *testing.T, x *Index) {
 	require.Equal(t, len(m.rows), x.GetStats().RowCount)
 	for key, row := range m.rows {
-		if comparison, err := x.Compare(key, row.Version, row.Fields, row.Embedding); err != nil || comparison != Equal {
+		if comparison, err := x.compareRecord(key, row.Version, row.Fields, row.Embedding); err != nil || comparison != Equal {
 			t.Fatalf("row %x has comparison %d and error %v, expected Equal", key, comparison, err)
 		}
 	}
@@ -310,4 +310,12 @@ func dropCells(t testing.TB, x *Index) {
 	hasDropped, err := x.RunTask(component.DropCache)
 	require.NoError(t, err)
 	require.True(t, hasDropped)
+}
+
+// compareRecord is CompareRecords for one record that has no part but the default embedding.
+func (x *Index) compareRecord(key record.Key, version uint64, fields record.Fields, embedding record.Embedding) (Comparison, error) {
+	var results [1]Comparison
+	stored := Change{Key: key, Version: version, Fields: fields, EmbeddingChanged: true, Embedding: embedding}
+	err := x.CompareRecords([]Change{stored}, results[:])
+	return results[0], err
 }

@@ -85,7 +85,7 @@ func TestCompareDetectsEachDifference(t *testing.T) {
 		},
 	} {
 		for _, r := range records {
-			comparison, err := x.Compare(r.Key, r.Version, r.Fields, r.Embedding)
+			comparison, err := x.compareRecord(r.Key, r.Version, r.Fields, r.Embedding)
 			require.NoError(t, err)
 			require.Equal(t, expected, comparison)
 		}

@@ -49,6 +49,7 @@ func (x *Index) readCheckpoint(directory itemlog.Directory, encoded []byte) erro
 	x.checkpointSequence, x.fieldSequences, x.saved.rows = saved.sequence, saved.fieldSequences, saved.rows
 	for _, m := range x.listMembers() {
 		m.firstSequence = saved.sections[m.ID].firstSequence
+		m.isPending.Store(saved.sections[m.ID].isPending)
 	}
 	return x.loadRowsAndMembers(directory,
 		func(parser *rowParser) error { return x.readRows(parser, directory) },

@@ -15,7 +15,8 @@ import (
 
 // A checkpoint is a manifest, a log of the rows, and the files of the components. Integers are uvarints.
 //
-//	manifest:   0; head; count, then for each component: ID, first sequence, length-prefixed section
+//	manifest:   0; head; count, then for each component: ID, first sequence, 1 if it is pending or else 0,
+//	            length-prefixed section
 //	head:       sequence; field list, and each field's first sequence; the rows' log
 //	field list: count, then for each field: ID, type, length-prefixed name
 //	row:        nothing if it is free; key, version byte, length-prefixed record.Fields, the state of
@@ -38,17 +39,22 @@ type manifest struct {
 
 type savedSection struct {
 	firstSequence uint32
+	isPending     bool
 	content       []byte
 }
 
 func (c *Checkpoint) encodeManifest() []byte {
 	head := c.index.saved.rows.AppendPending(c.appendFields(wire.AppendUvarints(nil, uint64(c.sequence))))
-	if len(c.sections) == 1 && c.sections[0].ID == DefaultEmbeddingID && c.sections[0].firstSequence <= 1 {
+	if s := c.sections; len(s) == 1 && s[0].ID == DefaultEmbeddingID && s[0].firstSequence <= 1 && !s[0].wasPending {
 		return append(head, c.sections[0].content...)
 	}
 	buffer := wire.AppendUvarints(append([]byte{sectionsMarker}, head...), uint64(len(c.sections)))
 	for _, s := range c.sections {
-		buffer = wire.AppendBytes(wire.AppendUvarints(buffer, uint64(s.ID), uint64(s.firstSequence)), s.content)
+		var pendingFlag uint64
+		if s.wasPending {
+			pendingFlag = 1
+		}
+		buffer = wire.AppendBytes(wire.AppendUvarints(buffer, uint64(s.ID), uint64(s.firstSequence), pendingFlag), s.content)
 	}
 	return buffer
 }
@@ -71,7 +77,9 @@ func decodeManifest(encoded []byte) (*manifest, error) {
 	}
 	for range decoder.ReadCount() {
 		id := component.ID(decoder.ReadUvarint())
-		m.sections[id] = savedSection{firstSequence: uint32(decoder.ReadUvarint()), content: decoder.ReadBytes()}
+		m.sections[id] = savedSection{
+			firstSequence: uint32(decoder.ReadUvarint()), isPending: decoder.ReadUvarint() != 0, content: decoder.ReadBytes(),
+		}
 	}
 	return m, decoder.Finish()
 }

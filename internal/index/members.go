@@ -12,11 +12,11 @@ import (
 	"github.com/lagbound/lagbound/internal/index/vectorindex"
 )
 
-// DefaultEmbeddingID is the component that indexes component.DefaultEmbedding.
+// DefaultEmbeddingID is the component that indexes record.EmbeddingPart.
 const DefaultEmbeddingID component.ID = 0
 
-// ErrNoComponent reports a read of a component that the index does not have.
-var ErrNoComponent = errors.New("the index has no such component")
+// ErrNoComponent reports a read of a component that the index does not have, or whose backfill is incomplete.
+var ErrNoComponent = errors.New("an index component is being built on this node, or was dropped")
 
 // ListComponents returns the components that schema calls for. A new kind of index is registered here.
 func ListComponents(schema *record.Schema) []component.Definition {
@@ -24,7 +24,7 @@ func ListComponents(schema *record.Schema) []component.Definition {
 }
 
 func getDefaultDefinition(schema *record.Schema) component.Definition {
-	return component.Definition{ID: DefaultEmbeddingID, PartID: component.DefaultEmbedding, Kind: getDefaultKind(schema)}
+	return component.Definition{ID: DefaultEmbeddingID, PartID: record.EmbeddingPart, Kind: getDefaultKind(schema)}
 }
 
 func getDefaultKind(schema *record.Schema) vectorindex.Kind {
@@ -38,6 +38,8 @@ type member struct {
 	// firstSequence is that of the first checkpoint that began after the component was added.
 	firstSequence uint32
 	batch         component.Batch
+	// isPending is set from the addition to an index with rows until CompleteBackfill.
+	isPending atomic.Bool
 	// A dropped member accepts no new user, and follows the writes until userCount is 0.
 	isDropped atomic.Bool
 	userCount atomic.Int32
@@ -75,7 +77,7 @@ func (x *Index) iterateStructures(yield func(component.Structure) bool) {
 	}
 }
 
-// ListComponentIDs returns the components that UseComponent accepts.
+// ListComponentIDs returns the components that are not dropped.
 func (x *Index) ListComponentIDs() (ids []component.ID) {
 	for _, m := range x.listCurrentMembers() {
 		ids = append(ids, m.ID)
@@ -83,11 +85,38 @@ func (x *Index) ListComponentIDs() (ids []component.ID) {
 	return ids
 }
 
+// ListPendingIDs returns those of ListComponentIDs that UseComponent refuses until CompleteBackfill.
+func (x *Index) ListPendingIDs() (ids []component.ID) {
+	for _, m := range x.listCurrentMembers() {
+		if m.isPending.Load() {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+// CompleteBackfill reports that every row has its parts in the pending components. It is a writer method.
+func (x *Index) CompleteBackfill() {
+	for _, m := range x.listMembers() {
+		m.isPending.Store(false)
+	}
+}
+
+// IsPartIndexed reports whether a component indexes the part id.
+func (x *Index) IsPartIndexed(id record.PartID) bool {
+	return slices.ContainsFunc(x.listMembers(), func(m *member) bool { return m.PartID == id })
+}
+
+// IsPartPending reports whether a pending component indexes the part id.
+func (x *Index) IsPartPending(id record.PartID) bool {
+	return slices.ContainsFunc(x.listMembers(), func(m *member) bool { return m.PartID == id && m.isPending.Load() })
+}
+
 // UseComponent calls read with a component, which stays up to date until read returns, even if it is dropped.
 // read must access its memory through a rowtable.Reader or under the lock, because Close does not wait otherwise.
 func (x *Index) UseComponent(id component.ID, read func(component.Component) error) (err error) {
 	for _, m := range x.listMembers() {
-		if m.ID == id && m.use(func() { err = read(m.Component) }) {
+		if m.ID == id && !m.isPending.Load() && m.use(func() { err = read(m.Component) }) {
 			return err
 		}
 	}
@@ -95,7 +124,8 @@ func (x *Index) UseComponent(id component.ID, read func(component.Component) err
 }
 
 // SetComponents drops the components that definitions omits, and then adds the missing ones. No row has a value in
-// a new component until Apply or FillRows supplies it. After an error, some are not added.
+// a new component until Apply or FillRows supplies it, so it is pending unless the index is empty.
+// After an error, some are not added.
 func (x *Index) SetComponents(definitions []component.Definition) error {
 	for _, m := range x.listMembers() {
 		if !slices.ContainsFunc(definitions, func(d component.Definition) bool { return d.ID == m.ID }) {
@@ -133,6 +163,7 @@ func (x *Index) addMember(definition component.Definition) error {
 			holder.SetTagColumns(fieldindex.ListTagColumns(x.table.GetFields()))
 		}
 		added := &member{Definition: definition, Component: opened, firstSequence: x.checkpointSequence + 1}
+		added.isPending.Store(x.table.GetRowCount() > 0)
 		x.members.Store(new(append(slices.Clone(x.listMembers()), added)))
 		return nil
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/vectorindex"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
@@ -48,7 +49,7 @@ func (x *Index) EstimateErrorMargin(embedding []float32, candidates []Candidate)
 // VisitHints is vectorindex.Index.VisitHints for the default embedding. An index without one has no hints.
 func (x *Index) VisitHints(changes []Change, visit func(changeIndex int, hint hnsw.Hint)) {
 	_ = x.UseVectors(DefaultEmbeddingID, func(vectors *vectorindex.Index) error {
-		vectors.VisitHints(changes, component.DefaultEmbedding, visit)
+		vectors.VisitHints(changes, record.EmbeddingPart, visit)
 		return nil
 	})
 }

@@ -3,7 +3,6 @@ package index
 import (
 	"cmp"
 
-	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/component"
 )
 
@@ -18,14 +17,6 @@ const (
 	// Different means that the version's low byte, an indexed field or an indexed part differs.
 	Different
 )
-
-// Compare is CompareRecords for one record that has no part but the default embedding.
-func (x *Index) Compare(key record.Key, version uint64, fields record.Fields, embedding record.Embedding) (Comparison, error) {
-	var results [1]Comparison
-	stored := Change{Key: key, Version: version, Fields: fields, EmbeddingChanged: true, Embedding: embedding}
-	err := x.CompareRecords([]Change{stored}, results[:])
-	return results[0], err
-}
 
 // CompareRecords stores in results how the rows relate to records, each of which sets all the parts that it has.
 // It holds the lock throughout, so records should be few.

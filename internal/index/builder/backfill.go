@@ -8,25 +8,25 @@ import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder/scheduler"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
-// backfillPosition says that the rows up to Cursor have the values of Fields, or
-// a change above their feed's watermark that brings them. A checkpoint holds it.
+// backfillPosition says that the rows up to Cursor have the values of Fields and of the index's pending components,
+// or a change above their feed's watermark that brings them. A checkpoint holds it.
 type backfillPosition struct {
 	Fields record.FieldSet
 	Cursor record.Key
 }
 
 // backfill is a pass over the base store that gives existing rows the values of
-// added fields, while the feeds stay ready. It skips rows that are behind their
-// record, because every change holds all fields. Only the index's writer uses it.
+// added fields and components, while the feeds stay ready. Only the index's writer uses it.
 type backfill struct {
 	backfillPosition
 	// schema is the one whose fields the index has.
 	schema *record.Schema
+	// hasComponents says that a component of schema is pending, or was dropped by the suspension.
+	hasComponents bool
 	// targets is set once the pass has ended. The fields are complete when the
 	// feeds have reached these states, and so replaced the rows that it skipped.
 	targets   []*store.ShardState
@@ -37,7 +37,9 @@ type backfill struct {
 	suspension *suspension
 }
 
-func (b *backfill) holdsMemory() bool { return b.Fields != 0 && b.suspension == nil }
+func (b *backfill) isNeeded() bool { return b.Fields != 0 || b.hasComponents }
+
+func (b *backfill) holdsMemory() bool { return b.isNeeded() && b.suspension == nil }
 
 // updateFieldStatus publishes a changed copy of the status. It is a writer method.
 func (r *run) updateFieldStatus(change func(*FieldStatus)) {
@@ -51,19 +53,24 @@ func (r *run) startFields(saved backfillPosition) error {
 	indexed := record.CollectFieldIDs(r.index.GetFields())
 	saved.Fields &= indexed
 	r.backfill.backfillPosition = saved
-	r.fieldStatus.Store(&FieldStatus{Complete: indexed &^ saved.Fields, Pending: saved.Fields})
+	r.fieldStatus.Store(&FieldStatus{
+		Complete: indexed &^ saved.Fields, Pending: saved.Fields,
+		HasPendingComponents: len(r.index.ListPendingIDs()) > 0,
+	})
 	return r.applySchema()
 }
 
-// applySchema adds and drops columns if the schema has changed.
+// applySchema adds and drops columns and components if the schema has changed.
 func (r *run) applySchema() error {
 	schema, pass := r.builder.schema.Load(), &r.backfill
 	if schema == pass.schema {
 		return nil
 	}
-	// Every change of the metadata brings a new schema. Only other fields or field states end a suspension.
+	// Every change of the metadata brings a new schema. Only other fields, field states or components
+	// end a suspension.
 	if pass.suspension == nil || schema.Building != pass.schema.Building ||
-		!slices.Equal(schema.ListIndexedFields(), pass.schema.ListIndexedFields()) {
+		!slices.Equal(schema.ListIndexedFields(), pass.schema.ListIndexedFields()) ||
+		!r.hasSameComponents(schema, pass.schema) {
 		return r.indexFields(schema)
 	}
 	pass.schema = schema
@@ -71,7 +78,7 @@ func (r *run) applySchema() error {
 	return nil
 }
 
-// indexFields gives the index the columns of schema, and starts the backfill of the added ones.
+// indexFields gives the index the columns and components of schema, and starts the backfill of the added ones.
 func (r *run) indexFields(schema *record.Schema) error {
 	fields, pass := schema.ListIndexedFields(), &r.backfill
 	next := record.CollectFieldIDs(fields)
@@ -80,21 +87,30 @@ func (r *run) indexFields(schema *record.Schema) error {
 	if r.index.GetStats().RowCount == 0 {
 		pending &= schema.Building | pass.Fields
 	}
-	// Ready fields get a pass of their own first, so that a new field that does not fit cannot suspend them.
+	definitions := r.builder.config.Index.GetDefinitions(schema)
+	// Ready fields get a pass of their own first, so that a new field or component that does not fit
+	// cannot suspend them.
 	if incomplete := pending | pass.Fields&next; incomplete&^schema.Building != 0 {
 		deferred := incomplete & schema.Building
 		fields = slices.DeleteFunc(fields, func(field record.Field) bool { return deferred.Contains(field.ID) })
 		next, pending = next&^deferred, pending&^deferred
+		definitions = r.selectCompleteComponents(definitions)
 	}
 	pass.schema, pass.Fields, pass.suspension = schema, pass.Fields&next, nil
-	if pending != 0 {
+	if pending != 0 || r.lacksAnyComponent(definitions) {
 		*pass = backfill{schema: schema, backfillPosition: backfillPosition{Fields: pass.Fields | pending}}
 	}
-	if err := r.setColumns(fields); errors.Is(err, memory.ErrExhausted) && pass.holdsMemory() {
+	pass.hasComponents = len(r.selectCompleteComponents(definitions)) < len(definitions)
+	err := r.setColumns(fields)
+	if err == nil {
+		err = r.setComponents(definitions)
+	}
+	if errors.Is(err, memory.ErrExhausted) && pass.holdsMemory() {
 		return r.suspendBackfill()
 	} else if err != nil {
 		return err
 	}
+	pass.hasComponents = len(r.index.ListPendingIDs()) > 0
 	r.publishBackfill()
 	return nil
 }
@@ -124,6 +140,7 @@ func (r *run) publishBackfill() {
 	r.updateFieldStatus(func(status *FieldStatus) {
 		status.SchemaVersion, status.BlockedReason = pass.schema.Version, blockedReason
 		status.Complete, status.Pending = record.CollectFieldIDs(r.index.GetFields())&^pass.Fields, pass.Fields
+		status.HasPendingComponents = pass.hasComponents
 		status.Fraction = record.Range{Last: pass.Cursor.Hash()}.Fraction()
 	})
 }
@@ -131,7 +148,7 @@ func (r *run) publishBackfill() {
 // advanceBackfill fills one slice of rows, completes the pending fields, or ends a suspension.
 func (r *run) advanceBackfill() (hasWorked bool, err error) {
 	switch pass := &r.backfill; {
-	case pass.Fields == 0:
+	case !pass.isNeeded():
 		return false, nil
 	case pass.suspension != nil:
 		return r.advanceSuspension()
@@ -140,8 +157,9 @@ func (r *run) advanceBackfill() (hasWorked bool, err error) {
 			return false, nil
 		}
 		r.updateFieldStatus(func(status *FieldStatus) { status.Unsaved |= pass.Fields })
+		r.index.CompleteBackfill()
 		*pass = backfill{schema: pass.schema}
-		err = r.indexFields(pass.schema) // Starts the pass of a deferred field.
+		err = r.indexFields(pass.schema) // Starts the pass of the deferred fields and components.
 	default:
 		if err = r.fillSlice(); errors.Is(err, memory.ErrExhausted) {
 			err = r.suspendBackfill()
@@ -159,11 +177,12 @@ func (r *run) fillSlice() error {
 		if states, err = view.ListStates(); err != nil {
 			return err
 		}
-		return view.ScanRecords(record.FullRange, pass.Cursor, func(key record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
-			r.batch.add(index.Change{Key: key, Version: stored.Version, Fields: stored.Fields})
+		visit := func(key record.Key, stored *record.Record, embedding record.Embedding) (bool, error) {
+			r.batch.addRecord(key, stored, embedding)
 			last, isFinal = key, r.batch.hasRoom(batchLimits{sliceKeyCount, maxBatchBytes / 2}, 1, 1)
 			return isFinal, nil
-		})
+		}
+		return view.ScanParts(record.FullRange, pass.Cursor, r.index.IsPartPending, visit)
 	})
 	if err == nil {
 		err = r.writeWithRemedies(scheduler.DropCache, scheduler.DropCache, func() error {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 	"github.com/lagbound/lagbound/internal/storage/store"
@@ -46,6 +47,8 @@ type batch struct {
 	// sequences has an element for each change that is from a change log.
 	sequences []uint64
 	hintArena hnsw.Hint
+	// scannedParts is the scratch memory of addRecord.
+	scannedParts record.Parts
 	// parts hold the arenas of the changes that other goroutines have read.
 	parts []batch
 }
@@ -80,14 +83,31 @@ func (b *batch) add(change index.Change) {
 	// The index uses an aligned embedding without another copy.
 	b.arena = append(b.arena, make([]byte, -len(b.arena)&3)...)
 	start := len(b.arena)
-	if size := len(change.Embedding) + len(change.Fields); start+size > cap(b.arena) {
+	if size := len(change.Embedding) + len(change.Fields) + len(change.Parts); start+size > cap(b.arena) {
 		// Earlier changes keep every smaller arena alive, so it grows in few steps.
 		b.arena = slices.Grow(b.arena, start+size)
 	}
 	b.arena = append(append(b.arena, change.Embedding...), change.Fields...)
 	middle := start + len(change.Embedding)
 	change.Embedding, change.Fields = b.arena[start:middle], b.arena[middle:]
+	end := len(b.arena)
+	b.arena = append(b.arena, change.Parts...)
+	change.Parts = b.arena[end:]
 	b.changes = append(b.changes, change)
+}
+
+// addRecord adds a change that sets the fields of a base record, and those of its parts that were read.
+func (b *batch) addRecord(key record.Key, stored *record.Record, embedding record.Embedding) {
+	b.scannedParts = b.scannedParts[:0]
+	for id, value := range stored.Parts.All() {
+		if len(value) > 0 {
+			b.scannedParts = b.scannedParts.Append(id, value)
+		}
+	}
+	b.add(index.Change{
+		Key: key, Version: stored.Version, Fields: stored.Fields, Parts: b.scannedParts,
+		EmbeddingChanged: len(embedding) > 0, Embedding: embedding,
+	})
 }
 
 func (b *batch) addLogged(change *store.Change, hints *hintReader) {
@@ -97,7 +117,7 @@ func (b *batch) addLogged(change *store.Change, hints *hintReader) {
 	}
 	b.sequences = append(b.sequences, change.Sequence)
 	b.add(index.Change{
-		Key: change.Key, Version: change.Version, Deleted: change.Deleted, Fields: change.Fields,
+		Key: change.Key, Version: change.Version, Deleted: change.Deleted, Fields: change.Fields, Parts: change.Parts,
 		EmbeddingChanged: change.EmbeddingChanged, Embedding: change.Embedding, Hint: b.hintArena[hintStart:],
 	})
 }
@@ -106,6 +126,11 @@ func countEmbeddings(changes []index.Change) (count int) {
 	for i := range changes {
 		if len(changes[i].Embedding) > 0 {
 			count++
+		}
+		for id, value := range changes[i].Parts.All() {
+			if id.IsEmbedding() && len(value) > 0 {
+				count++
+			}
 		}
 	}
 	return count

@@ -47,6 +47,12 @@ func (r *run) compareSlice(
 		result.last = rows[len(rows)-1].Key
 	}
 	recordCount, rowCount := 0, len(rows)
+	comparer := recordComparer{index: r.index, reportDifference: func(repair index.Change, outcome index.Comparison) error {
+		if differences.add(repair); outcome == index.Missing {
+			result.missing = append(result.missing, repair.Key)
+		}
+		return nil
+	}}
 	visit := func(key record.Key, stored *record.Record, embedding record.Embedding) (_ bool, err error) {
 		if !result.isFinal && key.Compare(result.last) > 0 {
 			return false, nil
@@ -54,18 +60,11 @@ func (r *run) compareSlice(
 		for ; len(rows) > 0 && rows[0].Key.Compare(key) < 0; rows = rows[1:] {
 			differences.add(index.Change{Key: rows[0].Key, Deleted: true})
 		}
-		outcome := index.Missing
 		if len(rows) > 0 && rows[0].Key == key {
-			rows = rows[1:]
-			outcome, err = r.index.Compare(key, stored.Version, stored.Fields, embedding)
-		}
-		if outcome == index.Missing {
+			rows, err = rows[1:], comparer.addRecord(key, stored, embedding)
+		} else {
 			result.missing = append(result.missing, key)
-		}
-		if outcome != index.Equal {
-			differences.add(index.Change{
-				Key: key, Version: stored.Version, Fields: stored.Fields, EmbeddingChanged: true, Embedding: embedding,
-			})
+			differences.addRecord(key, stored, embedding)
 		}
 		if recordCount++; recordCount == keyCount || !differences.hasRoom(limits, 1, 1) {
 			result.last, result.isFinal, rows = key, false, nil
@@ -73,7 +72,12 @@ func (r *run) compareSlice(
 		}
 		return true, err
 	}
-	err = r.builder.config.Store.WithView(func(view *store.View) error { return view.ScanRecords(keyRange, after, visit) })
+	err = r.builder.config.Store.WithView(func(view *store.View) error {
+		return view.ScanParts(keyRange, after, r.index.IsPartIndexed, visit)
+	})
+	if err == nil {
+		err = comparer.flush()
+	}
 	for _, row := range rows {
 		differences.add(index.Change{Key: row.Key, Deleted: true})
 	}

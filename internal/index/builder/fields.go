@@ -17,6 +17,8 @@ type FieldStatus struct {
 	SchemaVersion uint64
 	// Complete fields have their value in every row. Pending ones are being filled.
 	Complete, Pending record.FieldSet
+	// HasPendingComponents says that the backfill includes a component, which index.Index.UseComponent refuses.
+	HasPendingComponents bool
 	// Unsaved fields have completed their backfill since the last checkpoint, so a crash would repeat it.
 	Unsaved record.FieldSet
 	// Fraction is the share of keys that the backfill has passed.
@@ -25,6 +27,8 @@ type FieldStatus struct {
 	BlockedReason string
 	// changeCounts[id] rises before the column of field id is added or dropped.
 	changeCounts [record.MaxFieldCount]uint32
+	// componentChangeCount rises before a component is added or dropped.
+	componentChangeCount uint32
 }
 
 // SetSchema makes the index follow the fields of schema, in the background.
@@ -66,17 +70,18 @@ func (b *Builder) ReadIndex(fields record.FieldSet, read func(*index.Index) erro
 	return err
 }
 
-// withStableFields calls task if no field is pending, and fails if the fields change meanwhile.
+// withStableFields calls task if no field or component is pending, and fails if those change meanwhile.
 func (r *run) withStableFields(task func() error) error {
 	before := r.fieldStatus.Load()
 	if before.BlockedReason != "" {
 		return fmt.Errorf("%w; the backfill is waiting: %s", ErrFieldIncomplete, before.BlockedReason)
 	}
-	if before.Pending != 0 {
+	if before.Pending != 0 || before.HasPendingComponents {
 		return ErrFieldIncomplete
 	}
 	err := task()
-	if r.fieldStatus.Load().changeCounts != before.changeCounts {
+	after := r.fieldStatus.Load()
+	if after.changeCounts != before.changeCounts || after.componentChangeCount != before.componentChangeCount {
 		return ErrFieldIncomplete
 	}
 	return err

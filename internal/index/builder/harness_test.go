@@ -48,12 +48,18 @@ func startNodeWithBudget(t *testing.T, fs vfs.FS, retention builder.Retention, b
 }
 
 func startNodeWithWorkers(t *testing.T, fs vfs.FS, retention builder.Retention, budgetBytes int64, workerCount int) *testNode {
+	return startNodeWithIndex(t, fs, retention, index.Config{
+		Schema: machinetest.Schema, Budget: memory.NewBudget("index", budgetBytes), Workers: workerCount,
+	})
+}
+
+func startNodeWithIndex(t *testing.T, fs vfs.FS, retention builder.Retention, config index.Config) *testNode {
 	n := &testNode{t: t, store: machinetest.OpenStore(t, fs)}
 	n.state = machinetest.LoadState(t, n.store)
 	n.builder = builder.New(builder.Config{
 		FS: fs, CheckpointPath: checkpointPath, Store: n.store, Logger: newErrorLogger(t), CheckpointInterval: time.Hour,
 		Retention: retention,
-		Index:     index.Config{Schema: machinetest.Schema, Budget: memory.NewBudget("index", budgetBytes), Workers: workerCount},
+		Index:     config,
 	})
 	n.feeds = []*builder.Feed{n.builder.Attach(n.state)}
 	n.machine = machinetest.NewMachine(n.store, n.state, func(commit statemachine.Commit) {

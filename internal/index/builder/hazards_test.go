@@ -90,7 +90,10 @@ func TestHotKeyIsIndexedWhileNewerChangesWait(t *testing.T) {
 	require.Less(t, watermark, node.state.Sequence)
 	current, err := node.builder.GetIndex()
 	require.NoError(t, err)
-	outcome, err := current.Compare(put.Key, watermark, nil, nil)
+	outcomes := make([]index.Comparison, 1)
+	err = current.CompareRecords([]index.Change{{
+		Key: put.Key, Version: watermark, Fields: nil, EmbeddingChanged: true, Embedding: nil,
+	}}, outcomes)
 	require.NoError(t, err)
-	require.Equal(t, index.Equal, outcome)
+	require.Equal(t, index.Equal, outcomes[0])
 }

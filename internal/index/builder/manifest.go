@@ -58,6 +58,9 @@ func loadCheckpoint(config Config) (loaded loadedCheckpoint, err error) {
 		}
 		return loadedCheckpoint{}, err
 	}
+	if err := loaded.index.GetSectionError(); err != nil {
+		config.Logger.Warn("parts of the index checkpoint are unusable, and are filled from the base store", "error", err)
+	}
 	config.Logger.Info("loaded the index checkpoint",
 		"row_count", loaded.index.GetStats().RowCount, "duration", time.Since(start))
 	return loaded, nil

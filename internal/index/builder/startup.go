@@ -54,7 +54,9 @@ func (b *Builder) takeCheckpoint() (loaded loadedCheckpoint, err error) {
 		loaded, err = b.preload.take()
 		b.preload = nil
 	} else {
-		loaded, err = loadCheckpoint(b.config)
+		config := b.config
+		config.Index.Schema = b.GetSchema()
+		loaded, err = loadCheckpoint(config)
 	}
 	if err != nil {
 		return loadedCheckpoint{}, err

@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -50,13 +51,15 @@ func (b *backfill) isPending(field record.Field) bool { return b.Fields.Contains
 // has lost in a crash. They need no reserve, because admission has let writes take it.
 func (b *backfill) hasOnlyReadyFields() bool { return b.Fields&b.schema.Building == 0 }
 
-// suspendBackfill drops the columns of the pending fields. To stop the pass would not stop their growth: every
+// suspendBackfill drops the pending fields and components. To stop the pass would not stop their growth: every
 // change brings its record's stored values, for which admission has not charged it.
 func (r *run) suspendBackfill() error {
 	pass, previousBytes := &r.backfill, r.index.GetStats().KeywordBytesAvailable
 	omitted := pass.Fields | pass.schema.Building&^record.CollectFieldIDs(r.index.GetFields())
 	isOmitted := func(field record.Field) bool { return omitted.Contains(field.ID) }
-	if err := r.setColumns(slices.DeleteFunc(pass.schema.ListIndexedFields(), isOmitted)); err != nil {
+	err := errors.Join(r.setColumns(slices.DeleteFunc(pass.schema.ListIndexedFields(), isOmitted)),
+		r.setComponents(r.selectCompleteComponents(r.builder.config.Index.GetDefinitions(pass.schema))))
+	if err != nil {
 		return err
 	}
 	stats := r.index.GetStats()
@@ -65,7 +68,7 @@ func (r *run) suspendBackfill() error {
 		valueBytes: stats.KeywordBytesAvailable - previousBytes, reserveBytes: getFieldReserveBytes(stats),
 		nextMeasurementAt: time.Now().Add(minMeasurementDelay),
 	}
-	if pass.hasOnlyReadyFields() {
+	if pass.hasOnlyReadyFields() || pass.hasComponents {
 		// The next attempt needs more free memory than this one had, or a measurement.
 		pass.suspension.valueBytes = stats.KeywordBytesAvailable + pass.suspension.reserveBytes/2
 	}
@@ -97,7 +100,8 @@ func (r *run) advanceSuspension() (hasWorked bool, err error) {
 		return true, r.indexFields(pass.schema)
 	}
 	if s.measurement == nil {
-		if !pass.hasUnmeasuredChanges || time.Now().Before(s.nextMeasurementAt) {
+		// A measurement covers only fields.
+		if pass.hasComponents || !pass.hasUnmeasuredChanges || time.Now().Before(s.nextMeasurementAt) {
 			return false, nil
 		}
 		pass.hasUnmeasuredChanges, s.measurement = false, &measurement{}

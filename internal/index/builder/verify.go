@@ -111,18 +111,20 @@ func (v *verifier) verifyRecords(ctx context.Context, scanRecords func(store.Rec
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	comparer := recordComparer{index: v.run.index, reportDifference: func(repair index.Change, _ index.Comparison) error {
+		return v.addSuspect(ctx, repair.Key.Hash())
+	}}
 	err := scanRecords(func(key record.Key, stored *record.Record, embedding record.Embedding) error {
 		v.yielder.YieldIfDue()
 		// The records may precede a split. Only another feed's log could explain the differences of the moved ones.
 		if !v.first.state.Range.Contains(key.Hash()) {
 			return ctx.Err()
 		}
-		outcome, err := v.run.index.Compare(key, stored.Version, stored.Fields, embedding)
-		if err == nil && outcome != index.Equal {
-			err = v.addSuspect(ctx, key.Hash())
-		}
-		return cmp.Or(err, ctx.Err())
+		return cmp.Or(comparer.addRecord(key, stored, embedding), ctx.Err())
 	})
+	if err == nil {
+		err = comparer.flush()
+	}
 	return v.finishPass(ctx, err)
 }
 

@@ -29,7 +29,7 @@ type ID uint32
 type Definition struct {
 	ID ID
 	// PartID is the part of the records that the component indexes. Several components may share one.
-	PartID PartID
+	PartID record.PartID
 	Kind   Kind
 }
 

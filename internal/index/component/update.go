@@ -5,49 +5,36 @@ import "github.com/lagbound/lagbound/internal/base/record"
 // MaxRetainedWrites is the largest batch whose scratch memory may outlive its update.
 const MaxRetainedWrites = 16384
 
-// PartID identifies a part of a record that is stored and logged apart from its fields.
-type PartID uint32
-
-// DefaultEmbedding is the part in Change.Embedding.
-const DefaultEmbedding PartID = 0
-
-// Part is a new value of a part. An empty Value removes the part.
-type Part struct {
-	ID    PartID
-	Value []byte
-}
-
 // Change is the new state of one record.
 type Change struct {
 	Key     record.Key
 	Version uint64
 	Deleted bool
+	// ReplacesParts removes every part that the change omits. Otherwise the row keeps those.
+	ReplacesParts bool
 	// With EmbeddingChanged, Embedding is the new default embedding, or empty for none.
-	// Otherwise the row keeps its own.
 	EmbeddingChanged bool
 	Embedding        record.Embedding
 	// Hint, if not empty, lists neighbors of Embedding in an index with the same key ranges.
 	Hint []uint32
 	// Fields holds all of the record's fields.
 	Fields record.Fields
-	// Parts holds the other parts that have changed. The row keeps those that it omits.
-	Parts []Part
+	// Parts holds the other parts that have changed. An empty value removes one.
+	Parts record.Parts
 }
 
 // GetPart returns the value that the change gives to a part. A delete removes every part.
-func (c *Change) GetPart(id PartID) (value []byte, isChanged bool) {
+func (c *Change) GetPart(id record.PartID) (value []byte, isChanged bool) {
 	if c.Deleted {
 		return nil, true
 	}
-	if id == DefaultEmbedding && c.EmbeddingChanged {
+	if id == record.EmbeddingPart && c.EmbeddingChanged {
 		return c.Embedding, true
 	}
-	for i := range c.Parts {
-		if c.Parts[i].ID == id {
-			return c.Parts[i].Value, true
-		}
+	if len(c.Parts) > 0 {
+		value, isChanged = c.Parts.Get(id)
 	}
-	return nil, false
+	return value, isChanged || c.ReplacesParts
 }
 
 // Write is the combined effect of a batch on one key.
@@ -74,7 +61,7 @@ type Batch struct {
 	Writes []Write
 	// RowCount is the number of rows after the batch.
 	RowCount int
-	PartID   PartID
+	PartID   record.PartID
 	// PartChanges holds, for each write, the index of its last change of the part, or -1.
 	// BeginUpdate may set it to -1 if the row already has the value.
 	PartChanges []int32
@@ -96,7 +83,7 @@ func (b *Batch) GetPart(write *Write) (value []byte) {
 
 // GetHint returns the hint for the result of GetPart, which may be empty.
 func (b *Batch) GetHint(write *Write) []uint32 {
-	if b.PartID != DefaultEmbedding || !b.IsPartChanged(write) {
+	if b.PartID != record.EmbeddingPart || !b.IsPartChanged(write) {
 		return nil
 	}
 	return b.Changes[b.PartChanges[write.Number]].Hint

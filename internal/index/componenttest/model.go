@@ -23,7 +23,7 @@ const (
 // Instance i of the subject has componentIDs[i], and indexes partIDs[i].
 var (
 	componentIDs = [...]component.ID{7, 300}
-	partIDs      = [...]component.PartID{16, 32}
+	partIDs      = [...]record.PartID{16, 32}
 )
 
 // model holds the base records, and generates their changes.
@@ -47,14 +47,14 @@ func newPriceScope(low, high int64) rowtable.Scope {
 }
 
 // replacePart returns a copy of change that sets the part id to value.
-func replacePart(change index.Change, id component.PartID, value []byte) index.Change {
+func replacePart(change index.Change, id record.PartID, value []byte) index.Change {
 	replaced := change
 	replaced.Parts = nil
 	for _, partID := range partIDs {
 		if old, isSet := change.GetPart(partID); partID == id {
-			replaced.Parts = append(replaced.Parts, component.Part{ID: id, Value: value})
+			replaced.Parts = replaced.Parts.Append(id, value)
 		} else if isSet {
-			replaced.Parts = append(replaced.Parts, component.Part{ID: partID, Value: old})
+			replaced.Parts = replaced.Parts.Append(partID, old)
 		}
 	}
 	return replaced
@@ -133,7 +133,7 @@ func (m *model) listRecords() []index.Change {
 }
 
 // listParts returns a part of the records that have it and match the filter of scope.
-func (m *model) listParts(scope rowtable.Scope, id component.PartID) map[record.Key][]byte {
+func (m *model) listParts(scope rowtable.Scope, id record.PartID) map[record.Key][]byte {
 	parts := map[record.Key][]byte{}
 	for key, stored := range m.records {
 		if value, _ := stored.GetPart(id); len(value) > 0 && scope.Filter.Matches(key, stored.Fields) {

@@ -136,6 +136,8 @@ func checkUnreadableSection(t *testing.T, subject Subject) {
 			require.Equal(t, index.Equal, f.compareRecord(replacePart(stored, partIDs[0], nil)), "before the backfill")
 		}
 	}
+	require.Equal(t, componentIDs[:1], f.index.ListPendingIDs())
 	f.fillRows(f.listRecords())
+	f.index.CompleteBackfill()
 	f.requireExact()
 }

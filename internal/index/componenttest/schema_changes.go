@@ -24,6 +24,8 @@ func checkBackfill(t *testing.T, subject Subject) {
 		f.fillRows(slices.DeleteFunc(f.listRecords(), isOutside))
 		require.NoError(t, f.index.Apply(pending))
 	}
+	require.ErrorIs(t, f.index.UseComponent(componentIDs[0], nil), index.ErrNoComponent)
+	f.index.CompleteBackfill()
 	f.requireExact()
 }
 

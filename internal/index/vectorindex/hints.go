@@ -13,7 +13,7 @@ const HintsPerGroup = 32
 // part partID, and the hint for its key's present embedding, if it has one. A hint is
 // valid only during its visit. Calls may overlap each other, but no other writer method.
 func (x *Index) VisitHints(
-	changes []component.Change, partID component.PartID, visit func(changeIndex int, hint hnsw.Hint),
+	changes []component.Change, partID record.PartID, visit func(changeIndex int, hint hnsw.Hint),
 ) {
 	var (
 		indexes     [HintsPerGroup]int

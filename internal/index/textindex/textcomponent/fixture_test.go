@@ -62,7 +62,7 @@ func (f *fixture) putRecords(first, end, priceOffset int, changesText bool) {
 		}
 		if changesText {
 			f.parts[change.Key] = generatePart(f.random)
-			change.Parts = []component.Part{{ID: textPart, Value: f.parts[change.Key]}}
+			change.Parts = record.Parts{}.Append(textPart, f.parts[change.Key])
 		}
 		f.fields[change.Key], changes = change.Fields, append(changes, change)
 	}
