@@ -62,3 +62,11 @@ func (m *Model) estimateRowBytes() int64 {
 		m.estimateCacheBytes(2*count, RequiredCaches) - m.estimateCacheBytes(count, RequiredCaches)
 	return max(size/int64(count), MinRowBytes)
 }
+
+// EstimateRecordCapacity returns the number of records that fit in an index with rowCount rows, if each further one
+// brings meanValueBytes. RecordCapacity assumes that they bring none.
+func (l Limits) EstimateRecordCapacity(rowCount int, meanValueBytes float64) int {
+	// freeBytes is negative if the records exceed the capacity.
+	freeBytes := float64(l.RecordCapacity-rowCount) * float64(l.RowBytes)
+	return int(float64(rowCount) + freeBytes/(float64(l.RowBytes)+meanValueBytes))
+}

@@ -135,7 +135,7 @@ func (r *run) setColumns(fields []record.Field) error {
 func (r *run) publishBackfill() {
 	pass, blockedReason := &r.backfill, ""
 	if pass.suspension != nil {
-		blockedReason = fmt.Sprintf("it needs at least %d bytes of free index memory", pass.getRequiredBytes())
+		blockedReason = fmt.Sprintf("it needs at least %d bytes of free index memory", pass.suspension.requiredBytes)
 	}
 	r.updateFieldStatus(func(status *FieldStatus) {
 		status.SchemaVersion, status.BlockedReason = pass.schema.Version, blockedReason

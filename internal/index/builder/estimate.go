@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	maxFieldReserveBytes = 2 << 20
 	// EstimateField checks its result after each sampleStepCount records, and after the first
 	// step stops at maxSampleDuration, which is half of the time that its caller waits.
 	sampleStepCount   = 4096
@@ -23,12 +22,6 @@ const (
 	// maxSampledKeywords bounds the memory of a keywordSample.
 	maxSampledKeywords = 32 << 10
 )
-
-// getFieldReserveBytes returns the index memory that a new field must leave for the keywords of writes.
-// It is within the reserve of the record capacity, so that a field fits if its records are within that capacity.
-func getFieldReserveBytes(stats index.Stats) int64 {
-	return min(maxFieldReserveBytes, stats.KeywordReserveBytes)
-}
 
 // keywordSample measures the values of one field in a random sample of records.
 type keywordSample struct {
@@ -104,7 +97,7 @@ func (b *Builder) EstimateField(field record.Field) (requiredBytes, availableByt
 		return 0, 0, err
 	}
 	stats, deadline := current.GetStats(), time.Now().Add(maxSampleDuration)
-	availableBytes = max(stats.KeywordBytesAvailable-getFieldReserveBytes(stats), 0)
+	availableBytes = stats.GetBackfillRoom()
 	sample := keywordSample{keywords: map[uint64]sampledKeyword{}}
 	err = b.config.Store.WithView(func(view *store.View) error {
 		return view.ScanRecords(record.FullRange, record.Key{}, func(_ record.Key, stored *record.Record, _ record.Embedding) (bool, error) {

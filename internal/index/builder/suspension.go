@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// An attempt needs a part in retryGrowthDivisor more memory than its values take, so that few attempts fail.
-	retryGrowthDivisor = 16
 	// The delay after a measurement is measurementDelayFactor times its duration, within these limits.
 	measurementDelayFactor                   = 10
 	minMeasurementDelay, maxMeasurementDelay = time.Second, 5 * time.Minute
@@ -20,20 +18,12 @@ const (
 // suspension says when a backfill that has released its memory starts again. An attempt that fails takes the memory
 // of writes for a while, and the removal of values frees no index memory, so the stored values are measured instead.
 type suspension struct {
-	// valueBytes is the size of the pending fields by the latest measurement, or else what the attempt had reached.
-	valueBytes, reserveBytes int64
+	// requiredBytes of free memory end the suspension. They follow from the latest measurement of the pending
+	// fields, or else from what the attempt had reached.
+	requiredBytes int64
 	// measurement is nil between two measurements.
 	measurement       *measurement
 	nextMeasurementAt time.Time
-}
-
-// getRequiredBytes returns the free memory that ends the suspension.
-func (b *backfill) getRequiredBytes() int64 {
-	s := b.suspension
-	if b.hasOnlyReadyFields() {
-		return s.valueBytes
-	}
-	return s.valueBytes + s.valueBytes/retryGrowthDivisor + s.reserveBytes
 }
 
 // measurement is a pass over all records, in slices.
@@ -65,29 +55,19 @@ func (r *run) suspendBackfill() error {
 	stats := r.index.GetStats()
 	pass.Cursor, pass.targets, pass.isScanned = record.Key{}, nil, false
 	pass.suspension = &suspension{
-		valueBytes: stats.KeywordBytesAvailable - previousBytes, reserveBytes: getFieldReserveBytes(stats),
+		requiredBytes:     stats.ComputeRetryBytes(stats.KeywordBytesAvailable-previousBytes, pass.hasOnlyReadyFields()),
 		nextMeasurementAt: time.Now().Add(minMeasurementDelay),
 	}
 	if pass.hasOnlyReadyFields() || pass.hasComponents {
 		// The next attempt needs more free memory than this one had, or a measurement.
-		pass.suspension.valueBytes = stats.KeywordBytesAvailable + pass.suspension.reserveBytes/2
+		pass.suspension.requiredBytes = stats.ComputeUnmeasuredRetryBytes()
 	}
 	r.publishBackfill()
 	return nil
 }
 
-// suspendBackfillIfFull keeps half of getFieldReserveBytes for writes.
-// Ready fields may instead exceed the budget's estimate by as much, because arrays grow in steps.
 func (r *run) suspendBackfillIfFull() error {
-	if !r.backfill.holdsMemory() {
-		return nil
-	}
-	stats := r.index.GetStats()
-	isFull := stats.KeywordBytesAvailable < getFieldReserveBytes(stats)/2
-	if r.backfill.hasOnlyReadyFields() {
-		isFull = stats.ExcessBytes > getFieldReserveBytes(stats)/2
-	}
-	if isFull {
+	if r.backfill.holdsMemory() && r.index.GetStats().MustSuspendBackfill(r.backfill.hasOnlyReadyFields()) {
 		return r.suspendBackfill()
 	}
 	return nil
@@ -96,7 +76,7 @@ func (r *run) suspendBackfillIfFull() error {
 // advanceSuspension ends the suspension if its required memory is free, or else measures a slice of the records.
 func (r *run) advanceSuspension() (hasWorked bool, err error) {
 	pass, s := &r.backfill, r.backfill.suspension
-	if r.index.GetStats().KeywordBytesAvailable >= pass.getRequiredBytes() {
+	if r.index.GetStats().KeywordBytesAvailable >= s.requiredBytes {
 		return true, r.indexFields(pass.schema)
 	}
 	if s.measurement == nil {
@@ -136,7 +116,8 @@ func (m *measurement) readSlice(source *store.Store) (isFinal bool, err error) {
 
 func (r *run) finishMeasurement() error {
 	s, m := r.backfill.suspension, r.backfill.suspension.measurement
-	s.valueBytes, s.measurement = 0, nil
+	var valueBytes int64
+	s.measurement = nil
 	s.nextMeasurementAt = time.Now().Add(min(max(measurementDelayFactor*m.busyTime, minMeasurementDelay), maxMeasurementDelay))
 	for i, field := range m.fields {
 		columnBytes, err := r.index.EstimateFieldBytes(field.Type)
@@ -144,8 +125,9 @@ func (r *run) finishMeasurement() error {
 			return err
 		}
 		keywordBytes, _ := m.samples[i].estimateBytes(m.samples[i].recordCount)
-		s.valueBytes += columnBytes + keywordBytes
+		valueBytes += columnBytes + keywordBytes
 	}
+	s.requiredBytes = r.index.GetStats().ComputeRetryBytes(valueBytes, r.backfill.hasOnlyReadyFields())
 	r.publishBackfill()
 	return nil
 }

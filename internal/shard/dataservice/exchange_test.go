@@ -52,13 +52,13 @@ func TestMemoryLimitsOfAMemberFollowTheCurrentKeywords(t *testing.T) {
 				}}
 			},
 		}
-		limits, report := unlimitedMemory, test.report
+		limits, report := capacity.UnlimitedShard, test.report
 		report.RecordLimit = reportedLimit
 		estimator.addMember(&limits, &report, &store.ShardState{Range: ranges[0]})
 		require.Equal(t, test.expectedReportedLimit, report.RecordLimit, name)
 
 		leader := admission.Report{RecordLimit: unlimited, KeywordWindow: unlimited, KeywordBytes: unlimited}
-		limits.restrictReport(&leader)
+		limits.RestrictReport(&leader)
 		require.Equal(t, test.expectedMaximum, leader.RecordLimit, name)
 		require.Equal(t, test.expectsKeywordRoom, leader.KeywordWindow > 0, name)
 		require.Equal(t, test.expectsKeywordRoom, leader.KeywordBytes > 0, name)
@@ -81,10 +81,4 @@ func TestPeerEstimateLeavesMemoryToManyReplicas(t *testing.T) {
 		estimator.estimatePeer(1)
 		require.EqualValues(t, 18<<20, withheldBytes)
 	}
-}
-
-func TestRestoreLimitAllowsUnevenShardsWithinTheNodeCapacity(t *testing.T) {
-	require.InDelta(t, 1050, computeRestoreLimit(900, 2000), 0.01)
-	require.InDelta(t, 950, computeRestoreLimit(900, 950), 0.01)
-	require.Zero(t, computeRestoreLimit(900, -10))
 }

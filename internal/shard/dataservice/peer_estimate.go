@@ -6,6 +6,7 @@ import (
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -40,11 +41,13 @@ func newPeerEstimator(data *Data, own *peerpb.NodeReport) *peerEstimator {
 
 // addMember lowers limits to those of the member that report is about, unless it is a serving voter, whose report
 // the policy uses. A silent member's RecordLimit is replaced, because deletes may have freed memory since.
-func (e *peerEstimator) addMember(limits *memoryLimits, report *admission.Report, state *store.ShardState) {
+func (e *peerEstimator) addMember(limits *capacity.ShardLimits, report *admission.Report, state *store.ShardState) {
 	isSilent, node := report.Age >= admission.ReportLifetime, transport.NodeID(report.Node)
 	if report.Serving && !isSilent {
 		if report.Learner {
-			limits.lower(memoryLimits{report.RecordLimit, report.KeywordWindow, report.KeywordBytes})
+			limits.Lower(capacity.ShardLimits{
+				RecordLimit: report.RecordLimit, KeywordWindow: report.KeywordWindow, KeywordBytes: report.KeywordBytes,
+			})
 		}
 		return
 	}
@@ -52,30 +55,32 @@ func (e *peerEstimator) addMember(limits *memoryLimits, report *admission.Report
 	if isSilent && (estimate.hasAsMuchRoom || estimate.stats.RecordCapacity > 0) {
 		report.RecordLimit = 0
 	}
-	limits.lower(e.computeLimits(estimate, state.Range, state.RecordCount))
+	limits.Lower(e.computeLimits(estimate, state.Range, state.RecordCount))
 }
 
 // restrictOwnReport lowers the limits in this node's report to those of the members on backfillingNodes, whose own
 // reports count the memory of a missing field as free. They are in the report because such a member may be the leader.
 func (e *peerEstimator) restrictOwnReport(backfillingNodes []transport.NodeID) {
 	for _, replica := range e.own.GetReplicas() {
-		limits := memoryLimits{replica.RecordLimit, replica.KeywordWindow, replica.KeywordBytes}
+		limits := capacity.ShardLimits{
+			RecordLimit: replica.RecordLimit, KeywordWindow: replica.KeywordWindow, KeywordBytes: replica.KeywordBytes,
+		}
 		for _, member := range replica.GetShard().GetMembers() {
 			if node := transport.NodeID(member.GetNode()); slices.Contains(backfillingNodes, node) {
-				limits.lower(e.computeLimits(e.getEstimate(node), replica.GetShard().GetRange().ToRange(), replica.RecordCount))
+				limits.Lower(e.computeLimits(e.getEstimate(node), replica.GetShard().GetRange().ToRange(), replica.RecordCount))
 			}
 		}
-		replica.RecordLimit, replica.KeywordWindow, replica.KeywordBytes = limits.recordLimit, limits.keywordWindow, limits.keywordBytes
+		replica.RecordLimit, replica.KeywordWindow, replica.KeywordBytes = limits.RecordLimit, limits.KeywordWindow, limits.KeywordBytes
 	}
 }
 
 // computeLimits returns the peer's limits for a shard that has keyRange and recordCount.
-func (e *peerEstimator) computeLimits(estimate peerEstimate, keyRange record.Range, recordCount uint64) memoryLimits {
+func (e *peerEstimator) computeLimits(estimate peerEstimate, keyRange record.Range, recordCount uint64) capacity.ShardLimits {
 	if estimate.stats.RecordCapacity == 0 {
-		return unlimitedMemory
+		return capacity.UnlimitedShard
 	}
 	maxRestoredCount := int(recordCount) + estimate.stats.RecordCapacity - estimate.stats.RowCount
-	return computeMemoryLimits(estimate.stats, keyRange.Fraction()/estimate.keyFraction, e.isRestoring, maxRestoredCount)
+	return estimate.stats.ComputeShardLimits(keyRange.Fraction()/estimate.keyFraction, e.isRestoring, maxRestoredCount)
 }
 
 func (e *peerEstimator) getEstimate(node transport.NodeID) peerEstimate {

@@ -15,13 +15,7 @@ import (
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
-const (
-	sampleLifetime = 200 * time.Millisecond
-	// keywordMarginBytes of free index memory are not offered for keywords, since arrays
-	// grow in steps. Below minKeywordBytes, only small writes can add keywords.
-	keywordMarginBytes = 256 << 10
-	minKeywordBytes    = 512 << 10
-)
+const sampleLifetime = 200 * time.Millisecond
 
 // nodeSample holds the measurements that are too costly to take for each report.
 type nodeSample struct {
@@ -83,7 +77,7 @@ func (s *Service) newReport() *peerpb.NodeReport {
 	if stats.RecordCapacity > 0 {
 		report.CompleteFields = new(uint64(fieldStatus.Complete))
 	}
-	report.KeywordsFull = stats.RecordCapacity > 0 && stats.KeywordBytesAvailable < minKeywordBytes
+	report.KeywordsFull = stats.AreKeywordsFull()
 
 	// During a restore, the replicas' limits apply only to the records of the backup.
 	isRestoring := data.Replicas.IsRestoring()
@@ -105,13 +99,13 @@ func (s *Service) newReport() *peerpb.NodeReport {
 			DrainRate: min(share*data.Builder.GetDrainRate(), replica.GetApplyRate()), WorkRates: workRates.Scale(share),
 		}
 		workWindow := admission.ComputeWorkWindow(load)
-		limits := computeMemoryLimits(stats, share, isRestoring, int(state.RecordCount)+freeCount)
+		limits := stats.ComputeShardLimits(share, isRestoring, int(state.RecordCount)+freeCount)
 		report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{
 			Shard: describeShard(replica), Serving: status.Serving, IndexLagMs: uint64(status.Lag.Milliseconds()), RecordCount: state.RecordCount,
 			IndexedWeight: status.IndexedWeight, WeightWindow: admission.ComputeWindow(load), DrainRate: load.DrainRate,
 			IndexFull: status.IndexFull, EntryVersion: statemachine.EntryVersion, WorkWindows: workWindow[:],
 			Diverged: replica.GetVerdict() == divergence.Diverged, Disputed: replica.GetVerdict() == divergence.Disputed,
-			RecordLimit: limits.recordLimit, KeywordWindow: limits.keywordWindow, KeywordBytes: limits.keywordBytes,
+			RecordLimit: limits.RecordLimit, KeywordWindow: limits.KeywordWindow, KeywordBytes: limits.KeywordBytes,
 			DiskWindow: new(uint64(share * float64(diskWindow))),
 		})
 	}
