@@ -96,7 +96,7 @@ func newController(reports ...Report) *Controller {
 
 func (s *simulation) sendStep(rate float64, elastic bool) (refusalCount int) {
 	for range int(rate * testStep.Seconds() / testWeight) {
-		request := Request{Weight: testWeight, Elastic: elastic}
+		request := Request{Cost: Cost{Weight: testWeight}, Elastic: elastic}
 		if decision := s.controller.Decide(s.now, s.getLeaderState(), request); decision.Action == Admit {
 			s.admittedAt = append(s.admittedAt, s.now.Add(decision.Delay).Truncate(testStep))
 		} else {
@@ -259,7 +259,7 @@ func TestElasticWorkAloneLeavesRoomForTheFirstWrite(t *testing.T) {
 
 func TestNothingIsAdmittedWithoutAServingReplica(t *testing.T) {
 	controller := newController(Report{Window: 1000}, Report{Serving: true, Window: 1000, Age: ReportLifetime})
-	decision := controller.Decide(testStart, LeaderState{}, Request{Weight: 1})
+	decision := controller.Decide(testStart, LeaderState{}, Request{Cost: Cost{Weight: 1}})
 	require.Equal(t, NoServingReplica, decision.Reason)
 	require.Positive(t, decision.Delay)
 }
@@ -267,8 +267,8 @@ func TestNothingIsAdmittedWithoutAServingReplica(t *testing.T) {
 func TestApplyBacklogIsBounded(t *testing.T) {
 	for pendingWeight, expected := range map[uint64]Reason{400: "", 401: ApplyBacklog} {
 		controller := newController(Report{Serving: true, Window: 1 << 20})
-		leader := LeaderState{PendingWeight: pendingWeight, ApplyRate: 1000}
-		require.Equal(t, expected, controller.Decide(testStart, leader, Request{Weight: 1}).Reason)
+		leader := LeaderState{Pending: Cost{Weight: pendingWeight}, ApplyRate: 1000}
+		require.Equal(t, expected, controller.Decide(testStart, leader, Request{Cost: Cost{Weight: 1}}).Reason)
 	}
 }
 
@@ -306,12 +306,12 @@ func TestWriteCannotOvershootTheKeywordWindow(t *testing.T) {
 		request        Request
 		expected       Decision
 	}{
-		{600, Request{Weight: 500}, Decision{}},
-		{601, Request{Weight: 500}, Decision{Action: Wait, Reason: IndexLag, Delay: maxWait}},
-		{601, Request{Weight: 500, Waited: maxWait}, newRefusal(IndexLag, 0)},
-		{601, Request{Weight: 1001}, Decision{Shortage: Shortage{KeywordsFull: true}}},
-		{1100, Request{Weight: 126}, Decision{Action: Wait, Reason: IndexLag, Delay: maxWait}},
-		{1100, Request{Weight: 125}, newRefusal(IndexLag, 0)},
+		{600, Request{Cost: Cost{Weight: 500}}, Decision{}},
+		{601, Request{Cost: Cost{Weight: 500}}, Decision{Action: Wait, Reason: IndexLag, Delay: maxWait}},
+		{601, Request{Cost: Cost{Weight: 500}, Waited: maxWait}, newRefusal(IndexLag, 0)},
+		{601, Request{Cost: Cost{Weight: 1001}}, Decision{Shortage: Shortage{KeywordsFull: true}}},
+		{1100, Request{Cost: Cost{Weight: 126}}, Decision{Action: Wait, Reason: IndexLag, Delay: maxWait}},
+		{1100, Request{Cost: Cost{Weight: 125}}, newRefusal(IndexLag, 0)},
 	} {
 		controller := newController(
 			Report{Serving: true, IndexedWeight: 100, Window: 1 << 20, KeywordWindow: 1000},
@@ -337,7 +337,7 @@ func TestWriteBeyondTheKeywordWindowIsJudgedByItsKeywords(t *testing.T) {
 		"keywords fit after the backlog":  {501, keywordBytes / 2, Wait, true},
 		"keywords do not fit":             {501, keywordBytes + 1, Admit, false},
 	} {
-		leader, request := LeaderState{AppliedWeight: 100 + test.backlogWeight}, Request{Weight: 10_000, KeywordBytes: test.keywordBytes}
+		leader, request := LeaderState{AppliedWeight: 100 + test.backlogWeight}, Request{Cost: Cost{Weight: 10_000, MemoryBytes: test.keywordBytes}}
 		decision := newController(reports...).Decide(testStart, leader, request)
 		require.Equal(t, test.expectedAction, decision.Action, name)
 		require.Equal(t, test.allowsKeywords, !decision.Shortage.KeywordsFull, name)
@@ -347,21 +347,21 @@ func TestWriteBeyondTheKeywordWindowIsJudgedByItsKeywords(t *testing.T) {
 func TestWriteIsDividedIfItsPartsFit(t *testing.T) {
 	policy := Policy{KeywordWindow: 1000, KeywordBytes: 10_000, DiskWindow: 1 << 20}
 	for name, test := range map[string]struct {
-		request  Request
+		request  Cost
 		expected bool
 	}{
-		"half of the weight":   {Request{Weight: 500, KeywordBytes: 1 << 20}, false},
-		"half of the bytes":    {Request{Weight: 1 << 20, KeywordBytes: 5000}, false},
-		"few parts by weight":  {Request{Weight: 10_000, KeywordBytes: 1 << 20}, true},
-		"few parts by bytes":   {Request{Weight: 1 << 20, KeywordBytes: 5001}, true},
-		"many parts":           {Request{Weight: 1 << 20, KeywordBytes: 1 << 20}, true},
-		"larger than the disk": {Request{Weight: 10_000, KeywordBytes: 1 << 20, Bytes: 2 << 20}, false},
+		"half of the weight":   {Cost{Weight: 500, MemoryBytes: 1 << 20}, false},
+		"half of the bytes":    {Cost{Weight: 1 << 20, MemoryBytes: 5000}, false},
+		"few parts by weight":  {Cost{Weight: 10_000, MemoryBytes: 1 << 20}, true},
+		"few parts by bytes":   {Cost{Weight: 1 << 20, MemoryBytes: 5001}, true},
+		"many parts":           {Cost{Weight: 1 << 20, MemoryBytes: 1 << 20}, true},
+		"larger than the disk": {Cost{Weight: 10_000, MemoryBytes: 1 << 20, DiskBytes: 2 << 20}, false},
 	} {
 		require.Equal(t, test.expected, policy.ShouldDivide(test.request), name)
 	}
 	full := Policy{KeywordWindow: 10, KeywordBytes: 1000, DiskWindow: 1 << 20}
-	require.True(t, full.ShouldDivide(Request{Weight: 1000, KeywordBytes: 10_000}), "few small parts")
-	require.False(t, full.ShouldDivide(Request{Weight: 1000, KeywordBytes: 100_000}), "many small parts")
+	require.True(t, full.ShouldDivide(Cost{Weight: 1000, MemoryBytes: 10_000}), "few small parts")
+	require.False(t, full.ShouldDivide(Cost{Weight: 1000, MemoryBytes: 100_000}), "many small parts")
 }
 
 func TestFirstPartSeparatesOperationsThatCannotFit(t *testing.T) {
@@ -372,9 +372,9 @@ func TestFirstPartSeparatesOperationsThatCannotFit(t *testing.T) {
 	}{
 		{[]uint64{200, 0, 300, 1}, 3}, {[]uint64{900, 900}, 1}, {[]uint64{2000, 2000, 10}, 2}, {[]uint64{10, 2000}, 1},
 	} {
-		var operations []Request
+		var operations []Cost
 		for _, size := range test.keywordBytes {
-			operations = append(operations, Request{Weight: 10, KeywordBytes: size})
+			operations = append(operations, Cost{Weight: 10, MemoryBytes: size})
 		}
 		require.Equal(t, test.expectedCount, policy.CountFirstPart(operations), "%v", test.keywordBytes)
 	}

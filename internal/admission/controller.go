@@ -33,9 +33,8 @@ type Controller struct {
 	// sharedFreeWeight is what the shard has added to sharedWindow, which may be nil.
 	sharedWindow     *SharedWindow
 	sharedFreeWeight int64
-	// waitingWeight and waitingCharge sum the requests that waitForWorkWindow has delayed since the last Update.
-	waitingWeight uint64
-	waitingCharge Charge
+	// waiting sums the requests that waitForWorkWindow has delayed since the last Update.
+	waiting Cost
 	// pacer spaces all writes, and bulkDeletes only those.
 	pacer, bulkDeletes pacer
 
@@ -56,7 +55,7 @@ func (c *Controller) Update(now time.Time, leader LeaderState, reports []Report,
 		// Commands that are already admitted still need a limit.
 		c.policy.RecordLimit = previousRecordLimit
 	}
-	c.waitingWeight, c.waitingCharge = 0, Charge{}
+	c.waiting = Cost{}
 	c.laggards.update(now, leader.getAdmittedWeight(), reports, c.policy.DrainRate)
 	c.ledger.update(leader, c.policy.serving)
 	effectiveWeight := c.getEffectiveWeight(leader.getAdmittedWeight(), Work{})
@@ -94,7 +93,7 @@ func (c *Controller) Decide(now time.Time, leader LeaderState, request Request) 
 
 func (c *Controller) applyRules(now time.Time, leader LeaderState, request Request, needsSharedWindow bool) Decision {
 	policy := &c.policy
-	admitted := Decision{Shortage: Shortage{KeywordsFull: !policy.allowsKeywords(request), DiskFull: request.getDiskBytes() > policy.DiskWindow}}
+	admitted := Decision{Shortage: Shortage{KeywordsFull: !policy.allowsKeywords(request.Cost), DiskFull: request.DiskBytes > policy.DiskWindow}}
 	switch {
 	case request.Weight == 0:
 		return admitted
@@ -158,15 +157,15 @@ func (c *Controller) recordArrival(now time.Time, request Request) {
 // checkSpace holds back a request that fits the replicas' keyword memory and disks,
 // but not beside the admitted writes that their reports do not yet reflect.
 func (c *Controller) checkSpace(now time.Time, admittedWeight uint64, request Request) Decision {
-	policy, diskBytes := &c.policy, request.getDiskBytes()
+	policy, diskBytes := &c.policy, request.DiskBytes
 	var reason Reason
 	var isLarge bool
 	switch {
-	case policy.isKeywordMemoryPending(admittedWeight, request):
+	case policy.isKeywordMemoryPending(admittedWeight, request.Cost):
 		// A request that follows a large one may be the small last part of the same write.
 		reason, isLarge = IndexLag, c.isLargeForKeywords(request) || now.Add(-request.Waited).Sub(c.lastLarge) < maxWait
 	case !request.IsDeleteOnly && diskBytes <= policy.DiskWindow &&
-		c.ledger.getUnreported(policy.IndexedWeight).bytes > policy.DiskWindow-diskBytes:
+		c.ledger.getUnreported(policy.IndexedWeight).DiskBytes > policy.DiskWindow-diskBytes:
 		reason, isLarge = DiskBacklog, diskBytes > policy.DiskWindow/minRequestsPerWindow
 	default:
 		return Decision{}

@@ -4,35 +4,20 @@ import "time"
 
 // Request describes a command that asks for admission.
 type Request struct {
-	// Weight is 0 for a command that changes no record, which is always admitted.
-	Weight uint64
-	// Bytes is the command's size in the log.
-	Bytes uint64
-	// RewrittenBytes is the size of the stored fields that the command writes again.
-	RewrittenBytes uint64
-	// Work is what the index must do for the command, given the stored records.
-	Work Work
-	// KeywordBytes is the index memory that the keywords take if all are new, or 0 if
-	// that is unknown. It matters only if Weight exceeds Policy.KeywordWindow.
-	KeywordBytes uint64
-	Elastic      bool
+	Cost
+	Elastic bool
 	// HasDelete means that some operation is a delete, and IsDeleteOnly that all are.
 	HasDelete, IsDeleteOnly bool
 	// Waited is the time since the first decision about this request.
 	Waited time.Duration
 }
 
-func (r Request) getDiskBytes() uint64 { return r.Bytes + r.RewrittenBytes }
-
-// GetCharge returns what the request adds to LeaderState.PendingCharge once it is admitted.
-func (r Request) GetCharge() Charge { return Charge{r.Work, r.getDiskBytes()} }
-
 // LeaderState is what a shard's leader knows without a report.
 type LeaderState struct {
-	// AppliedWeight is the shard's cumulative weight. PendingWeight is admitted but not yet applied.
-	AppliedWeight, PendingWeight uint64
-	// PendingCharge sums the requests of PendingWeight.
-	PendingCharge Charge
+	// AppliedWeight is the shard's cumulative weight.
+	AppliedWeight uint64
+	// Pending is admitted but not yet applied.
+	Pending Cost
 	// ApplyRate is the weight per second that the leader can apply.
 	ApplyRate float64
 	// LastRead is when the node last served a read.
@@ -41,10 +26,10 @@ type LeaderState struct {
 	IsFollower bool
 }
 
-func (s LeaderState) getAdmittedWeight() uint64 { return s.AppliedWeight + s.PendingWeight }
+func (s LeaderState) getAdmittedWeight() uint64 { return s.AppliedWeight + s.Pending.Weight }
 
 func (s LeaderState) exceedsApplyBacklog(limit time.Duration) bool {
-	return float64(s.PendingWeight) > s.ApplyRate*limit.Seconds()
+	return float64(s.Pending.Weight) > s.ApplyRate*limit.Seconds()
 }
 
 // Action is what the leader must do with a request.

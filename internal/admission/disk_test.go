@@ -13,13 +13,13 @@ func newDiskReport(diskWindow uint64) Report {
 func TestWritesNeedDiskSpaceOnAResponsiveMajority(t *testing.T) {
 	full, free, silent := newDiskReport(0), newDiskReport(1000), newDiskReport(1000)
 	silent.Age = ReportLifetime
-	put := Request{Weight: 1, Bytes: 100}
+	put := Request{Cost: Cost{Weight: 1, DiskBytes: 100}}
 	require.Equal(t, Decision{}, newController(full, free, free).Decide(testStart, LeaderState{}, put))
 
 	controller := newController(full, free, silent)
 	require.Equal(t, newRefusal(DiskFull, maxRetryDelay), controller.Decide(testStart, LeaderState{}, put))
 	for _, isDeleteOnly := range []bool{false, true} {
-		request := Request{Weight: 1, Bytes: 100, HasDelete: true, IsDeleteOnly: isDeleteOnly}
+		request := Request{Cost: Cost{Weight: 1, DiskBytes: 100}, HasDelete: true, IsDeleteOnly: isDeleteOnly}
 		require.Equal(t, Decision{Shortage: Shortage{DiskFull: true}}, controller.Decide(testStart, LeaderState{}, request))
 	}
 }
@@ -31,7 +31,7 @@ func TestUnreportedWritesCountAgainstTheDiskWindow(t *testing.T) {
 		report := newDiskReport(diskWindow)
 		report.IndexedWeight = indexedWeight
 		controller.Update(testStart, leader, []Report{report}, 1)
-		for ; controller.Decide(testStart, leader, Request{Weight: 1, Bytes: 100}).Reason != DiskBacklog && count < 100; count++ {
+		for ; controller.Decide(testStart, leader, Request{Cost: Cost{Weight: 1, DiskBytes: 100}}).Reason != DiskBacklog && count < 100; count++ {
 			leader.AppliedWeight++
 		}
 		return count

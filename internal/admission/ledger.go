@@ -5,36 +5,12 @@ import "slices"
 // marksPerWindow makes a burst release its work window gradually, so that the index is never idle.
 const marksPerWindow = 32
 
-// Charge is what requests take from the replicas' work windows and disk windows.
-type Charge struct {
-	work  Work
-	bytes uint64
-}
-
-// Add returns the sum of c and other.
-func (c Charge) Add(other Charge) Charge {
-	for kind, amount := range other.work {
-		c.work[kind] += amount
-	}
-	c.bytes += other.bytes
-	return c
-}
-
-// Subtract returns c without other, which must be a part of it.
-func (c Charge) Subtract(other Charge) Charge {
-	for kind, amount := range other.work {
-		c.work[kind] -= amount
-	}
-	c.bytes -= other.bytes
-	return c
-}
-
 // ledger counts the admitted charges that a replica's windows may not reflect.
 // A replica measures its disk after its index position, so its windows reflect all
 // that was applied up to its indexed weight.
 type ledger struct {
 	// Both are cumulative. reported is that of the last mark that was discarded.
-	admitted, reported Charge
+	admitted, reported Cost
 	// marks starts after the lowest indexed weight. It has at most one element for each update,
 	// and marksPerWindow for each work window.
 	marks []ledgerMark
@@ -44,36 +20,36 @@ type ledger struct {
 // It omits pending requests, because their weight is known only once they are applied.
 type ledgerMark struct {
 	weight    uint64
-	completed Charge
+	completed Cost
 }
 
 // findReported returns the number of marks up to indexedWeight, and the charge of the last.
-func (l *ledger) findReported(indexedWeight uint64) (count int, reported Charge) {
+func (l *ledger) findReported(indexedWeight uint64) (count int, reported Cost) {
 	for reported = l.reported; count < len(l.marks) && l.marks[count].weight <= indexedWeight; count++ {
 		reported = l.marks[count].completed
 	}
 	return count, reported
 }
 
-func (l *ledger) getUnreported(indexedWeight uint64) Charge {
+func (l *ledger) getUnreported(indexedWeight uint64) Cost {
 	_, reported := l.findReported(indexedWeight)
 	return l.admitted.Subtract(reported)
 }
 
 // charge adds an admitted request.
 func (l *ledger) charge(leader LeaderState, request Request, serving []Report) {
-	completed, marked := l.admitted.Subtract(leader.PendingCharge), l.reported
+	completed, marked := l.admitted.Subtract(leader.Pending), l.reported
 	if len(l.marks) > 0 {
 		marked = l.marks[len(l.marks)-1].completed
 	}
-	if len(serving) > 0 && completed.Subtract(marked).work.computeUsage(serving[0].WorkWindow)*marksPerWindow >= 1 {
+	if len(serving) > 0 && completed.Subtract(marked).Work.computeUsage(serving[0].WorkWindow)*marksPerWindow >= 1 {
 		l.marks = append(l.marks, ledgerMark{leader.AppliedWeight, completed})
 	}
-	l.admitted = l.admitted.Add(request.GetCharge())
+	l.admitted = l.admitted.Add(request.Cost)
 }
 
 func (l *ledger) update(leader LeaderState, serving []Report) {
-	completed := l.admitted.Subtract(leader.PendingCharge)
+	completed := l.admitted.Subtract(leader.Pending)
 	if len(l.marks) == 0 || l.marks[len(l.marks)-1].completed != completed {
 		l.marks = append(l.marks, ledgerMark{leader.AppliedWeight, completed})
 	}

@@ -30,7 +30,7 @@ func TestWritesAfterAStallAreNotPacedBelowHalfOfTheWindow(t *testing.T) {
 func TestBulkDeletesAreDelayedOnlyBesideOtherRequests(t *testing.T) {
 	now := testStart
 	controller := newController(Report{Serving: true, Window: 1 << 30, DrainRate: 100_000})
-	bulkDelete := Request{Weight: 2500, HasDelete: true, IsDeleteOnly: true}
+	bulkDelete := Request{Cost: Cost{Weight: 2500}, HasDelete: true, IsDeleteOnly: true}
 	sendDeletes := func(lastRead time.Time) (delays []int64) {
 		for range 4 {
 			decision := controller.Decide(now, LeaderState{LastRead: lastRead}, bulkDelete)
@@ -46,7 +46,7 @@ func TestBulkDeletesAreDelayedOnlyBesideOtherRequests(t *testing.T) {
 	paced, unpaced := []int64{0, 50, 50, 50}, make([]int64, 4)
 	require.Equal(t, unpaced, sendDeletes(time.Time{}))
 	require.Equal(t, paced, sendDeletes(now))
-	controller.Decide(now, LeaderState{}, Request{Weight: ComputeWeight(true, false, 0), HasDelete: true, IsDeleteOnly: true})
+	controller.Decide(now, LeaderState{}, Request{Cost: Cost{Weight: ComputeWeight(true, false, 0)}, HasDelete: true, IsDeleteOnly: true})
 	require.Equal(t, paced, sendDeletes(time.Time{}))
 	require.Equal(t, unpaced, sendDeletes(time.Time{}))
 
@@ -57,7 +57,7 @@ func TestBulkDeletesAreDelayedOnlyBesideOtherRequests(t *testing.T) {
 func TestPacedWritesAreDelayedByTheirWeightUntilMaxPaceDelay(t *testing.T) {
 	controller := newController(Report{Serving: true, Window: 100_000, DrainRate: 100_000})
 	// The remaining weight of 30,000 over paceHorizon allows one request every 25 ms, less paceBurst once.
-	leader, request := LeaderState{AppliedWeight: 70_000}, Request{Weight: 2500}
+	leader, request := LeaderState{AppliedWeight: 70_000}, Request{Cost: Cost{Weight: 2500}}
 	for _, expectedMilliseconds := range []int64{0, 15, 40, 65, 90} {
 		decision := controller.Decide(testStart, leader, request)
 		require.Equal(t, Admit, decision.Action)

@@ -83,31 +83,31 @@ func (p *Policy) getFloorRate() float64 { return floorShare * p.DrainRate }
 
 // allowsKeywords reports whether request may set new keyword values. Weight overstates
 // short keywords many times, so a write beyond KeywordWindow is judged by their size.
-func (p *Policy) allowsKeywords(request Request) bool {
-	return request.Weight <= p.KeywordWindow || request.KeywordBytes > 0 && request.KeywordBytes <= p.KeywordBytes
+func (p *Policy) allowsKeywords(request Cost) bool {
+	return request.Weight <= p.KeywordWindow || request.MemoryBytes > 0 && request.MemoryBytes <= p.KeywordBytes
 }
 
 // ShouldDivide reports whether request is too large for one part, and the shard has room for its parts.
 // A request that exceeds DiskWindow stays whole, because the refusal of a part would hold back its later deletes.
-func (p *Policy) ShouldDivide(request Request) bool {
-	return request.getDiskBytes() <= p.DiskWindow && !p.allowsPart(request) && p.allowsPart(Request{
-		Weight:       min(request.Weight/maxSmallPartCount+1, minPartBytes/indexBytesPerWeight),
-		KeywordBytes: min(request.KeywordBytes/maxSmallPartCount+1, minPartBytes),
+func (p *Policy) ShouldDivide(request Cost) bool {
+	return request.DiskBytes <= p.DiskWindow && !p.allowsPart(request) && p.allowsPart(Cost{
+		Weight:      min(request.Weight/maxSmallPartCount+1, minPartBytes/indexBytesPerWeight),
+		MemoryBytes: min(request.MemoryBytes/maxSmallPartCount+1, minPartBytes),
 	})
 }
 
 // CountFirstPart returns how many of operations, at least one, form the first part of a divided write.
 // Consecutive operations whose keywords do not fit even alone share a part.
-func (p *Policy) CountFirstPart(operations []Request) (count int) {
-	for count < len(operations) && operations[count].KeywordBytes > 0 && !p.allowsKeywords(operations[count]) {
+func (p *Policy) CountFirstPart(operations []Cost) (count int) {
+	for count < len(operations) && operations[count].MemoryBytes > 0 && !p.allowsKeywords(operations[count]) {
 		count++
 	}
 	if count > 0 {
 		return count
 	}
-	var part Request
+	var part Cost
 	for i, operation := range operations {
-		part.Weight, part.KeywordBytes = part.Weight+operation.Weight, part.KeywordBytes+operation.KeywordBytes
+		part = part.Add(operation)
 		if !p.allowsPart(part) {
 			return max(i, 1)
 		}
@@ -117,17 +117,17 @@ func (p *Policy) CountFirstPart(operations []Request) (count int) {
 
 // allowsPart reports whether part takes at most half of the keyword memory,
 // so that it is still allowed after a report that includes its predecessor, or other shards' writes.
-func (p *Policy) allowsPart(part Request) bool {
-	return 2*part.Weight <= p.KeywordWindow || 2*part.KeywordBytes <= p.KeywordBytes
+func (p *Policy) allowsPart(part Cost) bool {
+	return 2*part.Weight <= p.KeywordWindow || 2*part.MemoryBytes <= p.KeywordBytes
 }
 
 // isKeywordMemoryPending reports whether unindexed writes may take the memory that
 // the keywords of request need.
-func (p *Policy) isKeywordMemoryPending(admittedWeight uint64, request Request) bool {
+func (p *Policy) isKeywordMemoryPending(admittedWeight uint64, request Cost) bool {
 	if request.Weight <= p.KeywordWindow {
 		return admittedWeight+request.Weight > p.IndexedWeight+p.KeywordWindow
 	}
-	return p.allowsKeywords(request) && admittedWeight > p.IndexedWeight+(p.KeywordBytes-request.KeywordBytes)/indexBytesPerWeight
+	return p.allowsKeywords(request) && admittedWeight > p.IndexedWeight+(p.KeywordBytes-request.MemoryBytes)/indexBytesPerWeight
 }
 
 // newPolicy combines the reports of a shard with voterCount voters. It follows

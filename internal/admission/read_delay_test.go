@@ -59,7 +59,7 @@ func TestElasticWorkGetsOnlyTheRateThatOtherWritesLeave(t *testing.T) {
 	s.offer(300_000, 20*time.Second, false)
 	s.now = s.now.Add(maxPaceDelay / 2)
 	decide := func(isElastic bool) Reason {
-		return s.controller.Decide(s.now, s.getLeaderState(), Request{Weight: testWeight, Elastic: isElastic}).Reason
+		return s.controller.Decide(s.now, s.getLeaderState(), Request{Cost: Cost{Weight: testWeight}, Elastic: isElastic}).Reason
 	}
 	require.Equal(t, []Reason{"", ElasticYield, ""}, []Reason{decide(true), decide(true), decide(false)})
 }
@@ -77,7 +77,7 @@ func TestBulkDeletesYieldToWaitingReadsOnAnyReplica(t *testing.T) {
 		healthy := Report{Serving: true, Window: 1 << 30, DrainRate: 100_000}
 		test.follower.Serving, test.follower.Window = true, healthy.Window-1
 		controller := newController(healthy, healthy, test.follower)
-		bulkDelete := Request{Weight: 2500, HasDelete: true, IsDeleteOnly: true}
+		bulkDelete := Request{Cost: Cost{Weight: 2500}, HasDelete: true, IsDeleteOnly: true}
 		require.Equal(t, Admit, controller.Decide(testStart, LeaderState{}, bulkDelete).Action, name)
 		require.Equal(t, test.expected, controller.Decide(testStart, LeaderState{}, bulkDelete).Delay, name)
 	}

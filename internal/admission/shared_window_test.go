@@ -36,7 +36,9 @@ func (s *sharingShard) submitRequest(request Request) Action {
 	return action
 }
 
-func newGraphRequest(work uint64) Request { return Request{Weight: 1, Work: Work{GraphWork: work}} }
+func newGraphRequest(work uint64) Request {
+	return Request{Cost: Cost{Weight: 1, Work: Work{GraphWork: work}}}
+}
 
 func TestExcessOfAllShardsFitsTheSumOfTheirWindows(t *testing.T) {
 	shards, large := newSharingShards(128), newGraphRequest(32*testWorkWindow)

@@ -6,10 +6,10 @@ package admission
 func (c *Controller) waitForWorkWindow(refusal Decision, admittedWeight uint64, request Request) Decision {
 	policy := &c.policy
 	if refusal.Reason != IndexLag || request.Elastic || request.Waited >= maxWait ||
-		c.isWindowHalfUsed(policy.Limit, admittedWeight+c.waitingWeight) || admittedWeight >= policy.Limit ||
-		c.waitingCharge.work.computeUsage(policy.serving[policy.requiredCount-1].WorkWindow) >= 1 {
+		c.isWindowHalfUsed(policy.Limit, admittedWeight+c.waiting.Weight) || admittedWeight >= policy.Limit ||
+		c.waiting.Work.computeUsage(policy.serving[policy.requiredCount-1].WorkWindow) >= 1 {
 		return refusal
 	}
-	c.waitingWeight, c.waitingCharge = c.waitingWeight+request.Weight, c.waitingCharge.Add(request.GetCharge())
+	c.waiting = c.waiting.Add(request.Cost)
 	return Decision{Action: Wait, Reason: IndexLag, Delay: maxWait - request.Waited}
 }

@@ -20,8 +20,7 @@ func newWorkReport(indexedWeight uint64, window Work) Report {
 // admitUntilRefusal leaves the admitted requests pending, and stops after 1,000.
 func admitUntilRefusal(controller *Controller, leader *LeaderState, request Request) (count int) {
 	for ; count < 1000 && controller.Decide(testStart, *leader, request).Action == Admit; count++ {
-		leader.PendingWeight += request.Weight
-		leader.PendingCharge = leader.PendingCharge.Add(request.GetCharge())
+		leader.Pending = leader.Pending.Add(request.Cost)
 	}
 	return count
 }
@@ -37,7 +36,7 @@ func TestLagBoundHoldsAfterAbruptChangesOfTheMix(t *testing.T) {
 		var indexedAt []time.Time
 		now, idleAt, indexedCount := testStart, testStart, 0
 		for range 8 {
-			request, cost := Request{Weight: 1}, time.Duration(0)
+			request, cost := Request{Cost: Cost{Weight: 1}}, time.Duration(0)
 			for _, kind := range random.Perm(workKindCount)[random.IntN(workKindCount):] {
 				request.Work[kind] = 100
 				cost += convertToDuration(100, load.WorkRates[kind])
@@ -77,7 +76,7 @@ func TestGraphWindowOfTheCostliestEmbeddingsDrainsInHalfOfTheLagBound(t *testing
 }
 
 func TestWorkMustFitTheWindowsOfAMajority(t *testing.T) {
-	request := Request{Weight: 1, Work: Work{GraphWork: 16}}
+	request := Request{Cost: Cost{Weight: 1, Work: Work{GraphWork: 16}}}
 	for expected, windows := range map[int][]uint64{8: {16, 128, 256}, 16: {16, 0, 256}, 1000: {16, 0, 0}} {
 		var reports []Report
 		for _, window := range windows {
@@ -92,7 +91,7 @@ func TestWorkIsChargedUntilItIsAppliedAndIndexed(t *testing.T) {
 	leader := LeaderState{ApplyRate: 1e9}
 	countAdmitted := func(indexedWeight uint64) int {
 		controller.Update(testStart, leader, []Report{newWorkReport(indexedWeight, Work{ChangedEntryWork: 128})}, 1)
-		return admitUntilRefusal(&controller, &leader, Request{Weight: 1, Work: Work{ChangedEntryWork: 16}})
+		return admitUntilRefusal(&controller, &leader, Request{Cost: Cost{Weight: 1, Work: Work{ChangedEntryWork: 16}}})
 	}
 	require.Equal(t, 8, countAdmitted(0))
 	leader.AppliedWeight = 1000
@@ -103,7 +102,7 @@ func TestWorkIsChargedUntilItIsAppliedAndIndexed(t *testing.T) {
 }
 
 func TestRewrittenBytesCountAgainstTheDiskWindow(t *testing.T) {
-	patch := Request{Weight: 1, Bytes: 10, RewrittenBytes: 240}
+	patch := Request{Cost: Cost{Weight: 1, DiskBytes: 250}}
 	require.Equal(t, 4, admitUntilRefusal(newController(newDiskReport(1000)), &LeaderState{ApplyRate: 1e9}, patch))
 }
 
@@ -118,8 +117,8 @@ func TestMeterDoesNotOverstateTheRateOfLongPeriods(t *testing.T) {
 func TestSmallRequestAfterALargeOneWaitsForKeywordMemory(t *testing.T) {
 	report := newWorkReport(0, Work{})
 	report.KeywordWindow = 1000
-	controller, leader, small := newController(report), LeaderState{ApplyRate: 1e9}, Request{Weight: 10}
-	require.Equal(t, Admit, controller.Decide(testStart, leader, Request{Weight: report.KeywordWindow}).Action)
+	controller, leader, small := newController(report), LeaderState{ApplyRate: 1e9}, Request{Cost: Cost{Weight: 10}}
+	require.Equal(t, Admit, controller.Decide(testStart, leader, Request{Cost: Cost{Weight: report.KeywordWindow}}).Action)
 	leader.AppliedWeight = report.KeywordWindow
 	require.Equal(t, Wait, controller.Decide(testStart, leader, small).Action)
 	require.Equal(t, Refuse, controller.Decide(testStart.Add(maxWait), leader, small).Action)

@@ -22,9 +22,6 @@ type Stats struct {
 	LacksCells bool
 }
 
-// GetValueCost returns the share of Stats.KeywordBytesAvailable that value takes if all its keywords are new.
-func GetValueCost(value record.Value) int { return fieldindex.GetValueCost(value) }
-
 // getMemoryModel implements component.Environment.GetMemoryModel.
 func (x *Index) getMemoryModel() *capacity.Model {
 	model := &capacity.Model{

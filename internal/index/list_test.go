@@ -11,6 +11,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/fieldindex"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/test/testtier"
 )
@@ -173,7 +174,7 @@ func TestListsOfNewKeywordsStayWithinTheirCost(t *testing.T) {
 			require.NoError(t, x.Apply([]Change{
 				{Key: getKey(rowCount), Version: 1, Fields: record.Fields{}.Append(tagsField, list)},
 			}))
-			totalCost, totalWeight = totalCost+int64(GetValueCost(list)), totalWeight+int64(admission.ComputeListWeight(length))
+			totalCost, totalWeight = totalCost+int64(fieldindex.GetValueCost(list)), totalWeight+int64(admission.ComputeListWeight(length))
 		}
 		keywordBytes, _ := x.table.GetKeywordBytes()
 		require.Greater(t, rowCount, 1000)

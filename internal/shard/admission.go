@@ -5,11 +5,9 @@ import (
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/version"
-	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -72,7 +70,7 @@ func (s *Set) GetApplyDelay() (delay time.Duration) {
 // Proposal.Wait returns a refusal.
 func (r *Replica) Propose(command statemachine.Command, elastic bool) *Proposal {
 	proposal := &Proposal{command: command, done: make(chan struct{}), submittedAt: time.Now()}
-	proposal.request = admission.Request{Weight: command.GetWeight(), Bytes: uint64(command.GetSize()), Elastic: elastic}
+	proposal.request = admission.Request{Elastic: elastic}
 	proposal.request.HasDelete, proposal.request.IsDeleteOnly = statemachine.FindDeletes(command)
 	// The reservation also bounds the commands that wait for admission.
 	if err := r.set.config.Proposals.TryReserve(proposal.getMemoryBytes()); err != nil {
@@ -83,12 +81,12 @@ func (r *Replica) Propose(command statemachine.Command, elastic bool) *Proposal 
 		return proposal
 	}
 	config := &r.set.config
-	estimate, err := statemachine.EstimateCost(command, config.Builder.GetSchema(), config.Store, config.Builder.HasCostlyKeywords())
+	cost, err := statemachine.EstimateCost(command, config.Builder.GetSchema(), config.Store, config.Builder.HasCostlyKeywords())
 	if err != nil {
 		r.finishProposal(proposal, apierror.New(apierror.Unavailable, "shard %d could not read a stored record: %v", r.id, err))
 		return proposal
 	}
-	proposal.request.Work, proposal.request.RewrittenBytes = estimate.Work, estimate.RewrittenBytes
+	proposal.request.Cost = cost
 	p := &r.proposer
 	p.mutex.Lock()
 	action := r.decideLocked(proposal)
@@ -126,20 +124,16 @@ func (r *Replica) decideLocked(proposal *Proposal) admission.Action {
 	}
 	p, request, now := &r.proposer, &proposal.request, time.Now()
 	request.Waited = now.Sub(proposal.submittedAt)
-	if request.KeywordBytes == 0 && request.Weight > p.controller.GetPolicy().KeywordWindow {
-		request.KeywordBytes = statemachine.SumKeywordCosts(proposal.command, index.GetValueCost)
-	}
 	// The last records of a backup belong to few shards, so one record may exceed its shard's share of the free memory.
 	if restore, isRestore := proposal.command.(*statemachine.Restore); isRestore && restore.HasSingleRecord() {
-		request.KeywordBytes = min(request.KeywordBytes, p.controller.GetPolicy().KeywordBytes)
+		request.MemoryBytes = min(request.MemoryBytes, p.controller.GetPolicy().KeywordBytes)
 	}
 	decision := p.controller.Decide(now, r.getLeaderStateLocked(), *request)
 	switch decision.Action {
 	case admission.Admit:
 		proposal.shortage, proposal.dueAt = decision.Shortage, now.Add(decision.Delay)
 		p.queue = append(p.queue, proposal)
-		p.pendingWeight += request.Weight
-		p.pendingCharge = p.pendingCharge.Add(request.GetCharge())
+		p.pendingCost = p.pendingCost.Add(request.Cost)
 	case admission.Wait:
 		r.scheduleDecisionLocked(now.Add(decision.Delay))
 	case admission.Refuse:
@@ -174,7 +168,7 @@ func (r *Replica) checkPreconditionsLocked(command statemachine.Command) *apierr
 
 func (r *Replica) getLeaderStateLocked() admission.LeaderState {
 	return admission.LeaderState{
-		AppliedWeight: r.GetState().Weight, PendingWeight: r.proposer.pendingWeight, PendingCharge: r.proposer.pendingCharge,
+		AppliedWeight: r.GetState().Weight, Pending: r.proposer.pendingCost,
 		ApplyRate: r.GetApplyRate(), LastRead: *r.set.lastRead.Load(),
 	}
 }

@@ -1,10 +1,6 @@
 package shard
 
-import (
-	"github.com/lagbound/lagbound/internal/admission"
-	"github.com/lagbound/lagbound/internal/index"
-	"github.com/lagbound/lagbound/internal/shard/statemachine"
-)
+import "github.com/lagbound/lagbound/internal/shard/statemachine"
 
 // TakeFittingOperations returns write, or its first operations if its keywords would not fit if all were new. A leader
 // cannot know which keywords are new to the other replicas, but their next reports show what those operations took.
@@ -12,11 +8,8 @@ func (r *Replica) TakeFittingOperations(write *statemachine.Write) *statemachine
 	r.proposer.mutex.Lock()
 	policy := *r.proposer.controller.GetPolicy()
 	r.proposer.mutex.Unlock()
-	whole := admission.Request{
-		Weight: write.GetWeight(), Bytes: uint64(write.GetSize()), KeywordBytes: statemachine.SumKeywordCosts(write, index.GetValueCost),
-	}
-	if !policy.ShouldDivide(whole) {
+	if !policy.ShouldDivide(statemachine.ComputeFixedCost(write)) {
 		return write
 	}
-	return write.TakeFirstOperations(policy.CountFirstPart(write.ListOperationCosts(index.GetValueCost)))
+	return write.TakeFirstOperations(policy.CountFirstPart(write.ListOperationCosts()))
 }

@@ -11,7 +11,7 @@ func (r *Replica) MayExceedRecordLimit(write *statemachine.Write) bool {
 	p := &r.proposer
 	p.mutex.Lock()
 	limit := p.controller.GetPolicy().RecordLimit
-	maxRecordCount := r.GetState().RecordCount + p.pendingWeight/admission.ComputeWeight(false, false, 0)
+	maxRecordCount := r.GetState().RecordCount + p.pendingCost.Weight/admission.ComputeWeight(false, false, 0)
 	p.mutex.Unlock()
 	if maxRecordCount+uint64(statemachine.CountOperations(write)) <= limit || !r.GetRaftStatus().IsLeader {
 		return false

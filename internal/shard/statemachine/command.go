@@ -99,28 +99,6 @@ func FindDeletes(command Command) (hasDelete, isDeleteOnly bool) {
 	return deleteCount > 0, deleteCount == len(write.operations)
 }
 
-// SumKeywordCosts adds getCost of each value in a Write or a Restore. It
-// returns 0 for other commands.
-func SumKeywordCosts(command Command, getCost func(record.Value) int) (total uint64) {
-	write, _ := command.(*Write)
-	if restore, isRestore := command.(*Restore); isRestore {
-		write = restore.Records
-	}
-	if write != nil {
-		for i := range write.operations {
-			total += sumValueCosts(&write.operations[i], getCost)
-		}
-	}
-	return total
-}
-
-func sumValueCosts(operation *record.Operation, getCost func(record.Value) int) (total uint64) {
-	for _, value := range operation.Fields.All() {
-		total += uint64(getCost(value))
-	}
-	return total
-}
-
 // EncodeEntry returns the log entry that Machine.Apply reads. Its version is at least
 // the one that commands require, so a replica that is too old stops at the entry.
 func EncodeEntry(header Header, commands []Command) []byte {

@@ -3,7 +3,6 @@ package statemachine
 import (
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 // CountOperations returns the number of records that a Write or a Purge accesses, and 0 for other commands.
@@ -30,11 +29,11 @@ func (w *Write) TakeFirstOperations(count int) *Write {
 	return part
 }
 
-// ListOperationCosts returns the weight and the keyword cost of each operation.
-func (w *Write) ListOperationCosts(getCost func(record.Value) int) []admission.Request {
-	costs := make([]admission.Request, len(w.operations))
+// ListOperationCosts returns the weight and the memory of each operation, which need no stored record.
+func (w *Write) ListOperationCosts() []admission.Cost {
+	costs := make([]admission.Cost, len(w.operations))
 	for i := range w.operations {
-		costs[i] = admission.Request{Weight: computeWeight(&w.operations[i]), KeywordBytes: sumValueCosts(&w.operations[i], getCost)}
+		costs[i] = admission.Cost{Weight: computeWeight(&w.operations[i]), MemoryBytes: sumValueCosts(w.operations[i : i+1])}
 	}
 	return costs
 }

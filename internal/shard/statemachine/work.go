@@ -5,6 +5,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/fieldindex"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
@@ -12,16 +13,33 @@ import (
 // so no record is read.
 const maxNarrowFieldCount, maxNarrowFieldsBytes = 8, 1024
 
-// Estimate is what a command will cost beyond its log entry.
-type Estimate struct {
-	Work admission.Work
-	// RewrittenBytes is the size of the stored fields that patches write again.
-	RewrittenBytes uint64
+// ComputeFixedCost returns the part of a command's cost that depends on no stored record.
+func ComputeFixedCost(command Command) admission.Cost {
+	cost := admission.Cost{Weight: command.GetWeight(), DiskBytes: uint64(command.GetSize())}
+	write, _ := command.(*Write)
+	if restore, isRestore := command.(*Restore); isRestore {
+		write = restore.Records
+	}
+	if write != nil {
+		cost.MemoryBytes = sumValueCosts(write.operations)
+	}
+	return cost
 }
 
-// EstimateCost compares command with the records that source holds now.
-func EstimateCost(command Command, schema *record.Schema, source *store.Store, hasCostlyKeywords bool) (Estimate, error) {
-	e := estimator{schema: schema, maxFieldsBytes: schema.ComputeMaxFieldsBytes()}
+func sumValueCosts(operations []record.Operation) (total uint64) {
+	for i := range operations {
+		for _, value := range operations[i].Fields.All() {
+			total += uint64(fieldindex.GetValueCost(value))
+		}
+	}
+	return total
+}
+
+// EstimateCost returns the whole cost of command, for which it compares that with the records that source holds now.
+func EstimateCost(
+	command Command, schema *record.Schema, source *store.Store, hasCostlyKeywords bool,
+) (admission.Cost, error) {
+	e := estimator{Cost: ComputeFixedCost(command), schema: schema, maxFieldsBytes: schema.ComputeMaxFieldsBytes()}
 	var err error
 	if !hasCostlyKeywords && len(schema.Fields) <= maxNarrowFieldCount && e.maxFieldsBytes <= maxNarrowFieldsBytes {
 		err = e.addCommand(command)
@@ -34,11 +52,11 @@ func EstimateCost(command Command, schema *record.Schema, source *store.Store, h
 	e.Work[admission.ChangedEntryWork] = admission.ComputeEntryWork(e.changedCount)
 	e.Work[admission.UnchangedEntryWork] = admission.ComputeEntryWork(e.unchangedCount)
 	e.Work[admission.LongKeywordWork] = admission.ComputeLongKeywordWork(e.longKeywordBytes)
-	return e.Estimate, err
+	return e.Cost, err
 }
 
 type estimator struct {
-	Estimate
+	admission.Cost
 	schema         *record.Schema
 	maxFieldsBytes int
 	// view is nil for a narrow schema.
@@ -94,11 +112,11 @@ func (e *estimator) addOperation(operation *record.Operation, stored record.Fiel
 	}
 	keepsFields := operation.KeepsFields()
 	if keepsFields && len(operation.Parts.GetText()) > 0 {
-		e.RewrittenBytes += record.MaxTextBytes
+		e.DiskBytes += record.MaxTextBytes
 	}
 	if e.view == nil {
 		if keepsFields {
-			e.RewrittenBytes += uint64(e.maxFieldsBytes)
+			e.DiskBytes += uint64(e.maxFieldsBytes)
 		}
 		for _, value := range operation.Fields.All() {
 			e.longKeywordBytes += admission.SumLongKeywordBytes(value)
@@ -124,7 +142,7 @@ func (e *estimator) addOperation(operation *record.Operation, stored record.Fiel
 	}
 	if keepsFields {
 		e.unchangedCount += omittedCount
-		e.RewrittenBytes += uint64(len(stored))
+		e.DiskBytes += uint64(len(stored))
 	} else {
 		e.changedCount += omittedCount
 		e.longKeywordBytes += omittedLongBytes

@@ -20,10 +20,10 @@ func TestCommandsAreChargedForTheRecordsThatTheyTouch(t *testing.T) {
 	}}
 	shard, put := newTestShard(t), newListOperation(record.Put, "a", slices.Repeat([]string{"element"}, length)...)
 	shard.write("", put)
-	estimateCost := func(command statemachine.Command) statemachine.Estimate {
+	estimateStoredCost := func(command statemachine.Command) admission.Cost {
 		estimate, err := statemachine.EstimateCost(command, schema, shard.store, false)
 		require.NoError(t, err)
-		return estimate
+		return estimate.Subtract(statemachine.ComputeFixedCost(command))
 	}
 	patch := newPriceOperation(record.Patch, "a", 1)
 	for name, test := range map[string]struct {
@@ -37,22 +37,22 @@ func TestCommandsAreChargedForTheRecordsThatTheyTouch(t *testing.T) {
 		"delete":       {machinetest.NewWrite(t, "", newDelete("a"), newDelete("absent")), length, 0, 0},
 		"purge":        {&statemachine.Purge{Keys: []record.Key{put.Key}}, length, 0, 0},
 	} {
-		require.Equal(t, statemachine.Estimate{RewrittenBytes: uint64(test.rewrittenBytes), Work: admission.Work{
+		require.Equal(t, admission.Cost{DiskBytes: uint64(test.rewrittenBytes), Work: admission.Work{
 			admission.ChangedEntryWork:   admission.ComputeEntryWork(test.changedCount),
 			admission.UnchangedEntryWork: admission.ComputeEntryWork(test.unchangedCount),
-		}}, estimateCost(test.command), name)
+		}}, estimateStoredCost(test.command), name)
 	}
 
 	patch.Fields = nil
 	large := machinetest.NewWrite(t, "", slices.Repeat([]record.Operation{patch}, record.MaxBatchSize)...)
-	estimate := estimateCost(large)
+	estimate := estimateStoredCost(large)
 	appliedCount := shard.apply(large).Errors[0].Index
-	require.EqualValues(t, appliedCount*len(put.Fields), estimate.RewrittenBytes, "deferred operations are not charged")
+	require.EqualValues(t, appliedCount*len(put.Fields), estimate.DiskBytes, "deferred operations are not charged")
 
 	put.Embedding = make(record.Embedding, 4*schema.Dimensions)
 	write := machinetest.NewWrite(t, "", put)
 	for _, command := range []statemachine.Command{write, &statemachine.Restore{Records: write}} {
-		require.Equal(t, admission.ComputeGraphWork(768), estimateCost(command).Work[admission.GraphWork])
+		require.Equal(t, admission.ComputeGraphWork(768), estimateStoredCost(command).Work[admission.GraphWork])
 	}
 }
 
