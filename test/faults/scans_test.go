@@ -32,7 +32,6 @@ var shortScanPatches = []patch{
 		if r.skippedRows != nil && r.conditionCount == 0 { time.Sleep(80 * time.Millisecond) }`},
 	{"internal/index/count.go", "maxCountWalkLength = 64 << 10", "maxCountWalkLength = 0"},
 	// Compactions run in one second of four. In the others, creates reuse the rows of deletes.
-	{"internal/index/maintenance.go", "import (", "import (\n\"time\""},
 	{"internal/index/maintenance.go", "(minGainEighths, 0)", "(time.Now().Unix()%4, 0)"},
 	{"internal/coordinator/division.go", "peerpb.MaxCandidateCount)", "peerpb.MaxCandidateCount, 8+c.resultLimit/4)"},
 }
