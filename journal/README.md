@@ -48,6 +48,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [One index per node](one-index-per-node.md)
 - [What the builder's one writer does in a turn](builder-turns.md)
 - [A builder that uses more cores](builder-pipeline.md)
+- [One interface for every kind of index](index-components.md)
+- [One owner each for the builder's time, the index's memory and a write's cost](builder-scheduler.md)
 - [Write throughput of one node](write-throughput.md)
 - [Linking with code prefixes](prefix-links.md)
 - [Neighbor hints](neighbor-hints.md)
