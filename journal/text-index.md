@@ -64,14 +64,29 @@ other one missed the minimum with its whole score. On queries of up to four term
 merges, but has a minimal row table. The machine was a 2.45 GHz AMD EPYC with AVX2, at a load of 20 to 45 on 32 cores, where
 query times vary by about 20% between runs. Each size has one run.
 
-| listings | 200,000 | 2,500,000 |
-|---|---|---|
-| Bytes a listing, with the reserve for a merge | 178 | 147 |
-| Peak during an 8% purge | +0.0% | +0.0% |
-| Create, edit and delete with their merges, µs | 16, 23, 6.2 | 17, 24, 6.1 |
-| Top 20 of all terms: mean, p99, µs | 39, 114 | 133, 542 |
-| Top 20 of any term | 52, 146 | 189, 722 |
-| Floor, all / any | 2.3 / 2.8 | 27 / 29 |
+| listings | 200,000 | 2,500,000 | 20,000,000 | target |
+|---|---|---|---|---|
+| Bytes a listing, with the reserve for a merge | 178 | 147 | **131** | 140 |
+| Peak during an 8% purge | +0.0% | +0.0% | **+0.0%** | +1% |
+| Create, edit and delete with their merges, µs | 16, 23, 6.2 | 17, 24, 6.1 | 18, 23, 6.6 | 15, 20, 5 |
+| Top 20 of all terms: mean, p99, µs | 39, 114 | 133, 542 | 1,114, 5,102 | p99 within 5 means |
+| Top 20 of any term | 52, 146 | 189, 722 | 1,519, 6,210 | |
+| Floor, all / any | 2.3 / 2.8 | 27 / 29 | 245 / 266 | |
+| Mean in floors, all / any | 17 / 19 | 5.0 / 6.5 | 4.5 / 5.7 | 4 |
+| With a 20% filter, all / any | 31 / 69 | 239 / 321 | 1,201 / 1,827 | |
+| With a recency boost | 22 / 41 | 121 / 107 | 601 / 551 | |
+| Count | 18 / 22 | 160 / 210 | 1,601 / 2,663 | |
+
+Memory is what the index holds in its budget, and not RSS. The floor is the time in which one thread reads the query's whole lists, in
+the segments whose bound reaches the 20th score. That is 4.3 MB, where the prototype counted only the 1.8 MB that it touched. By
+that measure the multiples would be 2.4 times as high.
+
+The largest run preceded the bitmap for any term (ff0982b0). A run with it, after one turnover and under less load, had means of 922 and
+1,086 µs, or 4.5 and 5.1 floors. It wrote a whole checkpoint in 26 s, loaded it in 5.9 s, and built the term statistics in 4.3 s.
+With batches of 12 and 200,000 listings, a create takes 25 µs and an edit 32.
+
+So memory meets its targets, and the times miss theirs. A third of a search is the lookup in Elias-Fano lists, and most of that is
+cache misses.
 
 ## The kernels
 
