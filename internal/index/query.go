@@ -127,5 +127,5 @@ func (r *QueryRequest) estimateQueryBytes() int {
 	if r.Order.HasField {
 		resultBytes += 2 * record.MaxKeywordBytes
 	}
-	return r.Scope.EstimateScratchBytes() + r.Limit*resultBytes
+	return r.EstimateScratchBytes() + r.Limit*resultBytes
 }

@@ -42,11 +42,11 @@ func newFullIndex(t *testing.T) (*Index, *catalog) {
 	return x, c
 }
 
-func runUntilIdle(t *testing.T, RunSlice func() (bool, error)) {
+func runUntilIdle(t *testing.T, runSlice func() (bool, error)) {
 	t.Helper()
 	for hasWorked := true; hasWorked; {
 		var err error
-		hasWorked, err = RunSlice()
+		hasWorked, err = runSlice()
 		require.NoError(t, err)
 	}
 }

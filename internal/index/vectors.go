@@ -10,12 +10,14 @@ import (
 	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
-// The types of a vector search.
-type (
-	SearchRequest = vectorindex.SearchRequest
-	Candidate     = vectorindex.Candidate
-	Grouping      = vectorindex.Grouping
-)
+// SearchRequest is the argument of Search.
+type SearchRequest = vectorindex.SearchRequest
+
+// Candidate is a result of Search.
+type Candidate = vectorindex.Candidate
+
+// Grouping limits the candidates that share a value.
+type Grouping = vectorindex.Grouping
 
 // UseVectors is UseComponent for the index of an embedding.
 func (x *Index) UseVectors(id component.ID, read func(*vectorindex.Index) error) error {

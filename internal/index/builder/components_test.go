@@ -26,7 +26,7 @@ import (
 
 const (
 	imageID         component.ID = 1
-	imageDimensions              = 512
+	imageDimensions int          = 512
 )
 
 var imagePart = record.NewPartID(1, record.Float32Embedding)

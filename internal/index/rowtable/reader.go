@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// A slice of a read tests at most this many rows, in about 50 us.
+	// WalkRowsPerSlice is the most rows that a slice of a walk tests, in about 50 us.
 	WalkRowsPerSlice = 4096
+	// ScanRowsPerSlice is the same for a scan.
 	ScanRowsPerSlice = 32768
 	// A read is costly if a row takes more than maxCheapRowNanoseconds, or if its filter takes as long to compile
 	// as more than maxCheapFilterValues. Its slices are shortened to about costlySliceNanoseconds.
@@ -23,7 +24,7 @@ const (
 	maxSlicesPerStep = 64
 	// WalkRowNanoseconds converts the cost of a scan to rows of a walk, which are scattered in memory.
 	WalkRowNanoseconds = 6
-	// A read becomes long at this slice. Unlike its duration, the count does not depend on the load.
+	// LongReadSlice is the slice at which a read becomes long. Unlike a duration, it does not depend on the load.
 	LongReadSlice = 128
 	// The slices of a costly read vary too much for that, so it also becomes long once they total longReadDuration.
 	longReadDuration = 10 * time.Millisecond

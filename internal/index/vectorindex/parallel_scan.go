@@ -7,10 +7,9 @@ import (
 )
 
 const (
-	// A search's scan gets one goroutine for each multiple of this many bytes of codes,
-	// which take about half a millisecond.
+	// ScanBytesPerGoroutine of codes take about half a millisecond. A scan gets one goroutine for each multiple.
 	ScanBytesPerGoroutine = 1 << 20
-	// Each goroutine keeps its own results, so MaxParallelLimit bounds its memory.
+	// MaxParallelLimit bounds the memory of a parallel scan, in which each goroutine keeps its own results.
 	MaxParallelLimit = 2048
 )
 
