@@ -251,11 +251,11 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, groups []*idGr
 }
 
 // computeAcceptedShare returns the share of the attempt's operations that were not Overloaded.
-func computeAcceptedShare(attempt writeOutcome) float64 {
+func computeAcceptedShare[Response any](attempt outcome[Response]) float64 {
 	if attempt.failure != nil && attempt.failure.Code == Overloaded {
 		return 0
 	}
-	results, refusedCount := attempt.response.GetResults(), 0
+	results, refusedCount := attempt.getResults(), 0
 	for _, result := range results {
 		if result.GetError().GetCode() == Overloaded {
 			refusedCount++

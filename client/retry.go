@@ -118,7 +118,12 @@ func callEndpoints[Request, Response any](
 	}
 	var last outcome[Response]
 	remote.runAttempts(ctx, func() *Error {
+		budget := &remote.target.retryBudget
+		if remote.state.NeedsBudget && !budget.Admit(time.Now()) {
+			return last.failure
+		}
 		result := remote.sendAttempt(ctx)
+		budget.Record(time.Now(), computeAcceptedShare(result))
 		last = outcome[Response]{result.response, selectFailure(ctx, last.failure, result.failure)}
 		return result.failure
 	})

@@ -26,6 +26,9 @@ type State struct {
 	MayBeApplied bool
 	// IsUploadSerial means that an attempt has arrived too slowly, so the others must not share the link.
 	IsUploadSerial bool
+	// NeedsBudget means that the next attempt is sent only if its endpoint's retry budget admits it.
+	// Otherwise it fails with Overloaded at once, so that retries cannot sustain an overload.
+	NeedsBudget bool
 }
 
 // Outcome describes a failed attempt.
@@ -59,6 +62,7 @@ func NextAction(state State, outcome Outcome) (State, Action) {
 	state.Backoff = min(2*state.Backoff, state.MaxBackoff)
 	state.MayBeApplied = state.MayBeApplied || state.IsMutation && outcome.Code == apierror.OutcomeUnknown
 	state.IsUploadSerial = state.IsUploadSerial || outcome.Reason == lagboundv1.ErrorReason_ERROR_REASON_TRANSFER_TIMEOUT
+	state.NeedsBudget = outcome.Code == apierror.Overloaded
 	if outcome.Duration >= state.AttemptTimeout {
 		// A growing timeout lets the call finish on a slow network or a starved node.
 		state.AttemptTimeout = min(2*state.AttemptTimeout, state.MaxAttemptTimeout)
