@@ -7,10 +7,12 @@
 package client
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -21,6 +23,8 @@ const (
 	DefaultEndpoint = "127.0.0.1:7401"
 	// DefaultTimeout is the default of Config.Timeout.
 	DefaultTimeout = 30 * time.Second
+	// DefaultRetryBudget is the default of Config.RetryBudget.
+	DefaultRetryBudget = 256
 	// MaxWriteTimeout limits every write, whatever its context's deadline, so that no retry outlives its key.
 	MaxWriteTimeout = lagboundv1.MaxWriteTimeout
 )
@@ -46,6 +50,11 @@ type Config struct {
 	// ConnectTimeout ends a call's retries early if no node has ever responded to
 	// this client. 0 applies no separate limit.
 	ConnectTimeout time.Duration
+	// RetryBudget keeps retries from sustaining an overload. While the client has more calls
+	// in progress, a call that has been Overloaded for 1 s fails instead of retrying until its
+	// timeout. Elastic writes, a Batcher's writes and long-running calls, such as those of a
+	// backup or restore, neither count nor fail. 0 selects DefaultRetryBudget.
+	RetryBudget int
 	// DisableRetries sends each request once, without retries or hedging. Load
 	// generators and history checkers use it to observe every failure. A write that a
 	// node refuses only to report its clock has no effect, and is still sent again.
@@ -69,6 +78,8 @@ type Client struct {
 	// uploadSlot serializes the retries of writes that a node timed out while they arrived. Concurrent
 	// retries would share the link as before, and stay below the node's minimum rate.
 	uploadSlot chan struct{}
+	// callCount is the number of calls in progress that count toward Config.RetryBudget.
+	callCount atomic.Int64
 
 	backupEndpoints cursorEndpoints
 }
@@ -79,9 +90,8 @@ func New(config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	if config.Timeout == 0 {
-		config.Timeout = DefaultTimeout
-	}
+	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	config.RetryBudget = cmp.Or(config.RetryBudget, DefaultRetryBudget)
 	pool, err := newEndpointPool(config)
 	if err != nil {
 		return nil, err
@@ -99,6 +109,9 @@ func (c *Config) validate() error {
 		if _, port, err := net.SplitHostPort(address); err != nil || !isValidPort(port) {
 			return fmt.Errorf("endpoint is %q, expected host:port, such as %s", address, DefaultEndpoint)
 		}
+	}
+	if c.RetryBudget < 0 {
+		return fmt.Errorf("RetryBudget is %d, expected 0 or more", c.RetryBudget)
 	}
 	if c.Timeout < 0 || c.ConnectTimeout < 0 {
 		return fmt.Errorf("timeout is %s and connect timeout is %s, expected no negative duration", c.Timeout, c.ConnectTimeout)

@@ -128,7 +128,7 @@ func splitIntoBatches(groups []*idGroup) [][]*idGroup {
 
 // newRPC returns attempts that start at leader, or at any endpoint if it is nil.
 func (w *writeCall) newRPC(ctx context.Context, leader *endpoint) writeRPC {
-	policy := callPolicy{kind: mutationCall, isWrite: true}
+	policy := callPolicy{kind: mutationCall, isWrite: true, isLongRunning: w.isBulk()}
 	return writeRPC{
 		client: w.client, callPolicy: policy, method: lagboundv1.LagboundClient.Write, options: w.options,
 		state: w.client.newRetryState(ctx, policy), target: w.selectResponsive(leader),
@@ -251,11 +251,11 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, groups []*idGr
 }
 
 // computeAcceptedShare returns the share of the attempt's operations that were not Overloaded.
-func computeAcceptedShare[Response any](attempt outcome[Response]) float64 {
+func computeAcceptedShare(attempt writeOutcome) float64 {
 	if attempt.failure != nil && attempt.failure.Code == Overloaded {
 		return 0
 	}
-	results, refusedCount := attempt.getResults(), 0
+	results, refusedCount := attempt.response.GetResults(), 0
 	for _, result := range results {
 		if result.GetError().GetCode() == Overloaded {
 			refusedCount++

@@ -37,10 +37,9 @@ type endpoint struct {
 	connection, readConnection *grpc.ClientConn
 	// readSlots has an element for each read in progress.
 	readSlots chan struct{}
-	// shedder keeps most of the writes that the node would refuse off the network, first attempts included.
-	// retryBudget does so for the retries of other calls.
-	shedder, retryBudget admission.Shedder
-	clockReadings        callstart.Readings
+	// shedder keeps most of the writes that the node would refuse off the network.
+	shedder       admission.Shedder
+	clockReadings callstart.Readings
 
 	isDown       atomic.Bool
 	isProbing    atomic.Bool

@@ -23,7 +23,10 @@ const (
 
 // newRetryState returns the state before the first attempt of a call with ctx.
 func (c *Client) newRetryState(ctx context.Context, policy callPolicy) retry.State {
-	timeout := c.config.Timeout
+	timeout, budget := c.config.Timeout, c.config.RetryBudget
+	if policy.isLongRunning {
+		budget = 0
+	}
 	if c.config.DisableRetries {
 		timeout = 0
 	} else if _, hasDeadline := ctx.Deadline(); hasDeadline {
@@ -31,7 +34,7 @@ func (c *Client) newRetryState(ctx context.Context, policy callPolicy) retry.Sta
 	}
 	return retry.State{
 		IsMutation: policy.kind == mutationCall, IsAtMostOnce: policy.isAtMostOnce, IsRouted: policy.isWrite,
-		Timeout: timeout, ConnectTimeout: c.config.ConnectTimeout, EndpointCount: len(c.pool.configured),
+		Timeout: timeout, ConnectTimeout: c.config.ConnectTimeout, EndpointCount: len(c.pool.configured), Budget: budget,
 		Backoff: minBackoff, MaxBackoff: maxBackoff, AttemptTimeout: initialSilenceTimeout, MaxAttemptTimeout: 2 * probeTimeout,
 	}
 }
@@ -50,7 +53,7 @@ func (r *rpc[Request, Response]) runAttempts(ctx context.Context, attempt func()
 		r.state, action = retry.NextAction(r.state, retry.Outcome{
 			Code: failure.Code, Reason: failure.Reason, RetryAfter: failure.RetryAfter,
 			Duration: time.Duration(end - start), Elapsed: time.Duration(end - r.firstFailure),
-			IsUnreachable: !pool.hasResponded(), Jitter: rand.Float64(),
+			IsUnreachable: !pool.hasResponded(), CallCount: int(r.client.callCount.Load()), Jitter: rand.Float64(),
 		})
 		switch {
 		case !action.ShouldRetry || pool.isClosed.Load() || !concurrent.Sleep(ctx, action.Delay):
@@ -73,7 +76,7 @@ func (c *Client) applyDefaultTimeout(ctx context.Context) (context.Context, cont
 
 // callPolicy describes how an RPC may be repeated.
 type callPolicy struct {
-	// isLongRunning turns off hedging and the default timeout.
+	// isLongRunning turns off the retry budget and, unless isWrite is set, hedging and the default timeout.
 	isLongRunning bool
 	// A mutationCall is hedged only if isWrite is set.
 	kind    callKind
@@ -108,6 +111,8 @@ func callEndpoints[Request, Response any](
 		var cancel context.CancelFunc
 		ctx, cancel = c.applyDefaultTimeout(ctx)
 		defer cancel()
+		c.callCount.Add(1)
+		defer c.callCount.Add(-1)
 	}
 	if policy.kind == mutationCall {
 		ctx = addIdempotencyKey(ctx)
@@ -118,12 +123,7 @@ func callEndpoints[Request, Response any](
 	}
 	var last outcome[Response]
 	remote.runAttempts(ctx, func() *Error {
-		budget := &remote.target.retryBudget
-		if remote.state.NeedsBudget && !budget.Admit(time.Now()) {
-			return last.failure
-		}
 		result := remote.sendAttempt(ctx)
-		budget.Record(time.Now(), computeAcceptedShare(result))
 		last = outcome[Response]{result.response, selectFailure(ctx, last.failure, result.failure)}
 		return result.failure
 	})

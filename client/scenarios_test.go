@@ -35,6 +35,7 @@ type retryStep struct {
 	Duration             milliseconds `json:"duration_ms"`
 	Elapsed              milliseconds `json:"elapsed_ms"`
 	IsUnreachable        bool         `json:"is_unreachable"`
+	CallCount            int          `json:"call_count"`
 	Delay                milliseconds `json:"delay_ms"`
 	AttemptTimeout       milliseconds `json:"attempt_timeout_ms"`
 	IsUploadSerial       bool         `json:"is_upload_serial"`
@@ -72,6 +73,7 @@ func readScenarios(t *testing.T) []retryScenario {
 func TestStateMachinePassesTheSharedScenarios(t *testing.T) {
 	policies := map[string]callPolicy{
 		"read": readPolicy, "mutation": {kind: mutationCall}, "at_most_once": {kind: mutationCall, isAtMostOnce: true},
+		"bulk": repeatablePolicy,
 	}
 	for _, scenario := range readScenarios(t) {
 		t.Run(scenario.Name, func(t *testing.T) {
@@ -83,7 +85,7 @@ func TestStateMachinePassesTheSharedScenarios(t *testing.T) {
 				var action retry.Action
 				failure := step.buildFailure()
 				state, action = retry.NextAction(state, retry.Outcome{
-					Code: failure.Code, Reason: failure.Reason, RetryAfter: failure.RetryAfter, Jitter: step.Jitter,
+					Code: failure.Code, Reason: failure.Reason, RetryAfter: failure.RetryAfter, Jitter: step.Jitter, CallCount: step.CallCount,
 					Duration: step.Duration.toDuration(), Elapsed: step.Elapsed.toDuration(), IsUnreachable: step.IsUnreachable,
 				})
 				expected := retry.Action{

@@ -58,6 +58,10 @@ func (w *writeCall) run(ctx context.Context, operations []*lagboundv1.Operation,
 	ctx, cancel := context.WithTimeout(ctx, MaxWriteTimeout)
 	defer cancel()
 	ctx = context.WithValue(ctx, callStartKey{}, time.Now())
+	if !w.isBulk() {
+		w.client.callCount.Add(1)
+		defer w.client.callCount.Add(-1)
+	}
 
 	w.operations, w.startedAt = make([]operationState, len(operations)), time.Now().Round(0)
 	for stageIndex, stage := range w.planStages(operations) {
@@ -121,6 +125,9 @@ type writeCall struct {
 	// retrySlots is nil if onAttempt is.
 	retrySlots *retrySlots
 }
+
+// isBulk reports whether the call is elastic or a Batcher's. For those, a refusal is only backpressure.
+func (w *writeCall) isBulk() bool { return w.isElastic || w.retrySlots != nil }
 
 // planStages groups operations by id. Stages run in order, and an id continues in
 // a later stage only if its operations exceed one request or cannot be encoded.

@@ -3,6 +3,7 @@
 import json
 import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -10,14 +11,19 @@ from typing import Any
 
 import pytest
 
-from lagbound import Client, LagboundError
+from lagbound import Client, LagboundError, OverloadedError, Put
 from lagbound._errors import decode_error
 from lagbound._retry import Outcome, compute_next_action
-from lagbound._transport import Affinity, Call, Policy, Timeouts, Transport
+from lagbound._transport import Affinity, Call, Policy
 from lagbound._writer import _MAX_WRITE_TIMEOUT
 
 FILE = json.loads((Path(__file__).parents[3] / "api/retry_scenarios.json").read_text())
-POLICIES = {"read": Policy.READ, "mutation": Policy.IDEMPOTENT, "at_most_once": Policy.AT_MOST_ONCE}
+POLICIES = {
+    "read": Policy.READ,
+    "mutation": Policy.IDEMPOTENT,
+    "at_most_once": Policy.AT_MOST_ONCE,
+    "bulk": Policy.BULK,
+}
 CALLS: dict[str, dict[str, Callable[[Client], object]]] = {
     "read": {"get_status": Client.get_status},
     "mutation": {
@@ -70,7 +76,7 @@ def test_write_timeout_equals_that_of_the_api() -> None:
 @pytest.mark.parametrize("scenario", FILE["scenarios"], ids=lambda scenario: scenario["name"])
 def test_state_machine_passes_scenario(scenario: dict[str, Any]) -> None:
     addresses = ["127.0.0.1:1"] * scenario.get("endpoint_count", 1)  # Nothing is sent.
-    transport = Transport(addresses, None, None, Timeouts(30, 1, 1), insecure=False)
+    transport = Client(addresses, attempt_timeout=1)._transport
     affinity = Affinity() if scenario.get("is_routed") else None
     state = Call(transport, POLICIES[scenario["policy"]], 30, affinity).state
     for step in scenario["steps"]:
@@ -79,6 +85,7 @@ def test_state_machine_passes_scenario(scenario: dict[str, Any]) -> None:
             duration=step.get("duration_ms", 0) / 1000,
             elapsed=step.get("elapsed_ms", 0) / 1000,
             is_unreachable=step.get("is_unreachable", False),
+            call_count=step.get("call_count", 0),
             jitter=step.get("jitter", 0),
         )
         state, action = compute_next_action(state, outcome)
@@ -118,3 +125,24 @@ def test_call_passes_scenario(
         except LagboundError as error:
             actual_code = error.code
     assert (actual_code, errors) == (scenario["expected_code"], [])
+
+
+def test_budget_ends_excess_calls_and_no_bulk_work() -> None:
+    has_recovered = threading.Event()
+    refusal = build_error({"code": "OVERLOADED"})
+    with (
+        start_server(lambda: None if has_recovered.is_set() else refusal) as address,
+        Client(address, timeout=200, attempt_timeout=100, retry_budget=1) as client,
+        ThreadPoolExecutor(4) as executor,
+    ):
+        elastic_write = executor.submit(client.write, [Put("a")], elastic=True)
+        restore = executor.submit(client.restore_records, "backup", ["record"])
+        calls = [
+            executor.submit(call, client)
+            for call in (CALLS["read"]["get_status"], CALLS["mutation"]["put"])
+        ]
+        finished, _ = wait(calls, 100, FIRST_COMPLETED)
+        has_recovered.set()
+    assert {type(call.exception()) for call in finished} == {OverloadedError}
+    assert (elastic_write.exception(), restore.exception()) == (None, None)
+    assert not client._transport._budgeted_calls

@@ -9,6 +9,9 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 )
 
+// overloadTimeout is how long a call retries consecutive Overloaded failures while its client exceeds State.Budget.
+const overloadTimeout = time.Second
+
 // State is the policy of one sequence of attempts, followed by the fields that NextAction updates.
 type State struct {
 	// IsAtMostOnce forbids a retry of a mutation that may have been applied.
@@ -19,6 +22,8 @@ type State struct {
 	// ConnectTimeout, unless it is 0, applies after EndpointCount attempts if no node has ever responded.
 	ConnectTimeout time.Duration
 	EndpointCount  int
+	// Budget, unless it is 0, bounds the backlog of calls, whose retries would sustain an overload after its cause.
+	Budget int
 
 	FailureCount            int
 	Backoff, AttemptTimeout time.Duration
@@ -26,9 +31,8 @@ type State struct {
 	MayBeApplied bool
 	// IsUploadSerial means that an attempt has arrived too slowly, so the others must not share the link.
 	IsUploadSerial bool
-	// NeedsBudget means that the next attempt is sent only if its endpoint's retry budget admits it.
-	// Otherwise it fails with Overloaded at once, so that retries cannot sustain an overload.
-	NeedsBudget bool
+	// overloadDeadline is the value of Outcome.Elapsed at which overloadTimeout ends, or 0.
+	overloadDeadline time.Duration
 }
 
 // Outcome describes a failed attempt.
@@ -39,6 +43,8 @@ type Outcome struct {
 	RetryAfter, Duration, Elapsed time.Duration
 	// IsUnreachable means that no node has ever responded to the client.
 	IsUnreachable bool
+	// CallCount is the number of the client's calls in progress that have a Budget.
+	CallCount int
 	// Jitter is a random number from 0 to 1, which adds up to half to the delay.
 	Jitter float64
 }
@@ -62,17 +68,23 @@ func NextAction(state State, outcome Outcome) (State, Action) {
 	state.Backoff = min(2*state.Backoff, state.MaxBackoff)
 	state.MayBeApplied = state.MayBeApplied || state.IsMutation && outcome.Code == apierror.OutcomeUnknown
 	state.IsUploadSerial = state.IsUploadSerial || outcome.Reason == lagboundv1.ErrorReason_ERROR_REASON_TRANSFER_TIMEOUT
-	state.NeedsBudget = outcome.Code == apierror.Overloaded
 	if outcome.Duration >= state.AttemptTimeout {
 		// A growing timeout lets the call finish on a slow network or a starved node.
 		state.AttemptTimeout = min(2*state.AttemptTimeout, state.MaxAttemptTimeout)
 	}
+	isOverloaded := outcome.Code == apierror.Overloaded
+	if !isOverloaded {
+		state.overloadDeadline = 0
+	} else if state.overloadDeadline == 0 {
+		state.overloadDeadline = outcome.Elapsed + overloadTimeout
+	}
+	exceedsBudget := isOverloaded && state.Budget > 0 && outcome.CallCount > state.Budget &&
+		outcome.Elapsed >= state.overloadDeadline
 	hasConnectTimedOut := outcome.IsUnreachable && state.FailureCount >= state.EndpointCount &&
 		state.ConnectTimeout > 0 && outcome.Elapsed >= state.ConnectTimeout
 	hasTimedOut := hasConnectTimedOut || outcome.Elapsed+delay >= state.Timeout
-	if hasTimedOut || !IsRetryable(outcome.Code) || state.MayBeApplied && state.IsAtMostOnce {
+	if hasTimedOut || exceedsBudget || !IsRetryable(outcome.Code) || state.MayBeApplied && state.IsAtMostOnce {
 		return state, Action{}
 	}
-	keepsEndpoint := state.IsRouted && outcome.Code == apierror.Overloaded
-	return state, Action{ShouldRetry: true, KeepsEndpoint: keepsEndpoint, Delay: delay}
+	return state, Action{ShouldRetry: true, KeepsEndpoint: state.IsRouted && isOverloaded, Delay: delay}
 }

@@ -129,7 +129,7 @@ class Administration:
     def restore_records(self, backup_id: str, records: Iterable[str]) -> None:
         """Create those of any number of `BackupPage.records` that are absent, with versions."""
         for batch in batch_records(records):
-            self._post("/v1/restore/records", Policy.IDEMPOTENT, backup_id=backup_id, records=batch)
+            self._post("/v1/restore/records", Policy.BULK, backup_id=backup_id, records=batch)
 
     def finish_restore(self, backup_id: str, record_count: int) -> int:
         """Open the cluster for writes if it has `record_count` records, and return their number."""

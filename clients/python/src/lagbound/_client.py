@@ -55,6 +55,7 @@ class Client(Administration):
         timeout: Seconds for each request, retries included.
         attempt_timeout: Seconds of silence after which a request goes to another endpoint.
         connect_timeout: Seconds of retries while no node has ever responded.
+        retry_budget: With more requests in progress, one that has been OVERLOADED for 1 s fails.
     """
 
     def __init__(
@@ -67,12 +68,13 @@ class Client(Administration):
         timeout: float = 30.0,
         attempt_timeout: float = 3.0,
         connect_timeout: float = 1.0,
+        retry_budget: int = 256,
     ) -> None:
         timeouts = Timeouts(timeout, attempt_timeout, connect_timeout)
         if not (timeout > 0 and attempt_timeout > 0 and connect_timeout > 0):
             raise ValueError(f"the timeouts are {timeouts}, expected positive seconds")
         addresses = endpoints.split(",") if isinstance(endpoints, str) else endpoints
-        self._transport = Transport(addresses, token, ca_file, timeouts, insecure)
+        self._transport = Transport(addresses, token, ca_file, timeouts, insecure, retry_budget)
         self._backup_affinities = {}
 
     def close(self) -> None:

@@ -43,10 +43,15 @@ class Policy(enum.Enum):
     READ = enum.auto()
     IDEMPOTENT = enum.auto()
     """A lost response is an unknown outcome, and a retry is safe."""
+    BULK = enum.auto()
+    """Like IDEMPOTENT, but a refusal is only backpressure, so the retry budget does not apply."""
     AT_MOST_ONCE = enum.auto()
     """There is no retry after an unknown outcome."""
     LONG_RUNNING = enum.auto()
     """A read whose response may take any time."""
+
+
+_POLICIES_WITH_KEY = (Policy.IDEMPOTENT, Policy.BULK)
 
 
 @dataclass(frozen=True, slots=True)
@@ -93,7 +98,10 @@ class Transport:
         ca_file: str | os.PathLike[str] | None,
         timeouts: Timeouts,
         insecure: bool,
+        retry_budget: int,
     ) -> None:
+        if not retry_budget >= 1:
+            raise ValueError(f"retry_budget is {retry_budget}, expected at least 1")
         if not addresses:
             raise ValueError("endpoints is empty, expected at least one host:port")
         if token and not (token.isascii() and token.isprintable()):
@@ -110,6 +118,20 @@ class Transport:
             self._headers["Authorization"] = f"Bearer {token}"
         self._binding = ClusterBinding()
         self.timeouts = timeouts
+        self._initial_states = {
+            policy: RetryState(
+                is_mutation=policy not in (Policy.READ, Policy.LONG_RUNNING),
+                is_at_most_once=policy is Policy.AT_MOST_ONCE,
+                is_routed=False,
+                timeout=timeouts.total,
+                connect_timeout=timeouts.connect,
+                endpoint_count=len(addresses),
+                budget=0 if policy in (Policy.BULK, Policy.LONG_RUNNING) else retry_budget,
+                attempt_timeout=timeouts.attempt,
+            )
+            for policy in Policy
+        }
+        self._budgeted_calls: set[Call] = set()
         self._rotation = itertools.count(random.randrange(len(addresses)))
         self._has_responded = False
 
@@ -161,7 +183,8 @@ class Transport:
             if endpoint.has_probed_clock:
                 self._has_responded = True
             while True:
-                connection = endpoint.acquire_connection(call.get_attempt_timeout())
+                connect_timeout = call.get_attempt_timeout() if monitored_timeout else timeout
+                connection = endpoint.acquire_connection(connect_timeout)
                 if call.state.is_at_most_once:
                     # A request that cannot be repeated gets all the time.
                     timeout = self.timeouts.total
@@ -215,28 +238,29 @@ class Transport:
         response. With `awaits_index`, each attempt takes as long as the indexes lag. After one has
         timed out, the others therefore last for as long as their nodes answer health checks.
         """
-        call = Call(self, policy, self.timeouts.total + wait, affinity)
         # The connect timeout may allow only one attempt.
         needs_monitor = not self._has_responded and len(self._endpoints) == 1
         # The key keeps an abandoned attempt from undoing a later call.
-        headers = {"Idempotency-Key": uuid.uuid4().hex} if policy is Policy.IDEMPOTENT else None
-        while True:
-            timeout = call.get_attempt_timeout()
-            monitored_timeout = math.inf if policy is Policy.LONG_RUNNING else None
-            # A silent node takes one interval and one health check.
-            if wait:
-                timeout, monitored_timeout = timeout / 2, timeout + wait
-            elif awaits_index and needs_monitor:
-                timeout, monitored_timeout = timeout / 2, max(call.get_remaining_time(), timeout)
-            try:
-                return self.send_once(
-                    call, method, path, body, timeout, headers, monitored_timeout, parse
-                )
-            except LagboundError as error:
-                failure = error
-            needs_monitor = needs_monitor or isinstance(failure.__cause__, TimeoutError)
-            if not call.wait_for_retry(failure):
-                raise mark_unknown(failure) if call.state.may_be_applied else failure
+        headers = {"Idempotency-Key": uuid.uuid4().hex} if policy in _POLICIES_WITH_KEY else None
+        with Call(self, policy, self.timeouts.total + wait, affinity) as call:
+            while True:
+                timeout = call.get_attempt_timeout()
+                monitored_timeout = math.inf if policy is Policy.LONG_RUNNING else None
+                # A silent node takes one interval and one health check.
+                if wait:
+                    timeout, monitored_timeout = timeout / 2, timeout + wait
+                elif awaits_index and needs_monitor:
+                    monitored_timeout = max(call.get_remaining_time(), timeout)
+                    timeout /= 2
+                try:
+                    return self.send_once(
+                        call, method, path, body, timeout, headers, monitored_timeout, parse
+                    )
+                except LagboundError as error:
+                    failure = error
+                needs_monitor = needs_monitor or isinstance(failure.__cause__, TimeoutError)
+                if not call.wait_for_retry(failure):
+                    raise mark_unknown(failure) if call.state.may_be_applied else failure
 
 
 class Call:
@@ -247,17 +271,19 @@ class Call:
     ) -> None:
         self._transport = transport
         self.affinity = affinity or Affinity()
-        self.state = RetryState(
-            is_mutation=policy in (Policy.IDEMPOTENT, Policy.AT_MOST_ONCE),
-            is_at_most_once=policy is Policy.AT_MOST_ONCE,
-            is_routed=affinity is not None,
-            timeout=timeout,
-            connect_timeout=transport.timeouts.connect,
-            endpoint_count=len(transport._endpoints),
-            attempt_timeout=transport.timeouts.attempt,
-        )
+        self.state = transport._initial_states[policy]
+        if affinity or timeout != self.state.timeout:
+            self.state = self.state._replace(is_routed=bool(affinity), timeout=timeout)
         self.started_at = self._attempt_start = time.monotonic()
         self.deadline, self._wall_deadline = self.started_at + timeout, time.time() + timeout
+
+    def __enter__(self) -> "Call":
+        if self.state.budget:
+            self._transport._budgeted_calls.add(self)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._transport._budgeted_calls.discard(self)
 
     def get_remaining_time(self) -> float:
         """Return the seconds until the timeout. Only the wall clock counts a machine's suspend."""
@@ -271,7 +297,8 @@ class Call:
         """Sleep until the attempt after `failure` is due, and report whether to make it."""
         now, is_unreachable = time.monotonic(), not self._transport._has_responded
         duration, elapsed = now - self._attempt_start, now - self.started_at
-        outcome = Outcome(failure, duration, elapsed, is_unreachable, random.random())
+        call_count = len(self._transport._budgeted_calls)
+        outcome = Outcome(failure, duration, elapsed, is_unreachable, call_count, random.random())
         self.state, action = compute_next_action(self.state, outcome)
         if action is None:
             return False

@@ -59,6 +59,7 @@ class Writer:
         self._key = hashlib.sha256(key.encode()).hexdigest()
         self._is_repeatable = bool(idempotency_key)
         self._start = read_clocks()
+        self._policy = Policy.BULK if elastic else Policy.IDEMPOTENT
         self._prefix = b'{"elastic":true,"operations":[' if elastic else b'{"operations":['
         self._results: list[WriteResult] = []
         self._errors_by_id: dict[str, LagboundError] = {}
@@ -162,7 +163,7 @@ class Writer:
                 )
             return
         timeout = min(self._transport.timeouts.total, _MAX_WRITE_TIMEOUT - elapsed)
-        call = Call(self._transport, Policy.IDEMPOTENT, timeout)
+        call = cleanup.enter_context(Call(self._transport, self._policy, timeout))
         has_upload_lock = False
         while True:
             request_error = self._attempt_entries(call, key, entries, start)
