@@ -102,6 +102,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 ## Interfaces
 
 - [Client retries, hedging and routing](client-retries.md)
+- [One retry state machine, and the retry budget](retry-state-machine.md)
 - [Import, export and the Python client](import.md)
 - [Upserts](upserts.md)
 - [Lists and new filters at the interfaces](list-interfaces.md)
