@@ -37,6 +37,7 @@ The machine was a busy 32-core AMD EPYC. Each ratio is the new CPU time divided 
 
 Runs on separate cores could not show 3%: one binary took from 13.9 to 19.0 µs per change. The two binaries of each pair above ran at the same time on the
 same cores, so that both met the same interference. That does not help with several workers, whose row is still noisy.
+Three further pairs, on a quieter machine and after changes had gained their list of parts, gave ratios from 0.990 to 1.016 in all six benchmarks.
 
 ## What went wrong
 
