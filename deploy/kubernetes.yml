@@ -59,7 +59,7 @@ spec:
             - {name: LAGBOUND_JOIN, value: "lagbound-peers.$(NAMESPACE).svc:7402"}
             - {name: LAGBOUND_MEMORY_LIMIT, value: 8GiB}
             - {name: LAGBOUND_DATA_DIR, value: /data/node}
-            - {name: LAGBOUND_RUN_DIR, value: /run/host/lagbound-65532}
+            - {name: LAGBOUND_RUN_DIR, value: /run/lagbound/lagbound-65532}
             - {name: LAGBOUND_SHUTDOWN_DELAY, value: 5s}
             - {name: LAGBOUND_TLS_CA, value: /credentials/ca.crt}
             - {name: LAGBOUND_TLS_CERT, value: "/credentials/$(LAGBOUND_NAME).crt"}
@@ -75,11 +75,11 @@ spec:
           readinessProbe: {httpGet: {path: /readyz, port: https, scheme: HTTPS}, periodSeconds: 2}
           volumeMounts:
             - {name: data, mountPath: /data}
-            - {name: run, mountPath: /run/host}
+            - {name: run, mountPath: /run/lagbound}
             - {name: credentials, mountPath: /credentials, readOnly: true}
       volumes:
-        # With `emptyDir: {medium: Memory}` instead, each replacement of a pod counts as a reboot.
-        - {name: run, hostPath: {path: /dev/shm, type: Directory}}
+        # It lasts through restarts of the container. `hostPath: {path: /dev/shm}` also outlasts the pod.
+        - {name: run, emptyDir: {medium: Memory}}
         - {name: credentials, secret: {secretName: lagbound, defaultMode: 0440}}
   volumeClaimTemplates:
     - metadata: {name: data}

@@ -21,6 +21,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 ## Lost and damaged data
 
 - [Detecting a restored disk](restored-disks.md)
+- [Confirming every start](confirmed-starts.md)
 - [An epoch for each leadership](leadership-epochs.md)
 - [A data directory with files from different times](mixed-files.md)
 - [Failed syncs](failed-syncs.md)

@@ -32,7 +32,6 @@ These remain of K48. [The others](bugs/K48-documents-disagree.md) are resolved.
 | id | one statement | what differs | evidence |
 |---|---|---|---|
 | CON-1, CON-4 | Every index has a change within 5 s, and a lagging replica catches up. | [K40](bugs/K40-slow-replica-lags.md). | its script |
-| CON-2, CON-6 | Writes survive any minority failure, and a replica that lost data never votes under its old ID. | L25 in the [known issues](../docs/known-issues.md). | its script |
 | CON-3 | Deletes work on a full disk. | They get `UNAVAILABLE` while another program keeps a majority below half of its reserve. | [its script](bugs/K48-disk-limits.md) |
 | CON-5 | Indexing slows no writes, and a burst starves no queries. | Admission delays writes, and [K41](bugs/K41-reads-in-a-burst.md). | stated |
 | CON-7 | Answers are right with a damaged minority. | A replica that diverges answers until the next comparison of digests, which is made every second. | stated |

@@ -1,5 +1,7 @@
 # Detecting a restored disk
 
+Release 0.6.0 keeps the stamps, but [confirms every start](confirmed-starts.md) instead of recognizing copies, and its vote floor does not expire.
+
 ## Problem
 
 A node whose data directory was restored from an older copy has forgotten votes and appends. With etcd

@@ -43,6 +43,8 @@ func (c *devCommand) checkStoredNodes() error {
 // addRestartFlags lets the nodes of a stored cluster run on other ports than before, and without a minority of them.
 func addRestartFlags(cluster *localcluster.Cluster) {
 	for _, member := range cluster.GetNodes() {
+		// The command that restarts a node by hand has no environment.
+		member.Arguments = append(member.Arguments, "--run-dir="+member.RunDirectory)
 		// The node itself handles a state that is unreadable.
 		state, _ := node.ReadClusterState(member.DataDirectory)
 		if state == nil {

@@ -1,4 +1,4 @@
-# H151: `chmod -R` makes a directory of 0.3.0 count as a copy (open)
+# H151: `chmod -R` makes a directory of 0.3.0 count as a copy
 
 **Found by** a model tester of the operator's tools.
 
@@ -22,4 +22,5 @@ A full segment has no block beyond its end, and XFS preallocates behind a restor
 Looking only at the newest segment on ext4 was rejected from reading: 0.3.0 soon reuses full segments, so that would help only a nearly new node.
 That release also records no mode, owner or clean stop in `raft/`. So the change time is the only evidence of a restore in place, and `chmod` leaves the same evidence.
 
-**Test.** `h151_chmod_before_upgrade_stops_shards.py`, which is expected to fail.
+**Closed in 0.6.0** by [confirming every start](../confirmed-starts.md), which reads no file attribute. An upgrade with a node down now waits with or
+without `chmod`, as documented, and `lagbound resume` ends that wait. `TestUpgradeWithANodeDownIsResumed` checks it.

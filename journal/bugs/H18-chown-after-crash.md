@@ -1,4 +1,4 @@
-# H18: `chown -R` after a crash made a node wait for all other voters (open)
+# H18: `chown -R` after a crash made a node wait for all other voters
 
 **Found by** a model tester of the known issues.
 
@@ -21,3 +21,6 @@ a file, as of a volume in place, is not recognized, and a `chown` after it no lo
 three forms of `rsync`, each followed by `chown -R`, were all recognized.
 
 **Cost.** 4 KiB per file of `raft/`.
+
+**Closed in 0.6.0** by [confirming every start](../confirmed-starts.md), which reads no file attribute. The sentinels and their tests are gone.
+`TestFileAttributesDoNotAffectARestart` fails on 0.5.0.

@@ -23,3 +23,6 @@ in B. Only state outside the volume could differ, and a node has no other storag
 The tester's script uses real loop devices. Cloud volumes, LVM, Btrfs and ZFS were not available to test.
 
 **Cost.** A node whose volume was migrated while it was stopped waits for all voters once. The anchor has version 2.
+
+**Closed in 0.6.0.** The machine's memory is such state, and a node without it waits: see [confirming every start](../confirmed-starts.md), which replaced
+the volume IDs. `TestVolumeThatIsRolledBackInPlaceWaitsForItsWitness` fails on 0.5.0.

@@ -243,7 +243,7 @@
 - [H15: an empty node joined although a shard had no majority](H15-empty-node-counts-a-copy.md)
 - [H16: a restart after `recover` set aside the only copy of a shard](H16-recovered-register-lineage.md)
 - [H17: a copy made a healthy original set its data aside](H17-copy-displaces-original.md)
-- [H18: `chown -R` after a crash made a node wait for all other voters (open)](H18-chown-after-crash.md)
+- [H18: `chown -R` after a crash made a node wait for all other voters](H18-chown-after-crash.md)
 - [H19: a refused start of an earlier release changed the directory](H19-refused-downgrade.md)
 - [H20: one broken link failed metadata commands, `restore` and `verify`](H20-metadata-calls-have-no-relay.md)
 - [H21: a running backup failed when one endpoint was cut off from its peers](H21-backup-fails-at-a-cut-off-endpoint.md)
@@ -357,7 +357,7 @@
 - [H146: an import over a slow link stores nothing](H146-import-on-slow-link-stores-nothing.md)
 - [H147: the Python client abandons an upload that is making progress](H147-python-abandons-progressing-upload.md)
 - [H150: a failure of the last upgraded node stopped all writes with a key](H150-stale-report-stops-keyed-writes.md)
-- [H151: `chmod -R` makes a directory of 0.3.0 count as a copy (open)](H151-chmod-before-upgrade.md)
+- [H151: `chmod -R` makes a directory of 0.3.0 count as a copy](H151-chmod-before-upgrade.md)
 - [H159: under `dot`, one longer embedding makes a node without cells scan every record, and refuse searches under load](H159-full-dot-node-scans-every-record.md)
 - [H163: a check at one fast clock prolonged a later suspension](H163-fast-check-time-prolongs-suspension.md)
 - [H164: a disk that was repaired twice separately fences the healthy majority](H164-repaired-fork-fences-majority.md)

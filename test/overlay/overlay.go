@@ -27,6 +27,8 @@ type Build struct {
 	Root          string
 	Package, Tags string
 	Patches       []Patch
+	// IsTest builds the test binary of Package.
+	IsTest bool
 	// Environment holds additional variables for the go command.
 	Environment []string
 }
@@ -64,8 +66,12 @@ func (b Build) Run(binary string) error {
 	if err := os.WriteFile(binary+".json", description, 0o600); err != nil {
 		return err
 	}
-	command := exec.Command("go", "build", "-buildvcs=false", "-tags", b.Tags,
-		"-overlay", binary+".json", "-o", binary, b.Package)
+	arguments := []string{"build"}
+	if b.IsTest {
+		arguments = []string{"test", "-c", "-vet=off"}
+	}
+	command := exec.Command("go", append(arguments, "-buildvcs=false", "-tags", b.Tags,
+		"-overlay", binary+".json", "-o", binary, b.Package)...)
 	command.Dir, command.Env = b.Root, append(os.Environ(), b.Environment...)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("build %s: %w\n%s", b.Package, err, output)

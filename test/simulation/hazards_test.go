@@ -1,5 +1,18 @@
 package simulation
 
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/overlay"
+)
+
 const (
 	stampSource        = "base/rundir/stamp.go"
 	confirmationSource = "replication/host/confirmation.go"
@@ -11,13 +24,76 @@ const (
 func listConfirmationHazards() []revert {
 	return []revert{
 		{"stamp-of-earlier-epoch", replaceText(stampSource, " && slot.Epoch == last.Epoch", "")},
-		{"stamp-after-sending", replaceText(stampSource, "	if d.latest = stamp; !d.isTracking {",
-			"	if d.latest, stamp = stamp, d.latest; !d.isTracking || stamp.Epoch == 0 {")},
 		{"stamp-while-unconfirmed", replaceText(nodeSource, "!n.isLogConfirmed.Load() ||", "n.host == nil ||")},
 		{"stamp-below-vote-floor", replaceText(confirmationSource, "(*Group).isBelowVoteFloor", "(*Group).IsUnconfirmedCopy")},
 		{"stamp-without-next-epoch", replaceText(stampSource, "stampSlots{last, next}", "stampSlots{last}")},
 		{"expiring-vote-floor", replaceText("replication/replica/restored.go", "IsBehind(last, r.restored.voteFloor)",
 			"IsBehind(last, r.restored.voteFloor) && r.environment.Tick < FirstTick+60")},
 		{"lazy-epoch", replaceText("replication/host/confirmation_service.go", "h.AdvanceStamp()", "error(nil)")},
+	}
+}
+
+// directedHazard is a mistake that one regular test must expose, because the simulation rarely or never does.
+type directedHazard struct {
+	name, packagePath, testName string
+	patches                     []overlay.Patch
+}
+
+func listDirectedHazards() []directedHazard {
+	const host, operations, faults = "./internal/replication/host", "./test/operations", "./test/faults"
+	const upgradeTest = "TestRestoredDiskWaitsAtEveryStepOfAnUpgradeAndItsRollback"
+	return []directedHazard{
+		{"stamp-after-sending", "./internal/replication/wal", "TestLocalStampPrecedesDone", replaceText("replication/wal/writer.go",
+			"if err := l.recordSync();", "defer l.recordSync()\nif err := error(nil);")},
+		{"majority-without-new-entry", host, "TestMajorityConfirmsOnlyByCommittingANewEntry", replaceText(groupSource,
+			"g.host.requestEmptyEntry(ctx, node, g.id)", "(wal.EntryID{}), slices.Clone(answering), error(nil)")},
+		{"voter-with-newer-metadata", host, "TestCopyCountsNoVoterThatHasNewerMetadata",
+			replaceText(confirmationSource, "c.config.Metadata.ExcludeNewerNodes(ctx, pending)", "pending")},
+		{"epoch-before-all-handshakes", host, "TestUnconfirmedCopyLeavesItsOriginalUsable", replaceText(groupSource,
+			"replies, isComplete := round.storeEpochOnAll(witnesses)",
+			"round.storeEpoch(witnesses)\nreplies, isComplete := round.storeEpochOnAll(witnesses)")},
+		{"sole-survivor-confirms-itself", host, "TestSoleSurvivorNeedsAnotherRecovery",
+			replaceText(groupSource, "isSoleSurvivor && !config.TrustsDisk", "isSoleSurvivor && false")},
+		{"resume-in-data-directory", host, "TestWaiverEndsWithItsProcess", slices.Concat(
+			replaceText(confirmationSource, "wasWaiting = true", "wasWaiting = true\nh.log.WitnessStamp(uint64(node)+100, h.log.GetStamp())"),
+			replaceText(groupSource, "for _, node := range witnesses {", `for _, node := range witnesses {
+				if h.log.GetWitnessedStamp(uint64(node)+100).Counter > 0 { h.WaiveWitnesses([]transport.NodeID{node}) }`))},
+		{"mismatch-sets-data-aside", operations, "TestRollbackInPlaceExpiresUndoneCursorsAndRepeatsNoVersion", slices.Concat(
+			replaceText(nodeSource, "import (", "import (\n\"github.com/lagbound/lagbound/internal/base/safefile\""),
+			replaceText(nodeSource, "GetVerdict()", "GetVerdict()\nif verdict == rundir.Mismatched { return safefile.ErrCorrupt }"))},
+		{"stamp-outlasts-successor", operations, "TestRecoverStopsPausedNodes",
+			replaceText(nodeSource, "n.runDirectory.RevokeStamp()", "nil")},
+		{"stamp-before-finalization", faults, upgradeTest,
+			replaceText(nodeSource, " || !n.versionGate.IsActive(version.ConfirmedStart)", "")},
+		{"no-rollback-markers", faults, upgradeTest, replaceText("node/rollback_markers.go", "if isFinalized {", "if true {")},
+		{"predecessor-is-refused", operations, "TestClientsFollowARecoveryAndNeverReturnToLostNodes",
+			replaceText("frontend/auth/cluster.go", " || slices.Contains(c.PredecessorIDs, expectedID)", "")},
+	}
+}
+
+// TestDirectedHazards only applies the patches without -reverts, so that an edit of patched source fails at once.
+func TestDirectedHazards(t *testing.T) {
+	for _, hazard := range listDirectedHazards() {
+		t.Run(hazard.name, func(t *testing.T) {
+			t.Parallel()
+			build := overlay.Build{
+				Root: repositoryRoot, Package: hazard.packagePath, Tags: "integration", Patches: hazard.patches, IsTest: true,
+			}
+			_, err := build.ApplyPatches()
+			require.NoError(t, err)
+			if !*testsReverts {
+				return
+			}
+			program := filepath.Join(t.TempDir(), hazard.name)
+			require.NoError(t, build.Run(program))
+			command := exec.CommandContext(t.Context(), program, "-test.v", "-test.run", "^"+hazard.testName+"$")
+			// A fault test that fails keeps its files.
+			command.Dir, command.Env = filepath.Join(repositoryRoot, hazard.packagePath), append(os.Environ(), "TMPDIR="+t.TempDir())
+			output, err := command.CombinedOutput()
+			if strings.Contains(string(output), "--- SKIP: "+hazard.testName+" ") {
+				t.Skipf("%s", output)
+			}
+			require.True(t, strings.Contains(string(output), "--- FAIL: "+hazard.testName+" "), "%s did not fail: %v", hazard.testName, err)
+		})
 	}
 }

@@ -32,6 +32,7 @@ func (c *cluster) loseMajority() {
 		c.failf("recover refused what its dry run had accepted")
 	}
 	restart()
+	defer c.attendSurvivors(lost)()
 	if lost[0].forkedNodeID != "" {
 		lost[0].resetAfterContact()
 	}

@@ -3,9 +3,11 @@ package scenario
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/test/driver"
 	"github.com/lagbound/lagbound/test/simulation/disk"
 )
@@ -48,13 +50,45 @@ func (c *cluster) requireProgressWithout(absent, running []*machine) {
 	c.absentMachines = nil
 }
 
+// attendSurvivors follows the advice of survivors that reboot between a recovery and its repair.
+func (c *cluster) attendSurvivors(lost []*machine) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	for _, m := range c.listMembers(lost...) {
+		go func() {
+			for concurrent.Sleep(ctx, resumeInterval) {
+				if m.stamped != m.getStampScope() {
+					driver.RunWithTimeout(recoveryTimeout/4, func(ctx context.Context) { m.followAdvice(ctx, lost) })
+				}
+			}
+		}()
+	}
+	return cancel
+}
+
+// followAdvice resumes the survivor only without lost, whose names are those of vacancies until they join.
+func (m *machine) followAdvice(ctx context.Context, lost []*machine) {
+	status, _ := m.operator.Status(ctx, &lagboundv1.StatusRequest{}) // The caller repeats the attempt.
+	switch warnings := strings.Join(status.GetWarnings(), "\n"); {
+	case strings.Contains(warnings, "node "+m.name+" is the only voter"):
+		_, err := m.operator.Recover(ctx, &lagboundv1.RecoverRequest{AcceptDataLoss: true})
+		m.cluster.logEvent("OPERATION recover the sole voter %s again: error %v", m, err)
+	case strings.Contains(warnings, "node "+m.name+" waits for"):
+		response, err := m.operator.Resume(ctx, &lagboundv1.ResumeRequest{Without: listNames(lost)})
+		m.cluster.logEvent("OPERATION resume %v without %v: error %v", response.GetResumedNodes(), lost, err)
+	}
+}
+
+func listNames(machines []*machine) (names []string) {
+	for _, m := range machines {
+		names = append(names, m.name)
+	}
+	return names
+}
+
 // runResumeLoop is an operator who ends the waits for absentMachines, and for the node IDs whose data is gone.
 func (c *cluster) runResumeLoop() {
 	for range time.Tick(resumeInterval) {
-		request := &lagboundv1.ResumeRequest{Without: slices.Clone(c.replacedNodeIDs)}
-		for _, m := range c.absentMachines {
-			request.Without = append(request.Without, m.name)
-		}
+		request := &lagboundv1.ResumeRequest{Without: slices.Concat(c.replacedNodeIDs, listNames(c.absentMachines))}
 		for _, m := range c.listMembers() {
 			if len(request.Without) > 0 && m.process != nil && m.stamped != m.getStampScope() {
 				go driver.RunWithTimeout(driver.RequestTimeout, func(ctx context.Context) {
