@@ -20,23 +20,29 @@ import (
 // confirmationCallTimeout covers two syncs of a slow disk.
 const confirmationCallTimeout = 10 * time.Second
 
+// epochReply is the state of a node that has stored the log's epoch.
+type epochReply struct {
+	handshake
+	unconfirmedGroups []uint64
+}
+
 // confirmationRound calls StoreEpoch at most once on each node that was counted when the round began.
 //
 // Each reply therefore follows the handshakes of all those nodes. An earlier one could lack an entry that was
 // still in transit, and that a leader then committed with a forgotten append before it crashed.
 type confirmationRound struct {
 	confirmation *confirmation
-	calls        map[transport.NodeID]func() (handshake, error)
+	calls        map[transport.NodeID]func() (epochReply, error)
 }
 
 func (h *Host) newConfirmationRound(ctx context.Context) confirmationRound {
 	c := &h.confirmation
-	round := confirmationRound{c, map[transport.NodeID]func() (handshake, error){}}
+	round := confirmationRound{c, map[transport.NodeID]func() (epochReply, error){}}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for node, witness := range c.witnesses {
 		if witness.isCounted {
-			round.calls[node] = sync.OnceValues(func() (handshake, error) {
+			round.calls[node] = sync.OnceValues(func() (epochReply, error) {
 				reply, err := h.callStoreEpoch(ctx, node, witness.handshake)
 				c.updateWitness(node, func(w *witnessState) { w.hasFailedCall = err != nil })
 				return reply, err
@@ -47,9 +53,9 @@ func (h *Host) newConfirmationRound(ctx context.Context) confirmationRound {
 }
 
 // storeEpoch returns the replies of those of nodes that have stored the log's epoch.
-func (r confirmationRound) storeEpoch(nodes []transport.NodeID) map[transport.NodeID]handshake {
+func (r confirmationRound) storeEpoch(nodes []transport.NodeID) map[transport.NodeID]epochReply {
 	var mutex sync.Mutex
-	replies := map[transport.NodeID]handshake{}
+	replies := map[transport.NodeID]epochReply{}
 	concurrent.RunParallel(len(nodes), func(i int) {
 		if call := r.calls[nodes[i]]; call != nil {
 			if reply, err := call(); err == nil {
@@ -64,7 +70,7 @@ func (r confirmationRound) storeEpoch(nodes []transport.NodeID) map[transport.No
 
 // storeEpochOnAll omits only waived nodes that do not answer. It makes no call until all others have
 // passed their handshakes, since the epoch of an outdated copy would make the original log look outdated.
-func (r confirmationRound) storeEpochOnAll(nodes []transport.NodeID) (replies map[transport.NodeID]handshake, isComplete bool) {
+func (r confirmationRound) storeEpochOnAll(nodes []transport.NodeID) (replies map[transport.NodeID]epochReply, isComplete bool) {
 	required := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(nodes))), func(node transport.NodeID) bool {
 		witness := r.confirmation.getWitness(node)
 		return witness.isWaived && !witness.isAnswering()
@@ -77,7 +83,7 @@ func (r confirmationRound) storeEpochOnAll(nodes []transport.NodeID) (replies ma
 }
 
 // callStoreEpoch succeeds once node has stored the log's epoch. previous is its latest handshake.
-func (h *Host) callStoreEpoch(ctx context.Context, node transport.NodeID, previous handshake) (handshake, error) {
+func (h *Host) callStoreEpoch(ctx context.Context, node transport.NodeID, previous handshake) (epochReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, confirmationCallTimeout)
 	defer cancel()
 	stamp := h.log.GetStamp()
@@ -86,15 +92,15 @@ func (h *Host) callStoreEpoch(ctx context.Context, node transport.NodeID, previo
 	})
 	if status.Code(err) == codes.Unimplemented {
 		// Release 0.5.0 stores the epoch of the next frame. While it can run, no local stamp exists that the epoch must outdate.
-		return previous, nil
+		return epochReply{handshake: previous}, nil
 	} else if err != nil {
-		return handshake{}, err
+		return epochReply{}, err
 	}
-	reply := handshake{decodeStamp(response.GetWitnessed()), map[uint64]wal.EntryID{}}
+	reply := epochReply{handshake{decodeStamp(response.GetWitnessed()), map[uint64]wal.EntryID{}}, response.GetUnconfirmedGroups()}
 	for id, last := range response.GetLastEntryByGroup() {
 		reply.lastEntries[id] = decodePosition(last)
 	}
-	if err := h.checkHandshake(node, reply); err != nil || reply.witnessed.Epoch == stamp.Epoch {
+	if err := h.checkHandshake(node, reply.handshake); err != nil || reply.witnessed.Epoch == stamp.Epoch {
 		return reply, err
 	}
 	return reply, fmt.Errorf("node %s has witnessed %v, expected %v", node, reply.witnessed, previous.witnessed)

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -143,13 +144,18 @@ func (g *Group) confirmWithMajority(ctx context.Context, round confirmationRound
 		return
 	}
 	for _, node := range answering {
-		if applied, voters, err := g.host.requestEmptyEntry(ctx, node, g.id); err == nil {
-			if replies := round.storeEpoch(slices.DeleteFunc(answering, func(node transport.NodeID) bool {
-				return !slices.Contains(voters, node)
-			})); 2*len(replies) > len(voters) {
-				g.confirmReplica(voteFloors{node: applied})
-			}
-			return
+		applied, voters, err := g.host.requestEmptyEntry(ctx, node, g.id)
+		if err != nil {
+			continue
 		}
+		// An unconfirmed voter may be a copy, whose original would lack the epoch.
+		replies := round.storeEpoch(answering)
+		maps.DeleteFunc(replies, func(voter transport.NodeID, reply epochReply) bool {
+			return !slices.Contains(voters, voter) || slices.Contains(reply.unconfirmedGroups, uint64(g.id))
+		})
+		if 2*len(replies) > len(voters) {
+			g.confirmReplica(voteFloors{node: applied})
+		}
+		return
 	}
 }

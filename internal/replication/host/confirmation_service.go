@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
@@ -27,6 +28,11 @@ func (s confirmationService) StoreEpoch(_ context.Context, request *peerpb.Store
 	witnessed := h.log.GetWitnessedStamp(node)
 	inbound.mutex.Unlock()
 	if witnessed.Epoch == stamp.Epoch && inbound.storedEpoch.Load() != stamp.Epoch {
+		// A hung disk must not collect one blocked call for each retry.
+		if !inbound.isStoringEpoch.CompareAndSwap(false, true) {
+			return nil, errors.New("an earlier call still waits for the Raft log's sync")
+		}
+		defer inbound.isStoringEpoch.Store(false)
 		if err := h.AdvanceStamp(); err != nil {
 			return nil, err
 		}
@@ -34,6 +40,9 @@ func (s confirmationService) StoreEpoch(_ context.Context, request *peerpb.Store
 	}
 	response := &peerpb.StoreEpochResponse{Witnessed: encodeStamp(witnessed), LastEntryByGroup: map[uint64]*peerpb.LogPosition{}}
 	for id, last := range h.log.GetLastEntries() {
+		if g := h.GetGroup(membership.GroupID(id)); g != nil && g.IsUnconfirmedCopy() {
+			response.UnconfirmedGroups = append(response.UnconfirmedGroups, id)
+		}
 		if h.isFloorSource(membership.GroupID(id)) {
 			response.LastEntryByGroup[id] = encodePosition(last)
 		}

@@ -288,6 +288,19 @@ func TestUnconfirmedVotersAreNoMajority(t *testing.T) {
 	c.requireAwaitedVoters(4, 5)
 }
 
+// Nodes 1, 2 and 5 commit, but neither of the unconfirmed nodes reaches node 5.
+func TestUnconfirmedVoterDoesNotCompleteTheMajorityThatStoresAnEpoch(t *testing.T) {
+	c := startCluster(t, 1, 2, 3, 4, 5)
+	c.moveLeader(1)
+	c.crash(3, 4)
+	c.block(3, 5)
+	c.block(4, 5)
+	c.copiedNodes = []nodeID{3, 4}
+	c.start(3, 4)
+	c.write("value")
+	c.requireAwaitedVoters(4, 5)
+}
+
 func TestSoleSurvivorNeedsAnotherRecovery(t *testing.T) {
 	c := startCluster(t, 1)
 	c.write("value")

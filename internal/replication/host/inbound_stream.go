@@ -28,7 +28,8 @@ type inboundStream struct {
 	generation uint64
 	abort      func()
 	// storedEpoch is the peer's last epoch that StoreEpoch has made durable.
-	storedEpoch atomic.Uint64
+	storedEpoch    atomic.Uint64
+	isStoringEpoch atomic.Bool
 	// hasNewFrame is cleared by peer.checkCalls.
 	hasNewFrame atomic.Bool
 }

@@ -191,8 +191,10 @@ type StoreEpochResponse struct {
 	// It has the epoch of the request's stamp if that is stored.
 	Witnessed        *LogStamp               `protobuf:"bytes,1,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	LastEntryByGroup map[uint64]*LogPosition `protobuf:"bytes,2,rep,name=last_entry_by_group,json=lastEntryByGroup,proto3" json:"last_entry_by_group,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The groups whose replica on the node is itself unconfirmed.
+	UnconfirmedGroups []uint64 `protobuf:"varint,3,rep,packed,name=unconfirmed_groups,json=unconfirmedGroups,proto3" json:"unconfirmed_groups,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StoreEpochResponse) Reset() {
@@ -235,6 +237,13 @@ func (x *StoreEpochResponse) GetWitnessed() *LogStamp {
 func (x *StoreEpochResponse) GetLastEntryByGroup() map[uint64]*LogPosition {
 	if x != nil {
 		return x.LastEntryByGroup
+	}
+	return nil
+}
+
+func (x *StoreEpochResponse) GetUnconfirmedGroups() []uint64 {
+	if x != nil {
+		return x.UnconfirmedGroups
 	}
 	return nil
 }
@@ -440,10 +449,11 @@ const file_lagbound_peer_v1_confirmation_proto_rawDesc = "" +
 	"\x11StoreEpochRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x120\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x1a.lagbound.peer.v1.LogStampR\x05stamp\x126\n" +
-	"\bexpected\x18\x03 \x01(\v2\x1a.lagbound.peer.v1.LogStampR\bexpected\"\x9d\x02\n" +
+	"\bexpected\x18\x03 \x01(\v2\x1a.lagbound.peer.v1.LogStampR\bexpected\"\xcc\x02\n" +
 	"\x12StoreEpochResponse\x128\n" +
 	"\twitnessed\x18\x01 \x01(\v2\x1a.lagbound.peer.v1.LogStampR\twitnessed\x12i\n" +
-	"\x13last_entry_by_group\x18\x02 \x03(\v2:.lagbound.peer.v1.StoreEpochResponse.LastEntryByGroupEntryR\x10lastEntryByGroup\x1ab\n" +
+	"\x13last_entry_by_group\x18\x02 \x03(\v2:.lagbound.peer.v1.StoreEpochResponse.LastEntryByGroupEntryR\x10lastEntryByGroup\x12-\n" +
+	"\x12unconfirmed_groups\x18\x03 \x03(\x04R\x11unconfirmedGroups\x1ab\n" +
 	"\x15LastEntryByGroupEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x123\n" +
 	"\x05value\x18\x02 \x01(\v2\x1d.lagbound.peer.v1.LogPositionR\x05value:\x028\x01\"/\n" +
