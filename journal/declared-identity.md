@@ -46,6 +46,14 @@ The unavoidable violation is a lost majority that has had neither a reboot nor a
   `fork` compares the witnessed stamps first, and names the older copies.
 - **A node ID identifies retired data.** A fork has the same IDs, so its repair could have pruned an original's `retired-*`. Pruning now needs the same incarnation.
 
+## Size and planted bugs
+
+The estimate was that the product would shrink. The change removed 1,576 lines of product code and added 1,588, with the three commands and their APIs.
+Splitting `control/cluster` added 339 more. That package went from 6,061 lines to 2,843, and its `Manager` from 156 methods to 98.
+
+Six bugs were planted: an anonymous caller installs metadata, or an address; an emptied node ignores its former members; a contact keeps the local stamp;
+a predecessor's header is refused; and `recover` does not finalize. Tests caught the first five. Automatic finalization hid the last, so its test now postpones that.
+
 ## Replaced tests
 
 A lost node had to set its data aside and join again. It must now stop, refuse a read and a write, keep its data, restart only once, and join after `reset`.

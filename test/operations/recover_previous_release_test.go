@@ -25,6 +25,7 @@ func TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded(t *testin
 	c.requireHealthy(10)
 	c.Kill()
 	survivor, lost := newMovedNode(t, c.nodes[0]), c.nodes[1:]
+	survivor.Arguments = append(survivor.Arguments, "--postpone-finalization") // Then only recover finalizes.
 	restartWithJoin(t, survivor, lost...)
 	c.recoverWithout(survivor, lost...)
 	state, err := node.ReadClusterState(survivor.DataDirectory)
