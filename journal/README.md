@@ -30,6 +30,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Planning a recovery by key range](recovery-by-key-range.md)
 - [Lost nodes and recovered copies](lost-nodes-and-copies.md)
 - [Declared identity: `recover`, `fork` and `--moved-from`](declared-identity.md)
+- [Independent check of restarts, copies and recovery](identity-check.md)
 - [Keeping expiry from deleting the wrong records](expiry-safety.md)
 - [One time source for expiry](expiry-time-source.md)
 - [Limits on a purge](purge-limits.md)
