@@ -47,7 +47,15 @@ The model had three Raft nodes, one copied disk, two machines, two writes, two t
 
 ## Measurements
 
-The simulation passed its seeds 1 to 600. The stamp's effect on the rate of changes was not measured.
+These are the seconds from the start to a successful write in every shard, after all three nodes were killed. The runs alternated, on four cores of a shared AMD EPYC.
+
+| nodes that return | 0.5.0 | with local stamps | without, as after a reboot |
+|---|---|---|---|
+| 3 | 0.09, 0.08, 0.16 | 0.08, 0.09, 0.21 | 0.20, 0.21, 0.20 |
+| 2 | 1.35, 1.40, 1.33 | 1.39, 1.35, 1.30 | waits |
+
+Writing the stamp to tmpfs takes 1.2 to 1.3 µs per sync (`BenchmarkRecordSync`). Its effect on the rate of changes was not measured.
+The simulation passed its seeds 1 to 600.
 
 ## Planted mistakes
 
