@@ -60,7 +60,7 @@ func TestBudgetEndsExcessCallsAndNoBulkWork(t *testing.T) {
 		}
 	}
 	hasRecovered.Store(true)
-	_ = <-results // The last call may have failed before the recovery.
+	<-results // The last call may have failed before the recovery.
 	require.NoError(t, bulkCalls.Wait())
 	require.NoError(t, ctx.Err())
 }

@@ -227,14 +227,15 @@ func (s *fakeServer) applyWrite(write *peerpb.ShardWrite) *peerpb.ShardWriteResu
 		resultKey := fmt.Sprintf("%x/%x/%d", write.IdempotencyKey, decoded.Key, ordinal)
 		row, found := s.data.rows[decoded.Key]
 		version, isRepeated := s.data.results[resultKey]
-		if hasFailed[decoded.Key] || decoded.HasIfVersion && decoded.IfVersion != row.base.Version && !isRepeated {
+		switch {
+		case hasFailed[decoded.Key] || decoded.HasIfVersion && decoded.IfVersion != row.base.Version && !isRepeated:
 			hasFailed[decoded.Key] = true
 			result.Errors = append(result.Errors, &peerpb.OperationError{Index: uint32(i), Error: apierror.New(apierror.VersionConflict, "conflict").ToProto()})
-		} else if decoded.ProtectEmbedding && row.base.HasEmbedding && !isRepeated {
+		case decoded.ProtectEmbedding && row.base.HasEmbedding && !isRepeated:
 			hasFailed[decoded.Key] = true
 			result.Errors = append(result.Errors,
 				&peerpb.OperationError{Index: uint32(i), Error: statemachine.ErrOmittedEmbedding.ToProto()})
-		} else if !isRepeated {
+		case !isRepeated:
 			version = s.data.applyOperation(decoded)
 			if len(write.IdempotencyKey) > 0 {
 				s.data.results[resultKey] = version

@@ -107,8 +107,8 @@ func TestReplicaIsFencedByLeaderThatLacksCommittedEntries(t *testing.T) {
 	require.True(t, c.getGroup(1).GetStatus().IsFenced)
 }
 
-// appendToStoppedNode adds an entry to node's log, and returns the entry before it.
-func (c *cluster) appendToStoppedNode(node nodeID, command string) wal.EntryID {
+// appendToStoppedNode adds an entry to node's log.
+func (c *cluster) appendToStoppedNode(node nodeID, command string) {
 	log, err := wal.Open(wal.Config{FS: c.disks[node], Directory: "/raft", RetainedBytes: 1 << 20})
 	require.NoError(c.t, err)
 	group := log.GetGroup(uint64(testGroup))
@@ -116,7 +116,6 @@ func (c *cluster) appendToStoppedNode(node nodeID, command string) wal.EntryID {
 	entry := wal.NewEntry(wal.EntryID{Index: last.Index + 1, Term: last.Term}, 0, []byte(command))
 	log.Append(wal.Write{Group: group, Entries: []*raftpb.Entry{entry}, Done: func() {}})
 	require.NoError(c.t, log.Close())
-	return last
 }
 
 func TestStartingNodeElectsLongestLogWithoutWitness(t *testing.T) {

@@ -171,6 +171,7 @@ func (l *lease) readPage(after record.Key) (*peerpb.ReadSnapshotResponse, error)
 	l.expiry.Reset(leaseDuration)
 	page := &peerpb.ReadSnapshotResponse{Done: true}
 	size := 0
+	//nolint:unparam // ScanParts determines the signature.
 	addRecord := func(_ record.Key, stored *record.Record, embedding record.Embedding) (bool, error) {
 		element := &peerpb.StoredRecord{Record: stored.Append(nil), Embedding: bytes.Clone(embedding)}
 		page.Records = append(page.Records, element)

@@ -201,6 +201,7 @@ func TestPartsMatchAModelForAnyBatchingAndAfterAnInstall(t *testing.T) {
 
 	for _, replica := range append(replicas, installed) {
 		recordCount := 0
+		//nolint:unparam // ScanParts determines the signature.
 		compareRecord := func(key record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
 			recordCount++
 			require.Equal(t, stored.HasPart(record.TextPart), stored.TextVersion != 0)

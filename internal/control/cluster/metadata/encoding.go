@@ -22,9 +22,9 @@ const (
 	stateFormatVersion = 4
 	// PreviousStateFormatVersion is written until the upgrade from version.Previous is finalized.
 	PreviousStateFormatVersion = 3
-	// MaxStateBytes bounds the JSON document, and MaxEncodedStateBytes its
-	// compressed form, which must fit in one Raft command.
-	MaxStateBytes        = 4 << 20
+	// MaxStateBytes bounds the JSON document.
+	MaxStateBytes = 4 << 20
+	// MaxEncodedStateBytes bounds its compressed form, which must fit in one Raft command.
 	MaxEncodedStateBytes = 1 << 20
 	// UpdateHistoryLength bounds State.UpdateIDs.
 	UpdateHistoryLength = 64
