@@ -60,7 +60,9 @@ func TestBudgetEndsExcessCallsAndNoBulkWork(t *testing.T) {
 		}
 	}
 	hasRecovered.Store(true)
-	<-results // The last call may have failed before the recovery.
+	if err := <-results; err != nil { // The last call may have failed before the recovery.
+		require.Equal(t, Overloaded, GetCode(err))
+	}
 	require.NoError(t, bulkCalls.Wait())
 	require.NoError(t, ctx.Err())
 }

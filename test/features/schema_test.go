@@ -105,7 +105,7 @@ func TestNodeThatMissedAnAddWarnsOfItsWaitingBackfill(t *testing.T) {
 func TestExpiryRunsOncePerDueTimeAcrossFailovers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 3}, 2)
-	c.requireFailure("expiry set seller --every 1s", "expected an int64 field")
+	c.requireFailure("expiry set seller --every 1s", "expected an int64 or timestamp field")
 	c.requireFailure("expiry set expires_at --daily-at 25:00", "expected a UTC time")
 	require.Regexp(t, `next at \S+T03:30:00Z`, c.requireSuccess("expiry set expires_at --daily-at 03:30"))
 	c.requireFailure("index drop expires_at", "expiry schedule uses")
@@ -142,7 +142,7 @@ func TestExpiryRefusesAFieldWhoseValuesHaveMostlyPassed(t *testing.T) {
 
 	// The values of an index that is being built are checked too.
 	c.requireSuccess("index drop price")
-	c.requireFailure("expiry set price --every 1s", "expected an int64 field that has an index")
+	c.requireFailure("expiry set price --every 1s", "expected an int64 or timestamp field that has an index")
 	c.requireSuccess("index add price int64 --no-wait")
 	c.requireFailure("expiry set price --every 1s", "99 of the 99")
 	require.Nil(t, c.getStatus().Expiry)

@@ -173,7 +173,8 @@ func TestDivergedFollowerIsReplacedDuringWrites(t *testing.T) {
 	c.putRecords("b", 20)
 	for range 3 {
 		t.Cleanup(repeatInBackground(t, func(i int) {
-			c.sendRequest("PUT", c.nodes[0].GetURL(fmt.Sprint("/v1/records/b", i%20)), "", fmt.Sprintf(`{"payload": %d}`, i))
+			c.sendRequest("PUT", c.nodes[0].GetURL(fmt.Sprint("/v1/records/b", i%20)), "",
+				fmt.Sprintf(`{"payload": %d, "clear_embedding": true}`, i))
 		}))
 	}
 	alterRecords(t, c.nodes[2], alterPayload(`"altered"`))

@@ -68,7 +68,7 @@ func TestQueryCursorOfUndoneChangesContinuesOnCopies(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 3})
 	c.putRecords("a", 50)
-	copied := c.copyCluster()
+	copied := c.copyClusterAsMoved()
 	require.NoError(t, c.StartNodes())
 	require.NoError(t, c.WaitUntilReady(newContext(t)))
 	c.putRecords("a", 50)
@@ -96,7 +96,7 @@ func TestTrustedCopiesRepeatNoVersion(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 3})
 	c.putRecords("a", 50)
-	copied := c.copyCluster()
+	copied := c.copyClusterAsMoved()
 	for _, node := range copied.nodes {
 		copied.overrideCopyCheck(node)
 	}
@@ -110,4 +110,12 @@ func TestTrustedCopiesRepeatNoVersion(t *testing.T) {
 	for _, version := range versions[0] {
 		require.NotContains(t, versions[1], version)
 	}
+}
+
+func (c *testCluster) copyClusterAsMoved() *testCluster {
+	copied := c.copyCluster()
+	for i, node := range copied.nodes {
+		node.Arguments = append(node.Arguments, "--moved-from", c.nodes[i].PeerAddress)
+	}
+	return copied
 }
