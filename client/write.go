@@ -254,12 +254,13 @@ func (c *Client) writeOne(ctx context.Context, operation *lagboundv1.Operation, 
 
 // Put creates or replaces a whole record. It is retried like a Write. If Embedding or
 // Payload comes from a record that was read without it, the stored value is kept.
-// So it is for a put in Write or a Batcher. With IfVersion, an empty Embedding is
-// InvalidArgument if the record has one.
+// So it is for a put in Write or a Batcher. An empty Embedding is InvalidArgument
+// if the record has one, unless ClearEmbedding is set.
 func (c *Client) Put(ctx context.Context, request *lagboundv1.PutRequest) (*lagboundv1.PutResponse, error) {
 	result, err := c.writeOne(ctx, &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: request.Id, IfVersion: request.IfVersion,
 		Fields: request.Fields, Embedding: request.Embedding, Payload: request.Payload,
+		ClearEmbedding: request.ClearEmbedding,
 	}, request.IdempotencyKey)
 	if err != nil {
 		return nil, err
