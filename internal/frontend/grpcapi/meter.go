@@ -172,7 +172,7 @@ func (m *messageMeter) measureMessage(message protoreflect.MessageDescriptor, da
 	}
 	nested := messageMeter{heapBytes: m.heapBytes + messageHeapBytes, depth: m.depth + 1}
 	if !message.IsMapEntry() {
-		nested.heapBytes += int64(fieldHeapBytes * message.Fields().Len())
+		nested.heapBytes += int64(fieldHeapBytes * countStructFields(message))
 	}
 	for len(data) > 0 {
 		field, length, err := consumeField(message, data)
@@ -189,4 +189,13 @@ func (m *messageMeter) measureMessage(message protoreflect.MessageDescriptor, da
 	}
 	m.heapBytes = nested.heapBytes
 	return nil
+}
+
+// countStructFields returns the number of fields of message's Go struct, in which the members of a oneof share one.
+func countStructFields(message protoreflect.MessageDescriptor) int {
+	count, oneofs := message.Fields().Len(), message.Oneofs()
+	for i := range oneofs.Len() {
+		count -= oneofs.Get(i).Fields().Len() - 1
+	}
+	return count
 }
