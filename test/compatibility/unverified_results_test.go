@@ -18,8 +18,11 @@ func TestOnlyDataWithoutStampsRefusesUndatedWritesWithAKey(t *testing.T) {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			directory, _ := unpackFixture(t, "testdata/"+release+".zip")
-			for _, key := range []string{"first start", "restart"} {
-				node := startNode(t, directory)
+			node := startNode(t, directory)
+			for i, key := range []string{"first start", "restart"} {
+				if i > 0 {
+					require.NoError(t, node.Start())
+				}
 				node.requireReady()
 				node.putRecord(t) // The Go client dates its calls.
 				connection, err := grpc.NewClient(node.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
