@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"strconv"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
@@ -86,4 +87,35 @@ func decodeDecimal(decoding *kong.DecodeContext, target reflect.Value) error {
 		return fmt.Errorf("the value is %.64q, expected a decimal %s", text, target.Kind())
 	}
 	return nil
+}
+
+// splitAddresses splits text at commas and white space.
+func splitAddresses(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+}
+
+// splitNames splits text at commas that have no backslash, and drops the white space around each name.
+func splitNames(text string) (names []string) {
+	for _, name := range kong.SplitEscaped(text, ',') {
+		if name = strings.TrimSpace(name); name != "" {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// newListMapper returns the decoder of a []string, which appends the elements of a flag's value or of all arguments.
+func newListMapper(split func(string) []string) kong.MapperFunc {
+	return func(decoding *kong.DecodeContext, target reflect.Value) error {
+		for {
+			token, err := decoding.Scan.PopValue("list")
+			if err != nil {
+				return err
+			}
+			target.Set(reflect.AppendSlice(target, reflect.ValueOf(split(fmt.Sprint(token.Value)))))
+			if decoding.Value.Flag != nil || !decoding.Scan.Peek().IsValue() {
+				return nil
+			}
+		}
+	}
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"testing"
 
+	"github.com/alecthomas/kong"
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -32,4 +33,17 @@ func TestIntegersAreDecimal(t *testing.T) {
 		require.Equal(t, exitUsage, result.status, text)
 		require.Contains(t, result.stderr, "decimal", text)
 	}
+}
+
+func TestListsAreAcceptedAsPeopleTypeThem(t *testing.T) {
+	var parsed struct {
+		Join  []string `type:"addresses"`
+		Names []string `type:"names" arg:""`
+	}
+	parser := kong.Must(&parsed,
+		kong.NamedMapper("addresses", newListMapper(splitAddresses)), kong.NamedMapper("names", newListMapper(splitNames)))
+	_, err := parser.Parse([]string{"--join", "a:1, b:1 c:1,\r\n", "n1,", "node 2, n3", "--join=d:1"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"a:1", "b:1", "c:1", "d:1"}, parsed.Join)
+	require.Equal(t, []string{"n1", "node 2", "n3"}, parsed.Names)
 }

@@ -23,7 +23,7 @@ func (c *certsCommand) Run(streams *streams) error {
 		if !hasHosts {
 			hosts = name
 		}
-		subjects = append(subjects, certificates.Subject{Name: name, Hosts: strings.Split(hosts, ",")})
+		subjects = append(subjects, certificates.Subject{Name: name, Hosts: splitAddresses(hosts)})
 	}
 	paths, err := certificates.Issue(c.Dir, subjects, time.Duration(c.Days)*24*time.Hour)
 	if err != nil {

@@ -73,6 +73,8 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	// After the first signal, a second one ends the process at once.
 	context.AfterFunc(ctx, stop)
 
+	streams := &streams{stdin: stdin, stdout: stdout, stderr: stderr}
+	defer streams.flushLog()
 	hasPrintedHelp := false
 	parser := kong.Must(&commands{},
 		kong.Name("lagbound"),
@@ -82,10 +84,12 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 		kong.DefaultEnvars("LAGBOUND"),
 		kong.WithHyphenPrefixedParameters(true),
 		kong.OptionFunc(useDecimalIntegers),
+		kong.NamedMapper("addresses", newListMapper(splitAddresses)),
+		kong.NamedMapper("names", newListMapper(splitNames)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Vars{"endpoint": client.DefaultEndpoint, "timeout": "10s", "connect_timeout": "500ms"},
 		kong.BindTo(ctx, (*context.Context)(nil)),
-		kong.Bind(&streams{stdin: stdin, stdout: stdout, stderr: stderr}),
+		kong.Bind(streams),
 	)
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}
@@ -104,7 +108,7 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 		return exitUsage
 	}
 	if err := parsed.Run(); err != nil {
-		printError(stderr, err, isJSONSelected(parsed))
+		printError(streams.stderr, err, isJSONSelected(parsed))
 		return exitFailure
 	}
 	return 0

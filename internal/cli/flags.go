@@ -20,7 +20,7 @@ import (
 
 // clientFlags are the flags of every command that calls a cluster.
 type clientFlags struct {
-	Endpoints      []string      `group:"Connection" default:"${endpoint}" placeholder:"HOST:PORT" help:"gRPC addresses of one or more nodes (default ${default})."`
+	Endpoints      []string      `group:"Connection" type:"addresses" default:"${endpoint}" placeholder:"HOST:PORT" help:"gRPC addresses of one or more nodes (default ${default})."`
 	Timeout        time.Duration `group:"Connection" default:"${timeout}" help:"Limit on each request, retries included. 0 applies no limit to verify, init and decommission."`
 	ConnectTimeout time.Duration `group:"Connection" default:"${connect_timeout}" help:"Limit on retries while no node has responded."`
 	JSON           bool          `name:"json" help:"Print JSON, in the form of the HTTP API."`

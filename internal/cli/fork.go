@@ -10,7 +10,7 @@ import (
 )
 
 type forkCommand struct {
-	Without []string `placeholder:"NAME" help:"The names of the nodes that were not copied."`
+	Without []string `type:"names" placeholder:"NAME" help:"The names of the nodes that were not copied."`
 	clientFlags
 }
 

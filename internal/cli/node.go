@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"os"
 	"os/signal"
@@ -26,7 +25,7 @@ type nodeCommand struct {
 	GRPCAddr             string        `name:"grpc-addr" default:"${endpoint}" help:"Address for gRPC clients."`
 	PeerAddr             string        `default:"127.0.0.1:7402" help:"Address for other nodes."`
 	AdvertisePeerAddr    string        `placeholder:"HOST:PORT" help:"Address at which other nodes reach this one (default: --peer-addr)."`
-	Join                 []string      `placeholder:"PEER_ADDR" help:"Peer addresses of some of the nodes, which may include this one."`
+	Join                 []string      `type:"addresses" placeholder:"PEER_ADDR" help:"Peer addresses of some of the nodes, which may include this one."`
 	MovedFrom            string        `placeholder:"PEER_ADDR" help:"The peer address that this node has left for good. Without it, a node at a new peer address waits."`
 	Zone                 string        `help:"Failure domain. A shard's replicas are spread over zones."`
 	ReplaceAfter         time.Duration `default:"15m" help:"How long the changes that a down node misses are kept for it, before its replicas are re-created elsewhere."`
@@ -40,9 +39,8 @@ type nodeCommand struct {
 	TLSKey               string        `group:"Security" name:"tls-key" placeholder:"FILE" help:"The key of --tls-cert."`
 	TokensFile           string        `group:"Security" placeholder:"FILE" help:"Clients' tokens, with one \"ROLE TOKEN\" pair on each line."`
 	Insecure             bool          `group:"Security" help:"Allow addresses other than loopback, without encryption or authentication."`
-	LogLevel             slog.Level    `default:"info" help:"debug, info, warn or error."`
-	LogFormat            string        `default:"text" enum:"text,json" help:"text or json."`
 	ExitOnStdinClose     bool          `hidden:"" help:"Shut down when the parent process closes standard input."`
+	logFlags
 }
 
 func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
@@ -63,7 +61,7 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 	}
 	// Operators send SIGHUP to reload other servers, and systemd does not restart a process that it ends.
 	signal.Ignore(syscall.SIGHUP)
-	logger := c.newLogger(streams.stderr)
+	logger := c.openLog(streams)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if c.ExitOnStdinClose {
@@ -92,15 +90,8 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 		return nil
 	}
 	logger.Warn("restarting the process")
+	streams.flushLog()
 	return restartProcess()
-}
-
-func (c *nodeCommand) newLogger(writer io.Writer) *slog.Logger {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
-	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(writer, options))
-	}
-	return slog.New(slog.NewTextHandler(writer, options))
 }
 
 // restartProcess replaces this process with a new one that has the same ID,

@@ -13,7 +13,7 @@ import (
 )
 
 type recoverCommand struct {
-	LostNodes      []string `arg:"" optional:"" help:"The names of all nodes whose disks were lost since the last recovery."`
+	LostNodes      []string `type:"names" arg:"" optional:"" help:"The names of all nodes whose disks were lost since the last recovery."`
 	AcceptDataLoss bool     `help:"Recover, and give up the writes that only those nodes had. Without it, nothing changes."`
 	clientFlags
 }

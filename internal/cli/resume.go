@@ -10,7 +10,7 @@ import (
 )
 
 type resumeCommand struct {
-	Without []string `required:"" env:"-" placeholder:"NAME" help:"The absent nodes. Nothing is lost unless a waiting node's disk was rolled back."`
+	Without []string `type:"names" required:"" env:"-" placeholder:"NAME" help:"The absent nodes. Nothing is lost unless a waiting node's disk was rolled back."`
 	clientFlags
 }
 
