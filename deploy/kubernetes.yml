@@ -1,4 +1,4 @@
-# Three nodes with TLS and tokens. See "Kubernetes" in docs/operations.md.
+# Three nodes in three zones, with TLS and tokens. See "Kubernetes" in docs/operations.md.
 apiVersion: v1
 kind: Service
 metadata: {name: lagbound-peers}
@@ -48,12 +48,20 @@ spec:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: lagbound}}}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          labelSelector: {matchLabels: {app: lagbound}}
+          maxSkew: 1
+          minDomains: 3
+          whenUnsatisfiable: DoNotSchedule
       containers:
         - name: lagbound
           image: registry.example.com/lagbound # Build it from the Dockerfile.
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}, readOnlyRootFilesystem: true}
           env:
             - {name: LAGBOUND_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - name: LAGBOUND_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
             - {name: LAGBOUND_ADVERTISE_PEER_ADDR, value: "$(LAGBOUND_NAME).lagbound-peers.$(NAMESPACE).svc:7402"}
             - {name: LAGBOUND_JOIN, value: "lagbound-peers.$(NAMESPACE).svc:7402"}

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lagbound/lagbound/internal/base/diskspace"
@@ -49,6 +50,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	ownsProcess := config.FS == nil
 	if ownsProcess {
+		if err := checkCgroupLimit(config.MemoryLimit, memlimit.FromCgroup); err != nil {
+			return err
+		}
 		config.FS, config.DialPeer, config.SkipsCloseOnRestart = vfs.Default, dialPeer, true
 		config.LookupHost = net.DefaultResolver.LookupHost
 		if runtime.GOMAXPROCS(0) > plan.MaxProcessors {
