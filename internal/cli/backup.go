@@ -11,9 +11,10 @@ import (
 
 // backupFlags are the flags that backup and restore share.
 type backupFlags struct {
-	S3Endpoint  string `name:"s3-endpoint" env:"LAGBOUND_S3_ENDPOINT,AWS_ENDPOINT_URL_S3,AWS_ENDPOINT_URL" placeholder:"URL" help:"URL of an S3-compatible service (default: Amazon S3)."`
-	S3Region    string `name:"s3-region" env:"LAGBOUND_S3_REGION,AWS_REGION" default:"us-east-1" help:"The bucket's region."`
-	Concurrency int    `default:"4" help:"Shards or parts in progress at once."`
+	S3Endpoint           string `name:"s3-endpoint" env:"LAGBOUND_S3_ENDPOINT,AWS_ENDPOINT_URL_S3,AWS_ENDPOINT_URL" placeholder:"URL" help:"URL of an S3-compatible service (default: Amazon S3)."`
+	S3Region             string `name:"s3-region" env:"LAGBOUND_S3_REGION,AWS_REGION" default:"us-east-1" help:"The bucket's region."`
+	S3CredentialsCommand string `name:"s3-credentials-command" placeholder:"COMMAND" help:"Prints credentials as an AWS credential_process does, and is run again when they expire."`
+	Concurrency          int    `default:"4" help:"Shards or parts in progress at once."`
 	clientFlags
 }
 
@@ -25,7 +26,7 @@ func (f *backupFlags) newConfig(location string, isSingleWriter bool) (backup.Co
 	storage, err := backup.OpenStorage(location, backup.S3Config{
 		Endpoint: f.S3Endpoint, Region: f.S3Region, AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"),
 		SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
-		IsSingleWriter: isSingleWriter,
+		CredentialsCommand: f.S3CredentialsCommand, RetryTimeout: f.Timeout, IsSingleWriter: isSingleWriter,
 	})
 	return backup.Config{Storage: storage, Concurrency: f.Concurrency}, err
 }
@@ -47,6 +48,7 @@ type backupCommand struct {
 	// SingleWriter allows a service without conditional writes. It is off because simultaneous backups could then
 	// replace each other. Turn it on if each backup has its own location (journal/backup-exclusion.md).
 	SingleWriter bool `help:"Promise that no other backup writes to this location, for S3 without conditional writes."`
+	Resume       bool `env:"-" help:"Keep the shards that an unfinished backup in this location has copied."`
 	backupFlags
 }
 
@@ -59,7 +61,7 @@ func (c *backupCommand) Run(ctx context.Context, streams *streams) error {
 		return err
 	}
 	defer config.Client.Close()
-	config.OnProgress = newRecordReporter(streams, "Copied")
+	config.OnProgress, config.Resumes = newRecordReporter(streams, "Copied"), c.Resume
 	config.FetchStatus = func(ctx context.Context) (*lagboundv1.StatusResponse, bool, error) {
 		status, err := c.fetchStatus(ctx, config.Client)
 		return status.StatusResponse, status.isConfirmed, err

@@ -16,6 +16,8 @@ type Config struct {
 	Client *client.Client
 	// Concurrency is the number of shards or parts in progress. It is at least 1.
 	Concurrency int
+	// Resumes makes Create keep the shards that an unfinished backup in Storage has copied.
+	Resumes bool
 	// PartBytes overrides the size at which a part ends.
 	PartBytes int
 	// RenewalInterval overrides how often a snapshot is read while a part is written.

@@ -35,17 +35,18 @@ const (
 type writer struct {
 	config   Config
 	progress progress
-	backupID string
+	// partPrefix is unique to the call.
+	partPrefix string
 	// partCount makes part names unique across attempts, so that a delayed write of a
 	// lost snapshot cannot replace a part of the next one.
 	partCount atomic.Int64
-	// mutex guards manifest.
-	mutex    sync.Mutex
-	manifest *Manifest
+	// mutex guards checkpoint.
+	mutex sync.Mutex
+	*checkpoint
 }
 
 // Create writes a backup that holds each shard as of one moment after the call
-// began. It refuses a location that holds a complete backup, also one that completes meanwhile.
+// began, or after the one that it resumes did. It refuses a location that holds a complete backup, also one that completes meanwhile.
 func Create(ctx context.Context, config Config) (*Manifest, error) {
 	if err := checkNoManifest(ctx, config.Storage); err != nil {
 		return nil, err
@@ -61,18 +62,18 @@ func Create(ctx context.Context, config Config) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &writer{config: config, progress: progress{report: config.OnProgress, totalCount: status.GetRecordCount()}, manifest: newManifest(status)}
-	w.backupID = w.manifest.BackupID
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(config.Concurrency)
-	for i, route := range routes.GetRoutes() {
-		keyRange := record.Range{First: route.GetFirstHash(), Last: math.MaxUint64}
-		if i+1 < len(routes.Routes) {
-			keyRange.Last = routes.Routes[i+1].GetFirstHash() - 1
-		}
-		group.Go(func() error { return w.copyRange(groupContext, keyRange) })
+	w := &writer{config: config, progress: progress{report: config.OnProgress, totalCount: status.GetRecordCount()}}
+	if w.checkpoint, err = newCheckpoint(config.Client.GetClusterID(), newManifest(status)); err != nil {
+		return nil, err
 	}
-	if err := group.Wait(); err != nil {
+	w.partPrefix = w.Manifest.BackupID
+	if config.Resumes {
+		if w.checkpoint, err = resumeCheckpoint(ctx, config.Storage, w.checkpoint); err != nil {
+			return nil, err
+		}
+		w.progress.add(int64(w.Manifest.RecordCount))
+	}
+	if err := w.copyShards(ctx, routes.GetRoutes()); err != nil {
 		return nil, err
 	}
 	if !isConfirmed {
@@ -80,9 +81,34 @@ func Create(ctx context.Context, config Config) (*Manifest, error) {
 			return nil, err
 		}
 	}
-	slices.SortFunc(w.manifest.Parts, func(a, b Part) int { return strings.Compare(a.Name, b.Name) })
-	w.manifest.FormatVersion, w.manifest.FinishedAt = w.manifest.selectFormatVersion(), time.Now().UTC()
-	return w.manifest, writeManifest(ctx, config.Storage, w.manifest)
+	slices.SortFunc(w.Manifest.Parts, func(a, b Part) int { return strings.Compare(a.Name, b.Name) })
+	w.Manifest.FormatVersion, w.Manifest.FinishedAt = w.Manifest.selectFormatVersion(), time.Now().UTC()
+	if err := writeManifest(ctx, config.Storage, w.Manifest); err != nil {
+		return nil, err
+	}
+	config.Storage.DiscardObject(ctx, checkpointName)
+	return w.Manifest, nil
+}
+
+func (w *writer) copyShards(ctx context.Context, routes []*lagboundv1.Route) error {
+	var remaining []record.Range
+	for i, route := range routes {
+		keyRange := record.Range{First: route.GetFirstHash(), Last: math.MaxUint64}
+		if i+1 < len(routes) {
+			keyRange.Last = routes[i+1].GetFirstHash() - 1
+		}
+		remaining = append(remaining, w.listRemainingRanges(keyRange)...)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(w.config.Concurrency)
+	for _, keyRange := range remaining {
+		group.Go(func() error { return w.copyRange(ctx, keyRange) })
+	}
+	err := group.Wait()
+	if err != nil && len(w.CopiedRanges) > 0 {
+		return fmt.Errorf("%w; repeat the command with --resume to keep the shards that are copied", err)
+	}
+	return err
 }
 
 func (c *Config) fetchFirstStatus(ctx context.Context) (_ *lagboundv1.StatusResponse, isConfirmed bool, _ error) {
@@ -95,7 +121,7 @@ func (c *Config) fetchFirstStatus(ctx context.Context) (_ *lagboundv1.StatusResp
 
 // confirmMetadata replaces the manifest's metadata with the current one, or else marks it as unconfirmed.
 func (w *writer) confirmMetadata(ctx context.Context) error {
-	manifest := w.manifest
+	manifest := w.Manifest
 	status, err := w.config.Client.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
 	switch {
 	case err == nil:
@@ -146,7 +172,9 @@ func (w *writer) copyRange(ctx context.Context, keyRange record.Range) error {
 			}
 			continue
 		}
-		w.addSnapshot(copied)
+		if err := w.addSnapshot(ctx, copied); err != nil {
+			return err
+		}
 		if copied.keyRange.Last == keyRange.Last {
 			return nil
 		}
@@ -154,15 +182,17 @@ func (w *writer) copyRange(ctx context.Context, keyRange record.Range) error {
 	}
 }
 
-func (w *writer) addSnapshot(copied *snapshotCopy) {
+func (w *writer) addSnapshot(ctx context.Context, copied *snapshotCopy) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	manifest := w.manifest
+	manifest := w.Manifest
 	manifest.Parts = append(manifest.Parts, copied.parts...)
 	manifest.RecordCount += uint64(copied.recordCount)
 	manifest.MaxVersion = max(manifest.MaxVersion, copied.maxVersion)
 	// A field may have been added after the schema was read.
 	maps.Copy(manifest.Fields, copied.fields)
+	w.CopiedRanges = append(w.CopiedRanges, copied.keyRange)
+	return w.write(ctx, w.config.Storage)
 }
 
 // snapshotCopy is one attempt to copy the shard that starts keyRange.
@@ -213,7 +243,7 @@ func (c *snapshotCopy) flushPart(ctx context.Context, lastRequest *lagboundv1.Re
 			_, _ = config.Client.ReadBackup(ctx, lastRequest) // The read of the next page reports a lost snapshot.
 		}
 	}()
-	name := fmt.Sprintf("%s-%016x-%06d.part", c.writer.backupID, c.keyRange.First, c.writer.partCount.Add(1)-1)
+	name := fmt.Sprintf("%s-%016x-%06d.part", c.writer.partPrefix, c.keyRange.First, c.writer.partCount.Add(1)-1)
 	part, err := writePart(ctx, config.Storage, name, c.buffer.Bytes(), c.bufferedCount)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/base64"
@@ -11,24 +12,34 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"path"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/credentials/processcreds"
 	"github.com/aws/smithy-go/encoding/httpbinding"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
 const (
-	s3AttemptCount   = 6
-	s3FirstBackoff   = 200 * time.Millisecond
-	s3RequestTimeout = 2 * time.Minute
+	s3FirstBackoff = 200 * time.Millisecond
+	s3MaxBackoff   = 10 * time.Second
+	// s3DefaultRetryTimeout also applies until the service first responds, so that a wrong endpoint fails quickly.
+	s3DefaultRetryTimeout = 6 * time.Second
+	// credentialsExpiryWindow is how long before their expiry credentials are renewed.
+	credentialsExpiryWindow = time.Minute
+	s3RequestTimeout        = 2 * time.Minute
 )
+
+var errExpiredCredentials = errors.New("the credentials have expired, which --s3-credentials-command can renew")
 
 // S3Config locates an S3-compatible service. Credentials are never discovered.
 type S3Config struct {
@@ -36,19 +47,25 @@ type S3Config struct {
 	Endpoint                                   string
 	Region                                     string
 	AccessKeyID, SecretAccessKey, SessionToken string
+	// CredentialsCommand, if set, is a shell command in the manner of the AWS credential_process, which replaces the keys.
+	CredentialsCommand string
+	// RetryTimeout is how long after a request's first attempt another may begin.
+	RetryTimeout time.Duration
 	// IsSingleWriter is the user's promise that no other backup writes to the location.
 	IsSingleWriter bool
 }
 
-// s3Storage needs only PutObject and GetObject, because parts are small. It uses
+// s3Storage requires only PutObject and GetObject, because parts are small. It uses
 // the AWS SDK's signer without a service client, which every node would map
 // (journal/backup.md).
 type s3Storage struct {
 	config   S3Config
 	location string
 	// base is the URL of the prefix.
-	base   url.URL
-	client *http.Client
+	base         url.URL
+	client       *http.Client
+	credentials  *aws.CredentialsCache
+	hasResponded atomic.Bool
 }
 
 func newS3Storage(bucketAndPrefix string, config S3Config) (Storage, error) {
@@ -56,13 +73,13 @@ func newS3Storage(bucketAndPrefix string, config S3Config) (Storage, error) {
 	if bucket == "" {
 		return nil, fmt.Errorf("location is s3://%s, expected s3://BUCKET/PREFIX", bucketAndPrefix)
 	}
-	if config.AccessKeyID == "" || config.SecretAccessKey == "" {
-		return nil, errors.New("an s3:// location needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	provider, err := newCredentialsProvider(config)
+	if err != nil {
+		return nil, err
 	}
 	base := &url.URL{Scheme: "https", Host: getAmazonHost(config.Region)}
 	switch {
 	case config.Endpoint != "":
-		var err error
 		if base, err = url.Parse(config.Endpoint); err != nil || base.Host == "" || base.Scheme != "http" && base.Scheme != "https" {
 			return nil, fmt.Errorf("--s3-endpoint is %q, expected a URL such as https://s3.example.com", config.Endpoint)
 		}
@@ -73,7 +90,22 @@ func newS3Storage(bucketAndPrefix string, config S3Config) (Storage, error) {
 	base.Path = path.Join("/", base.Path, bucket, prefix)
 	// A redirect would send the signed request to a host that the user did not name.
 	client := &http.Client{Timeout: s3RequestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	return &s3Storage{config: config, location: "s3://" + strings.TrimSuffix(bucketAndPrefix, "/"), base: *base, client: client}, nil
+	setWindow := func(options *aws.CredentialsCacheOptions) { options.ExpiryWindow = credentialsExpiryWindow }
+	return &s3Storage{
+		config: config, location: "s3://" + strings.TrimSuffix(bucketAndPrefix, "/"), base: *base, client: client,
+		credentials: aws.NewCredentialsCache(provider, setWindow),
+	}, nil
+}
+
+func newCredentialsProvider(config S3Config) (aws.CredentialsProvider, error) {
+	if config.CredentialsCommand != "" {
+		return processcreds.NewProvider(config.CredentialsCommand), nil
+	}
+	if config.AccessKeyID == "" || config.SecretAccessKey == "" {
+		return nil, errors.New("an s3:// location needs the environment variables AWS_ACCESS_KEY_ID and " +
+			"AWS_SECRET_ACCESS_KEY, or --s3-credentials-command")
+	}
+	return credentials.NewStaticCredentialsProvider(config.AccessKeyID, config.SecretAccessKey, config.SessionToken), nil
 }
 
 func getAmazonHost(region string) string {
@@ -131,16 +163,26 @@ func (s *s3Storage) ReadObject(ctx context.Context, name string) ([]byte, error)
 	return s.sendWithRetries(ctx, http.MethodGet, name, nil, nil)
 }
 
+// DiscardObject ignores a failure, because a backup's credentials need not allow DeleteObject.
+func (s *s3Storage) DiscardObject(ctx context.Context, name string) {
+	_, _, _ = s.send(ctx, http.MethodDelete, name, nil, nil)
+}
+
 func (s *s3Storage) sendWithRetries(ctx context.Context, method, name string, header http.Header, body []byte) ([]byte, error) {
-	for attempt := 1; ; attempt++ {
+	for start, backoff := time.Now(), s3FirstBackoff; ; backoff = min(2*backoff, s3MaxBackoff) {
 		data, isRetryable, err := s.send(ctx, method, name, header, body)
 		if err == nil {
 			return data, nil
 		}
-		if !isRetryable || attempt == s3AttemptCount {
+		timeout := s3DefaultRetryTimeout
+		if s.hasResponded.Load() {
+			timeout = cmp.Or(s.config.RetryTimeout, timeout)
+		}
+		remaining := timeout - time.Since(start)
+		if !isRetryable || remaining <= 0 {
 			return nil, fmt.Errorf("%s %s/%s: %w", method, s.location, name, err)
 		}
-		if !concurrent.Sleep(ctx, s3FirstBackoff<<(attempt-1)) {
+		if !concurrent.Sleep(ctx, min(backoff/2+rand.N(backoff/2), remaining)) {
 			return nil, ctx.Err()
 		}
 	}
@@ -162,9 +204,12 @@ func (s *s3Storage) send(ctx context.Context, method, name string, header http.H
 		checksum := md5.Sum(body)
 		request.Header.Set("Content-MD5", base64.StdEncoding.EncodeToString(checksum[:]))
 	}
-	credentials := aws.Credentials{AccessKeyID: s.config.AccessKeyID, SecretAccessKey: s.config.SecretAccessKey, SessionToken: s.config.SessionToken}
+	keys, err := s.credentials.Retrieve(ctx)
+	if err != nil {
+		return nil, s.hasResponded.Load(), fmt.Errorf("--s3-credentials-command: %w", err)
+	}
 	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
-	if err := signer.SignHTTP(ctx, credentials, request, digest, "s3", s.config.Region, time.Now()); err != nil {
+	if err := signer.SignHTTP(ctx, keys, request, digest, "s3", s.config.Region, time.Now()); err != nil {
 		return nil, false, err
 	}
 	response, err := s.client.Do(request)
@@ -172,10 +217,15 @@ func (s *s3Storage) send(ctx context.Context, method, name string, header http.H
 		return nil, true, err
 	}
 	defer response.Body.Close()
+	s.hasResponded.Store(true)
 	if data, err = io.ReadAll(io.LimitReader(response.Body, maxObjectBytes)); err != nil {
 		return nil, true, err
 	}
 	isRetryable, err = checkS3Response(response, data)
+	if errors.Is(err, errExpiredCredentials) && s.config.CredentialsCommand != "" {
+		s.credentials.Invalidate()
+		isRetryable = true
+	}
 	return data, isRetryable, err
 }
 
@@ -201,6 +251,8 @@ func checkS3Response(response *http.Response, body []byte) (isRetryable bool, er
 		return false, nil
 	case !hasError:
 		return isRetryable, fmt.Errorf("status %s: %.200q", response.Status, body)
+	case failure.Code == "ExpiredToken" || failure.Code == "TokenRefreshRequired":
+		return false, fmt.Errorf("%w: status %s: %s", errExpiredCredentials, response.Status, failure.Code)
 	case failure.Code == "NoSuchKey":
 		return false, fs.ErrNotExist
 	}

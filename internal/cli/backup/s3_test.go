@@ -3,11 +3,17 @@ package backup
 import (
 	"crypto/md5"
 	"encoding/base64"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -76,4 +82,74 @@ func TestDefaultEndpointIsInTheRegionsPartition(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, test.expected, storage.(*s3Storage).base.String())
 	}
+}
+
+// transportFunc answers requests without a network, so that a test can use a fake clock.
+type transportFunc func(*http.Request) (statusCode int, body string, err error)
+
+func (f transportFunc) RoundTrip(request *http.Request) (*http.Response, error) {
+	statusCode, body, err := f(request)
+	if err != nil {
+		return nil, err
+	}
+	return &http.Response{StatusCode: statusCode, Body: io.NopCloser(strings.NewReader(body)), Request: request}, nil
+}
+
+func openFakeS3(t *testing.T, config S3Config, transport transportFunc) Storage {
+	config.AccessKeyID, config.SecretAccessKey, config.Endpoint = "key", "secret", "http://127.0.0.1"
+	storage, err := newS3Storage("bucket", config)
+	require.NoError(t, err)
+	storage.(*s3Storage).client.Transport = transport
+	return storage
+}
+
+func TestThrottlingIsRetriedUntilTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		throttlingEnd := time.Now().Add(9 * time.Minute)
+		storage := openFakeS3(t, S3Config{RetryTimeout: 10 * time.Minute}, func(*http.Request) (int, string, error) {
+			if time.Now().Before(throttlingEnd) {
+				return http.StatusServiceUnavailable, "<Error><Code>SlowDown</Code></Error>", nil
+			}
+			return http.StatusOK, "", nil
+		})
+		require.NoError(t, storage.WriteObject(t.Context(), "object", nil))
+
+		start := time.Now()
+		throttlingEnd = start.Add(time.Hour)
+		require.ErrorContains(t, storage.WriteObject(t.Context(), "object", nil), "SlowDown")
+		require.Equal(t, 10*time.Minute, time.Since(start))
+	})
+}
+
+func TestEndpointThatNeverRespondsFailsQuickly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		storage := openFakeS3(t, S3Config{RetryTimeout: time.Hour}, func(*http.Request) (int, string, error) {
+			return 0, "", io.ErrClosedPipe
+		})
+		require.ErrorIs(t, storage.WriteObject(t.Context(), "object", nil), io.ErrClosedPipe)
+		require.Equal(t, s3DefaultRetryTimeout, time.Since(start))
+	})
+}
+
+func TestExpiredCredentialsAreRenewedByTheCommand(t *testing.T) {
+	path, currentToken := filepath.Join(t.TempDir(), "credentials.json"), ""
+	rotateToken := func(token string) {
+		const format = `{"Version": 1, "AccessKeyId": "key", "SecretAccessKey": "secret", "SessionToken": %q}`
+		currentToken = token
+		require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, format, token), 0o600))
+	}
+	checkToken := func(request *http.Request) (int, string, error) {
+		if request.Header.Get("X-Amz-Security-Token") != currentToken {
+			return http.StatusBadRequest, "<Error><Code>ExpiredToken</Code></Error>", nil
+		}
+		return http.StatusOK, "", nil
+	}
+	storage := openFakeS3(t, S3Config{CredentialsCommand: fmt.Sprintf("cat %q", path), RetryTimeout: time.Hour}, checkToken)
+	for _, token := range []string{"first", "second"} {
+		rotateToken(token)
+		require.NoError(t, storage.WriteObject(t.Context(), "object", nil))
+	}
+	withoutCommand := openFakeS3(t, S3Config{SessionToken: "first", RetryTimeout: time.Hour}, checkToken)
+	require.ErrorIs(t, withoutCommand.WriteObject(t.Context(), "object", nil), errExpiredCredentials)
 }

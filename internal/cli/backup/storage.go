@@ -26,6 +26,8 @@ type Storage interface {
 	CheckExclusiveCreate(ctx context.Context) error
 	// ReadObject returns an error that matches fs.ErrNotExist for a missing object.
 	ReadObject(ctx context.Context, name string) ([]byte, error)
+	// DiscardObject makes one attempt to remove an object that is no longer needed.
+	DiscardObject(ctx context.Context, name string)
 	// String returns the location.
 	String() string
 }
@@ -84,6 +86,10 @@ func renameExclusively(oldPath, newPath string) error {
 		return err
 	}
 	return errors.Join(file.Close(), os.Rename(oldPath, newPath))
+}
+
+func (s directoryStorage) DiscardObject(_ context.Context, name string) {
+	_ = s.fs.Remove(s.fs.PathJoin(s.directory, name))
 }
 
 func (s directoryStorage) ReadObject(_ context.Context, name string) ([]byte, error) {
