@@ -54,6 +54,11 @@ func (x *Index) apply(changes []Change, mayReclaim bool) error {
 	}
 	b := &x.batch
 	defer x.resetBatch()
+	for i := range changes {
+		for id := range changes[i].Parts.All() {
+			x.notePart(id)
+		}
+	}
 	b.coalesce(changes)
 	x.findRows()
 	err := x.beginUpdates()

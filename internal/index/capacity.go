@@ -6,6 +6,7 @@ import (
 	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
+	"github.com/lagbound/lagbound/internal/index/vectorindex"
 )
 
 // Stats describes the size of an index and the room that it has left.
@@ -66,10 +67,38 @@ func (x *Index) readStats(computeLimits func(*capacity.Model) capacity.Limits) (
 
 // computeMaxRows exceeds the record capacity by over half. It is no larger, because the bits that
 // a row number leaves unused hold the fingerprints that make a key's lookup one cache miss.
-func computeMaxRows(schema *record.Schema, budgetBytes int64) int {
+func computeMaxRows(definitions []component.Definition, budgetBytes int64) int {
 	const minMaxRows = 1<<24 - 1
-	maxSlots := getDefaultKind(schema).ComputeMaxSlots(budgetBytes)
+	maxSlots := 0
+	for _, definition := range definitions {
+		if kind, isEmbedding := definition.Kind.(vectorindex.Kind); isEmbedding {
+			maxSlots = max(maxSlots, kind.ComputeMaxSlots(budgetBytes))
+		}
+	}
 	return min(int(budgetBytes/capacity.MinRowBytes+1), max(minMaxRows, maxSlots*3/2), fieldindex.RowLimit)
+}
+
+// EstimateRecordCapacityWith returns the Stats.RecordCapacity that the index would have with another embedding,
+// and the memory that the embedding would take once every present row has it.
+func (x *Index) EstimateRecordCapacityWith(embedding record.EmbeddingSpec) (recordCapacity int, size int64, err error) {
+	// The empty component is charged to a budget of its own, so that the estimate succeeds in a full index.
+	opened, err := newEmbeddingDefinition(embedding).Kind.Open(component.Environment{
+		Rows: x.rows, Budget: memory.NewBudget("estimated embedding", x.config.Budget.Limit()), MaxRows: x.maxRows,
+	})
+	if err != nil {
+		return 0, 0, err
+	}
+	defer opened.Close()
+	err = x.rows.RunShortRead(func() error {
+		opened.(component.TagHolder).SetTagColumns(fieldindex.ListTagColumns(x.table.GetFields()))
+		model := x.getMemoryModel()
+		size = model.ComputeUnassignedBytes(capacity.RequiredCaches)
+		model.Footprints = append(model.Footprints, opened.GetFootprint())
+		size -= model.ComputeUnassignedBytes(capacity.RequiredCaches)
+		recordCapacity = model.ComputeLimits(0).RecordCapacity
+		return nil
+	})
+	return recordCapacity, size, err
 }
 
 // EstimateFieldBytes returns the memory that another field would take at the
@@ -100,9 +129,13 @@ type PeerLoad struct {
 // EstimatePeerStats returns the RowCount, RecordCapacity, KeywordBytesAvailable and KeywordReserveBytes
 // that the index of peer has after a compaction. They are zero if this index is closed.
 func (x *Index) EstimatePeerStats(load PeerLoad) (stats Stats) {
+	var definitions []component.Definition
+	for _, m := range x.listMembers() {
+		definitions = append(definitions, m.Definition)
+	}
 	peer := component.Peer{
 		Budget: memory.NewBudget("peer index", load.BudgetBytes), RowRatio: load.RowRatio,
-		MaxRows: computeMaxRows(x.config.Schema, load.BudgetBytes),
+		MaxRows: computeMaxRows(definitions, load.BudgetBytes),
 	}
 	_ = x.rows.RunShortRead(func() error {
 		model := capacity.Model{BudgetBytes: load.BudgetBytes, RowCount: load.RecordCount, RowLimit: load.RecordCount}

@@ -38,7 +38,7 @@ type Scope = rowtable.Scope
 
 // Config holds the parameters of an index.
 type Config struct {
-	// Schema gives the dimensions and the metric. New indexes all of its fields.
+	// Schema gives the components. New indexes all of its fields.
 	Schema *record.Schema
 	// ListComponents, if not nil, replaces the function of that name.
 	ListComponents func(*record.Schema) []component.Definition
@@ -71,6 +71,8 @@ type Index struct {
 	table *fieldindex.Table
 	// members is replaced only under the lock.
 	members atomic.Pointer[[]*member]
+	// newestEmbedding is the highest PartID of an embedding that a component, a change or a scanned record has had.
+	newestEmbedding atomic.Uint32
 	// sweptCount is the number of members that the running sweep has finished.
 	sweptCount atomic.Int32
 
@@ -106,7 +108,7 @@ func newBareIndex(config Config) (*Index, error) {
 	if config.Schema == nil || config.Budget == nil {
 		return nil, errors.New("index config needs a Schema and a Budget")
 	}
-	maxRows := computeMaxRows(config.Schema, config.Budget.Limit())
+	maxRows := computeMaxRows(config.GetDefinitions(config.Schema), config.Budget.Limit())
 	rows, err := rowtable.New(rowtable.Config{
 		Budget: config.Budget, ScanBudget: config.ScanBudget, MaxRows: maxRows, Workers: config.Workers,
 	})

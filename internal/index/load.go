@@ -46,6 +46,7 @@ func (x *Index) readCheckpoint(directory itemlog.Directory, encoded []byte) erro
 	if err := errors.Join(x.SetFields(saved.fields), x.SetComponents(definitions)); err != nil {
 		return err
 	}
+	x.newestEmbedding.Store(saved.newestEmbedding)
 	x.checkpointSequence, x.fieldSequences, x.saved.rows = saved.sequence, saved.fieldSequences, saved.rows
 	for _, m := range x.listMembers() {
 		m.firstSequence = saved.sections[m.ID].firstSequence

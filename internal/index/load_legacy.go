@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -31,7 +32,11 @@ const (
 func LoadLegacy(config Config, reader, rowReader io.Reader) (*Index, error) {
 	return newFilledIndex(config, func(x *Index) error {
 		var retained []record.Field
-		if err := x.SetComponents([]component.Definition{getDefaultDefinition(config.Schema)}); err != nil {
+		embedding, isDeclared := config.Schema.FindEmbeddingByPart(record.EmbeddingPart)
+		if !isDeclared {
+			return errors.New("the checkpoint's only embedding was dropped")
+		}
+		if err := x.SetComponents([]component.Definition{newEmbeddingDefinition(embedding)}); err != nil {
 			return err
 		}
 		err := x.loadRowsAndMembers(itemlog.Directory{}, func(parser *rowParser) (err error) {

@@ -15,26 +15,27 @@ import (
 
 // A checkpoint is a manifest, a log of the rows, and the files of the components. Integers are uvarints.
 //
-//	manifest:   0; head; count, then for each component: ID, first sequence, 1 if it is pending or else 0,
-//	            length-prefixed section
+//	manifest:   0; head; newest embedding; count, then for each component: ID, first sequence, 1 if it is pending
+//	            or else 0, length-prefixed section
 //	head:       sequence; field list, and each field's first sequence; the rows' log
 //	field list: count, then for each field: ID, type, length-prefixed name
 //	row:        nothing if it is free; key, version byte, length-prefixed record.Fields, the state of
 //	            DefaultEmbeddingID without its low byte, and that byte unless the rest is 0; then the ID and
 //	            the state of each other component whose state is not 0
 //
-// If the only component is DefaultEmbeddingID, the manifest is instead the head and that component's section, which is
-// the format of release 0.5.0. A schema has other components only once the cluster version is finalized, so until then
-// a node can return to that release. The enclosing file gives the manifest a version and a checksum.
+// If the index has only ever seen DefaultEmbeddingID, the manifest is instead the head and that component's section,
+// which is the format of release 0.5.0. A schema has other components only once the cluster version is finalized, so
+// until then a node can return to that release. The enclosing file gives the manifest a version and a checksum.
 const sectionsMarker = 0
 
 // manifest is the decoded result of Checkpoint.WriteLogs.
 type manifest struct {
-	sequence       uint32
-	fields         []record.Field
-	fieldSequences map[record.FieldID]uint32
-	rows           itemlog.Log
-	sections       map[component.ID]savedSection
+	sequence        uint32
+	fields          []record.Field
+	fieldSequences  map[record.FieldID]uint32
+	rows            itemlog.Log
+	newestEmbedding uint32
+	sections        map[component.ID]savedSection
 }
 
 type savedSection struct {
@@ -45,10 +46,11 @@ type savedSection struct {
 
 func (c *Checkpoint) encodeManifest() []byte {
 	head := c.index.saved.rows.AppendPending(c.appendFields(wire.AppendUvarints(nil, uint64(c.sequence))))
-	if s := c.sections; len(s) == 1 && s[0].ID == DefaultEmbeddingID && s[0].firstSequence <= 1 && !s[0].wasPending {
+	s, newestEmbedding := c.sections, c.index.newestEmbedding.Load()
+	if newestEmbedding == 0 && len(s) == 1 && s[0].ID == DefaultEmbeddingID && s[0].firstSequence <= 1 && !s[0].wasPending {
 		return append(head, c.sections[0].content...)
 	}
-	buffer := wire.AppendUvarints(append([]byte{sectionsMarker}, head...), uint64(len(c.sections)))
+	buffer := wire.AppendUvarints(append([]byte{sectionsMarker}, head...), uint64(newestEmbedding), uint64(len(c.sections)))
 	for _, s := range c.sections {
 		var pendingFlag uint64
 		if s.wasPending {
@@ -75,6 +77,7 @@ func decodeManifest(encoded []byte) (*manifest, error) {
 		m.sections[DefaultEmbeddingID] = savedSection{content: decoder.Remaining()}
 		return m, decoder.Err()
 	}
+	m.newestEmbedding = uint32(decoder.ReadUvarint())
 	for range decoder.ReadCount() {
 		id := component.ID(decoder.ReadUvarint())
 		m.sections[id] = savedSection{

@@ -19,16 +19,17 @@ const DefaultEmbeddingID component.ID = 0
 var ErrNoComponent = errors.New("an index component is being built on this node, or was dropped")
 
 // ListComponents returns the components that schema calls for. A new kind of index is registered here.
-func ListComponents(schema *record.Schema) []component.Definition {
-	return []component.Definition{getDefaultDefinition(schema)}
+func ListComponents(schema *record.Schema) (definitions []component.Definition) {
+	for embedding := range schema.AllEmbeddings {
+		definitions = append(definitions, newEmbeddingDefinition(embedding))
+	}
+	return definitions
 }
 
-func getDefaultDefinition(schema *record.Schema) component.Definition {
-	return component.Definition{ID: DefaultEmbeddingID, PartID: record.EmbeddingPart, Kind: getDefaultKind(schema)}
-}
-
-func getDefaultKind(schema *record.Schema) vectorindex.Kind {
-	return vectorindex.Kind{Dimensions: schema.Dimensions, Metric: schema.Metric}
+func newEmbeddingDefinition(embedding record.EmbeddingSpec) component.Definition {
+	return component.Definition{ID: component.ID(embedding.PartID), PartID: embedding.PartID, Kind: vectorindex.Kind{
+		Dimensions: embedding.Dimensions, Metric: embedding.Metric, ElementType: embedding.PartID.GetElementType(),
+	}}
 }
 
 // member is a component within an index.
@@ -102,9 +103,31 @@ func (x *Index) CompleteBackfill() {
 	}
 }
 
-// IsPartIndexed reports whether a component indexes the part id.
-func (x *Index) IsPartIndexed(id record.PartID) bool {
+// SelectIndexedPart reports whether a component indexes the part id. The caller omits the other parts from its changes.
+func (x *Index) SelectIndexedPart(id record.PartID) bool {
+	x.notePart(id)
 	return slices.ContainsFunc(x.listMembers(), func(m *member) bool { return m.PartID == id })
+}
+
+// notePart raises newestEmbedding. Any goroutine may call it.
+func (x *Index) notePart(id record.PartID) {
+	for id.IsEmbedding() {
+		if newest := x.newestEmbedding.Load(); uint32(id) <= newest || x.newestEmbedding.CompareAndSwap(newest, uint32(id)) {
+			return
+		}
+	}
+}
+
+// NeedsBackfill reports whether a component is pending, or would be once added. The IDs of embeddings only rise, so
+// no row has a value of one that is newer than all that the index has seen.
+func (x *Index) NeedsBackfill(definition component.Definition) bool {
+	for _, m := range x.listCurrentMembers() {
+		if m.ID == definition.ID {
+			return m.isPending.Load()
+		}
+	}
+	isUnseen := definition.PartID.IsEmbedding() && uint32(definition.PartID) > x.newestEmbedding.Load()
+	return x.table.GetRowCount() > 0 && !isUnseen
 }
 
 // IsPartPending reports whether a pending component indexes the part id.
@@ -124,7 +147,7 @@ func (x *Index) UseComponent(id component.ID, read func(component.Component) err
 }
 
 // SetComponents drops the components that definitions omits, and then adds the missing ones. No row has a value in
-// a new component until Apply or FillRows supplies it, so it is pending unless the index is empty.
+// a new component until Apply or FillRows supplies it, so it is pending if NeedsBackfill says so.
 // After an error, some are not added.
 func (x *Index) SetComponents(definitions []component.Definition) error {
 	for _, m := range x.listMembers() {
@@ -147,6 +170,8 @@ func (x *Index) SetComponents(definitions []component.Definition) error {
 }
 
 func (x *Index) addMember(definition component.Definition) error {
+	isPending := x.NeedsBackfill(definition)
+	x.notePart(definition.PartID)
 	opened, err := definition.Kind.Open(component.Environment{
 		Rows: x.rows, Budget: x.config.Budget, MaxRows: x.maxRows, Meters: &x.meters,
 		GetMemoryModel: x.getMemoryModel, DirectoryName: getDirectoryName(definition.ID),
@@ -163,7 +188,7 @@ func (x *Index) addMember(definition component.Definition) error {
 			holder.SetTagColumns(fieldindex.ListTagColumns(x.table.GetFields()))
 		}
 		added := &member{Definition: definition, Component: opened, firstSequence: x.checkpointSequence + 1}
-		added.isPending.Store(x.table.GetRowCount() > 0)
+		added.isPending.Store(isPending)
 		x.members.Store(new(append(slices.Clone(x.listMembers()), added)))
 		return nil
 	})

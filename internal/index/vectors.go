@@ -48,10 +48,28 @@ func (x *Index) EstimateErrorMargin(embedding []float32, candidates []Candidate)
 	return margin, err
 }
 
-// VisitHints is vectorindex.Index.VisitHints for the default embedding. An index without one has no hints.
+// VisitHints is vectorindex.Index.VisitHints for the part that FindHintedPart returns for each of changes.
 func (x *Index) VisitHints(changes []Change, visit func(changeIndex int, hint hnsw.Hint)) {
-	_ = x.UseVectors(DefaultEmbeddingID, func(vectors *vectorindex.Index) error {
-		vectors.VisitHints(changes, record.EmbeddingPart, visit)
-		return nil
-	})
+	for start, end := 0, 0; start < len(changes); start = end {
+		var partID record.PartID
+		partID, end = findHintedRun(changes, start)
+		// An embedding without an index has no hints.
+		_ = x.UseVectors(component.ID(partID), func(vectors *vectorindex.Index) error {
+			vectors.VisitHints(changes[start:end], partID, func(i int, hint hnsw.Hint) { visit(start+i, hint) })
+			return nil
+		})
+	}
+}
+
+// findHintedRun returns the end of the changes from start on that have the same hinted part, or none.
+func findHintedRun(changes []Change, start int) (partID record.PartID, end int) {
+	isKnown := false
+	for end = start; end < len(changes); end++ {
+		if id, exists := changes[end].FindHintedPart(); exists && isKnown && id != partID {
+			break
+		} else if exists {
+			partID, isKnown = id, true
+		}
+	}
+	return partID, end
 }

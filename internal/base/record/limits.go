@@ -10,6 +10,7 @@ const (
 	MaxTextBytes           = 16 << 10
 	MaxJSONDepth           = 64
 	MaxDimensions          = vector.MaxDimensions
+	MaxEmbeddingCount      = 8
 	MaxFieldCount          = 64
 	MaxBatchSize           = 1000
 	MaxRequestBytes        = 16 << 20

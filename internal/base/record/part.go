@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 
+	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/base/wire"
 )
 
@@ -47,6 +48,25 @@ func (id PartID) GetKind() PartKind { return PartKind(id & (1<<partKindBits - 1)
 // IsEmbedding reports whether the part is an embedding of any element type.
 func (id PartID) IsEmbedding() bool {
 	return id.GetKind() == Float32Embedding || id.GetKind() == Float16Embedding
+}
+
+// GetElementType returns the encoding of the values of an embedding.
+func (id PartID) GetElementType() vector.ElementType {
+	if id.GetKind() == Float16Embedding {
+		return vector.Float16
+	}
+	return vector.Float32
+}
+
+// GetSerialNumber returns the argument of NewPartID.
+func (id PartID) GetSerialNumber() uint32 { return uint32(id >> partKindBits) }
+
+// DecodeEmbedding appends the values of an embedding with the given element type.
+func DecodeEmbedding(values []float32, elementType vector.ElementType, encoded []byte) []float32 {
+	if elementType == vector.Float16 {
+		return vector.DecodeFloat16(values, encoded)
+	}
+	return Embedding(encoded).Decode(values)
 }
 
 // HasFixedSlot reports whether every encoding has a slot for the part. Parts holds the others.

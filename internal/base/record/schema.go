@@ -46,16 +46,25 @@ type Field struct {
 // GetTypeName returns the type with which the field is declared.
 func (f Field) GetTypeName() string { return cmp.Or(string(f.LogicalType), f.Type.String()) }
 
-// Schema describes every record of a cluster. It is immutable once shared.
+// Schema describes every record of a cluster. It is immutable once shared. A copy is modified by replacing its
+// slices and pointers, apart from Fields.
 type Schema struct {
-	Dimensions int           `json:"dimensions"`
-	Metric     vector.Metric `json:"metric"`
+	// Dimensions and Metric are those of the EmbeddingPart, or 0 if that is not declared. Embeddings has the others.
+	Dimensions int             `json:"dimensions"`
+	Metric     vector.Metric   `json:"metric"`
+	Embeddings []EmbeddingSpec `json:"embeddings,omitempty"`
+	// LastEmbeddingSerial is the highest serial number of an embedding's PartID, and DropCount the number of
+	// embeddings that were ever dropped.
+	LastEmbeddingSerial uint32 `json:"last_embedding_serial,omitempty"`
+	DropCount           uint64 `json:"drop_count,omitempty"`
 	// Fields[i].ID is i.
 	Fields []Field `json:"fields"`
 	// Building holds the fields whose index is unfinished, and Dropped those without
 	// one. Both kinds are stored like the others, but cannot be queried.
 	Building FieldSet `json:"building,omitempty"`
 	Dropped  FieldSet `json:"dropped,omitempty"`
+	// BuildingComponents holds the indexes of parts that the nodes are filling, and that no read uses yet.
+	BuildingComponents []ComponentID `json:"building_components,omitempty"`
 	// Version rises with each change.
 	Version uint64 `json:"version,omitempty"`
 }
@@ -65,7 +74,16 @@ var DefaultFieldTypes = map[string]string{
 	"seller": "keyword", "category": "keyword", "price": "int64", "expires_at": "int64",
 }
 
-var fieldNamePattern = regexp.MustCompile(`^[\pL_][\pL\pN_.-]*$`)
+var namePattern = regexp.MustCompile(`^[\pL_][\pL\pN_.-]*$`)
+
+// validateName checks the name of a field or an embedding, as noun says.
+func validateName(noun, name string) error {
+	if !namePattern.MatchString(name) || utf8.RuneCountInString(name) > 64 {
+		return fmt.Errorf("%s name %.100q is invalid: expected a letter or _, then up to 63 letters, digits, _, . or -",
+			noun, name)
+	}
+	return nil
+}
 
 // NewSchema validates its arguments and assigns field IDs in name order.
 // fieldTypes maps each name to "keyword", "keyword_list" or "int64".
@@ -90,8 +108,8 @@ func (s *Schema) AddField(name, typeName string) error {
 	}
 	field := declarableTypes[index]
 	field.ID, field.Name = FieldID(len(s.Fields)), name
-	if !fieldNamePattern.MatchString(name) || utf8.RuneCountInString(name) > 64 {
-		return fmt.Errorf("field name %.100q is invalid: expected a letter or _, then up to 63 letters, digits, _, . or -", name)
+	if err := validateName("field", name); err != nil {
+		return err
 	}
 	if _, exists := s.FindField(name); exists {
 		return fmt.Errorf("field %q is already declared", name)

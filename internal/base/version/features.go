@@ -20,4 +20,7 @@ var (
 
 	// RecordFormat adds logical field types and a list of parts to records and operations.
 	RecordFormat = Feature{"the field types of release 0.6.0", Current}
+
+	// NamedEmbeddings adds and drops embeddings, and stores them as float16.
+	NamedEmbeddings = Feature{"named embeddings", Current}
 )

@@ -8,6 +8,7 @@ package schemachange
 import (
 	"context"
 	"log/slog"
+	"reflect"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -55,10 +56,9 @@ func (m *Manager) updateSchema(ctx context.Context, change func(context.Context,
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	_, err := m.cluster.Update(ctx, func(state *metadata.State) error {
-		previous := *state.Schema
+		previous := *state.Clone().Schema
 		err := change(ctx, state)
-		if state.Schema.Building != previous.Building || state.Schema.Dropped != previous.Dropped ||
-			len(state.Schema.Fields) != len(previous.Fields) {
+		if !reflect.DeepEqual(*state.Schema, previous) {
 			state.Schema.Version++
 		}
 		return err
@@ -94,7 +94,7 @@ func (m *Manager) AddIndex(ctx context.Context, name, typeName string) error {
 			return nil // It has no column to fill.
 		}
 		// Each estimate counts on the memory that earlier indexes leave.
-		if schema.Building != 0 {
+		if schema.IsBuilding() {
 			return apierror.NewOverloaded(time.Second, "another index is being built, and the limit is one at a time")
 		}
 		schema.Building, schema.Dropped = record.NewFieldSet(field.ID), schema.Dropped&^record.NewFieldSet(field.ID)

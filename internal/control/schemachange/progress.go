@@ -3,6 +3,7 @@ package schemachange
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -61,18 +62,40 @@ func (r reports) findCompleteFields(state *metadata.State) (complete record.Fiel
 		candidates &= record.FieldSet(report.CompleteFields | report.UnsavedFields)
 	}
 	for id := range record.FieldID(record.MaxFieldCount) {
-		if candidates.Contains(id) && r.isSavedByMajorities(state, id) {
+		isSaved := func(report *peerpb.GetProgressResponse) bool {
+			return record.FieldSet(report.GetCompleteFields()).Contains(id)
+		}
+		if candidates.Contains(id) && r.isMajorityOfEachShard(state, isSaved) {
 			complete |= record.NewFieldSet(id)
 		}
 	}
 	return complete
 }
 
-func (r reports) isSavedByMajorities(state *metadata.State, id record.FieldID) bool {
+// findCompleteComponents is findCompleteFields for Schema.BuildingComponents.
+func (r reports) findCompleteComponents(state *metadata.State) []record.ComponentID {
+	return slices.DeleteFunc(slices.Clone(state.Schema.BuildingComponents), func(id record.ComponentID) bool {
+		for _, report := range r {
+			if !hasComponent(report, id) {
+				return true
+			}
+		}
+		return !r.isMajorityOfEachShard(state, func(report *peerpb.GetProgressResponse) bool {
+			return hasComponent(report, id) && !report.HasUnsavedComponents
+		})
+	})
+}
+
+func hasComponent(report *peerpb.GetProgressResponse, id record.ComponentID) bool {
+	return slices.Contains(report.GetCompleteComponents(), uint32(id))
+}
+
+// isMajorityOfEachShard passes nil to isSaved for a node without a report.
+func (r reports) isMajorityOfEachShard(state *metadata.State, isSaved func(*peerpb.GetProgressResponse) bool) bool {
 	for _, shard := range state.Shards {
 		savedCount := 0
 		for _, member := range shard.Members {
-			if record.FieldSet(r[member].GetCompleteFields()).Contains(id) {
+			if isSaved(r[member]) {
 				savedCount++
 			}
 		}
@@ -88,7 +111,7 @@ func (m *Manager) superviseBackfills(ctx context.Context) {
 	var firstPolledAt time.Time
 	for concurrent.WaitForTick(ctx, pollInterval) {
 		polled := m.cluster.GetState()
-		if polled == nil || polled.Schema.Building == 0 || !m.cluster.IsLeader() {
+		if polled == nil || !polled.Schema.IsBuilding() || !m.cluster.IsLeader() {
 			continue
 		}
 		if polledSchema == nil || polledSchema.Version != polled.Schema.Version {
@@ -98,13 +121,16 @@ func (m *Manager) superviseBackfills(ctx context.Context) {
 		if time.Since(firstPolledAt) > schemaDeliveryTimeout {
 			collected.removeOutdated(polled)
 		}
-		complete := collected.findCompleteFields(polled)
-		if complete == 0 {
+		complete, components := collected.findCompleteFields(polled), collected.findCompleteComponents(polled)
+		if complete == 0 && len(components) == 0 {
 			continue
 		}
 		err := m.updateSchema(ctx, func(_ context.Context, state *metadata.State) error {
 			if state.Schema.Version == polled.Schema.Version {
 				state.Schema.Building &^= complete
+				for _, id := range components {
+					state.Schema.CompleteComponent(id)
+				}
 			}
 			return nil
 		})
@@ -119,7 +145,7 @@ func (m *Manager) superviseBackfills(ctx context.Context) {
 func (m *Manager) DescribeIndexes(ctx context.Context, state *metadata.State) (indexes []*lagboundv1.IndexStatus, warnings []string) {
 	schema := state.Schema
 	var collected reports
-	if schema.Building != 0 {
+	if schema.IsBuilding() {
 		collected = m.collectReports(ctx, state)
 	}
 	for _, field := range schema.Fields {

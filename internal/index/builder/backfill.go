@@ -69,6 +69,7 @@ func (r *run) applySchema() error {
 	// Every change of the metadata brings a new schema. Only other fields, field states or components
 	// end a suspension.
 	if pass.suspension == nil || schema.Building != pass.schema.Building ||
+		!slices.Equal(schema.BuildingComponents, pass.schema.BuildingComponents) ||
 		!slices.Equal(schema.ListIndexedFields(), pass.schema.ListIndexedFields()) ||
 		!r.hasSameComponents(schema, pass.schema) {
 		return r.indexFields(schema)
@@ -94,10 +95,10 @@ func (r *run) indexFields(schema *record.Schema) error {
 		deferred := incomplete & schema.Building
 		fields = slices.DeleteFunc(fields, func(field record.Field) bool { return deferred.Contains(field.ID) })
 		next, pending = next&^deferred, pending&^deferred
-		definitions = r.selectCompleteComponents(definitions)
+		definitions = slices.DeleteFunc(slices.Clone(definitions), r.index.NeedsBackfill)
 	}
 	pass.schema, pass.Fields, pass.suspension = schema, pass.Fields&next, nil
-	if pending != 0 || r.lacksAnyComponent(definitions) {
+	if pending != 0 || r.startsBackfill(definitions) {
 		*pass = backfill{schema: schema, backfillPosition: backfillPosition{Fields: pass.Fields | pending}}
 	}
 	pass.hasComponents = len(r.selectCompleteComponents(definitions)) < len(definitions)
@@ -141,6 +142,7 @@ func (r *run) publishBackfill() {
 		status.SchemaVersion, status.BlockedReason = pass.schema.Version, blockedReason
 		status.Complete, status.Pending = record.CollectFieldIDs(r.index.GetFields())&^pass.Fields, pass.Fields
 		status.HasPendingComponents = pass.hasComponents
+		status.CompleteComponents = r.listCompleteComponents()
 		status.Fraction = record.Range{Last: pass.Cursor.Hash()}.Fraction()
 	})
 }
@@ -156,7 +158,11 @@ func (r *run) advanceBackfill() (hasWorked bool, err error) {
 		if !r.builder.hasReached(pass.targets) {
 			return false, nil
 		}
-		r.updateFieldStatus(func(status *FieldStatus) { status.Unsaved |= pass.Fields })
+		r.updateFieldStatus(func(status *FieldStatus) {
+			if status.Unsaved |= pass.Fields; pass.hasComponents {
+				status.componentChangeCount++
+			}
+		})
 		r.index.CompleteBackfill()
 		*pass = backfill{schema: pass.schema}
 		err = r.indexFields(pass.schema) // Starts the pass of the deferred fields and components.

@@ -111,15 +111,17 @@ func (b *batch) addRecord(key record.Key, stored *record.Record, embedding recor
 }
 
 func (b *batch) addLogged(change *store.Change, hints *hintReader) {
-	hintStart := len(b.hintArena)
-	if len(change.Embedding) > 0 {
+	logged := index.Change{
+		Key: change.Key, Version: change.Version, Deleted: change.Deleted, Fields: change.Fields, Parts: change.Parts,
+		EmbeddingChanged: change.EmbeddingChanged, Embedding: change.Embedding,
+	}
+	if _, hasEmbedding := logged.FindHintedPart(); hasEmbedding {
+		hintStart := len(b.hintArena)
 		b.hintArena = hints.appendHint(b.hintArena, change.Sequence)
+		logged.Hint = b.hintArena[hintStart:]
 	}
 	b.sequences = append(b.sequences, change.Sequence)
-	b.add(index.Change{
-		Key: change.Key, Version: change.Version, Deleted: change.Deleted, Fields: change.Fields, Parts: change.Parts,
-		EmbeddingChanged: change.EmbeddingChanged, Embedding: change.Embedding, Hint: b.hintArena[hintStart:],
-	})
+	b.add(logged)
 }
 
 func countEmbeddings(changes []index.Change) (count int) {

@@ -34,11 +34,11 @@ func (r *run) saveCheckpoints() error {
 	previous, failureCount := time.Now(), 0
 	for concurrent.WaitForTick(r.ctx, config.CheckpointInterval/checksPerInterval) {
 		r.turn.Lock()
-		busyTime, isCatchingUp, unsavedFields := r.busyTime, r.scheduler.IsCatchingUp(), r.fieldStatus.Load().Unsaved
+		busyTime, isCatchingUp, before := r.busyTime, r.scheduler.IsCatchingUp(), r.fieldStatus.Load()
 		r.turn.Unlock()
 		elapsed := time.Since(previous)
 		isRefreshDue := elapsed >= config.CheckpointInterval && r.needsRefresh()
-		if unsavedFields == 0 && !isRefreshDue &&
+		if before.Unsaved == 0 && !before.HasUnsavedComponents() && !isRefreshDue &&
 			!scheduler.IsCheckpointDue(config.CheckpointInterval, elapsed, busyTime, isCatchingUp) {
 			continue
 		}
@@ -47,7 +47,10 @@ func (r *run) saveCheckpoints() error {
 		// A disk error clears the fields too, because one node's disk must not keep an index from becoming ready.
 		if !errors.Is(err, errCheckpointInvalidated) && !errors.Is(err, index.ErrCheckpointAborted) {
 			r.turn.Lock()
-			r.updateFieldStatus(func(status *FieldStatus) { status.Unsaved &^= unsavedFields })
+			r.updateFieldStatus(func(status *FieldStatus) {
+				status.Unsaved &^= before.Unsaved
+				status.savedComponentChangeCount = before.componentChangeCount
+			})
 			r.turn.Unlock()
 		}
 		if failureCount++; err == nil {

@@ -73,7 +73,7 @@ func (r *run) compareSlice(
 		return true, err
 	}
 	err = r.builder.config.Store.WithView(func(view *store.View) error {
-		return view.ScanParts(keyRange, after, r.index.IsPartIndexed, visit)
+		return view.ScanParts(keyRange, after, r.index.SelectIndexedPart, visit)
 	})
 	if err == nil {
 		err = comparer.flush()

@@ -21,16 +21,24 @@ func (r *run) hasSameComponents(a, b *record.Schema) bool {
 	return slices.Equal(listIDs(config.GetDefinitions(a)), listIDs(config.GetDefinitions(b)))
 }
 
-func (r *run) lacksAnyComponent(definitions []component.Definition) bool {
+// startsBackfill reports whether the index lacks one of definitions that needs a backfill.
+func (r *run) startsBackfill(definitions []component.Definition) bool {
 	present := r.index.ListComponentIDs()
-	return slices.ContainsFunc(definitions, func(d component.Definition) bool { return !slices.Contains(present, d.ID) })
+	return slices.ContainsFunc(definitions, func(d component.Definition) bool {
+		return !slices.Contains(present, d.ID) && r.index.NeedsBackfill(d)
+	})
+}
+
+func (r *run) listCompleteComponents() []component.ID {
+	pending := r.index.ListPendingIDs()
+	return slices.DeleteFunc(r.index.ListComponentIDs(), func(id component.ID) bool { return slices.Contains(pending, id) })
 }
 
 // selectCompleteComponents returns those of definitions that the index has, and that need no backfill.
 func (r *run) selectCompleteComponents(definitions []component.Definition) []component.Definition {
-	present, pending := r.index.ListComponentIDs(), r.index.ListPendingIDs()
+	complete := r.listCompleteComponents()
 	return slices.DeleteFunc(slices.Clone(definitions), func(d component.Definition) bool {
-		return !slices.Contains(present, d.ID) || slices.Contains(pending, d.ID)
+		return !slices.Contains(complete, d.ID)
 	})
 }
 

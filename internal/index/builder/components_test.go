@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -186,4 +187,32 @@ func TestComponentThatDoesNotFitWaitsForDeletesAndItsDropFreesItsMemory(t *testi
 	require.Less(t, node.builder.GetIndexStats().RecordCapacity, initialCapacity/2)
 	node.setSchemaVersion(2)
 	require.Equal(t, initialCapacity, node.builder.GetIndexStats().RecordCapacity)
+}
+
+func TestEmbeddingNeedsBackfillOnlyIfTheIndexSkippedItsValues(t *testing.T) {
+	for _, hasSkippedValues := range []bool{false, true} {
+		fs := vfs.NewMem()
+		node, imageCount := startNodeWithSchema(t, fs, 0, 64<<20), 0
+		node.applyInBatches(newImagePatches(0, 100, 0))
+		if hasSkippedValues {
+			imageCount = 10
+			node.applyInBatches(newImagePatches(0, imageCount, 1))
+		}
+		node.waitUntilIndexed()
+		require.NoError(t, node.builder.SaveCheckpoint(t.Context()))
+		node.close()
+
+		var hasBackfilled atomic.Bool
+		removeHook := failpoint.SetHook(func(name string) {
+			hasBackfilled.CompareAndSwap(false, name == "builder/after-backfill")
+		})
+		node = startNodeWithSchema(t, fs, 0, 64<<20)
+		node.waitUntilIndexed()
+		node.setSchemaVersion(1)
+		node.requireImageCount(imageCount)
+		require.Equal(t, hasSkippedValues, hasBackfilled.Load())
+		require.Contains(t, node.builder.GetFieldStatus().CompleteComponents, imageID)
+		removeHook()
+		node.close()
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/component"
 )
 
 // ErrFieldIncomplete reports that the node's index lacks values of a field.
@@ -19,6 +20,8 @@ type FieldStatus struct {
 	Complete, Pending record.FieldSet
 	// HasPendingComponents says that the backfill includes a component, which index.Index.UseComponent refuses.
 	HasPendingComponents bool
+	// CompleteComponents have their part of every row.
+	CompleteComponents []component.ID
 	// Unsaved fields have completed their backfill since the last checkpoint, so a crash would repeat it.
 	Unsaved record.FieldSet
 	// Fraction is the share of keys that the backfill has passed.
@@ -27,8 +30,14 @@ type FieldStatus struct {
 	BlockedReason string
 	// changeCounts[id] rises before the column of field id is added or dropped.
 	changeCounts [record.MaxFieldCount]uint32
-	// componentChangeCount rises before a component is added or dropped.
-	componentChangeCount uint32
+	// componentChangeCount rises before a component is added, completed or dropped.
+	// savedComponentChangeCount is its value at the start of the last checkpoint.
+	componentChangeCount, savedComponentChangeCount uint32
+}
+
+// HasUnsavedComponents reports whether the components have changed since the last checkpoint.
+func (s FieldStatus) HasUnsavedComponents() bool {
+	return s.componentChangeCount != s.savedComponentChangeCount
 }
 
 // SetSchema makes the index follow the fields of schema, in the background.

@@ -37,9 +37,11 @@ type measurement struct {
 
 func (b *backfill) isPending(field record.Field) bool { return b.Fields.Contains(field.ID) }
 
-// hasOnlyReadyFields reports whether the cluster already uses the pending fields, which this node has missed or
-// has lost in a crash. They need no reserve, because admission has let writes take it.
-func (b *backfill) hasOnlyReadyFields() bool { return b.Fields&b.schema.Building == 0 }
+// hasOnlyReadyFields reports whether the cluster already uses the pending fields and components, which this node has
+// missed or has lost in a crash. They need no reserve, because admission has let writes take it.
+func (b *backfill) hasOnlyReadyFields() bool {
+	return b.Fields&b.schema.Building == 0 && (!b.hasComponents || len(b.schema.BuildingComponents) == 0)
+}
 
 // suspendBackfill drops the pending fields and components. To stop the pass would not stop their growth: every
 // change brings its record's stored values, for which admission has not charged it.

@@ -52,7 +52,7 @@ func (r *run) advance() (hasMoreWork bool, err error) {
 }
 
 func (r *run) getSweepStats() scheduler.SweepStats {
-	stats, insertWork := r.index.GetStats(), admission.ComputeGraphWork(r.builder.config.Index.Schema.Dimensions)
+	stats, insertWork := r.index.GetStats(), admission.ComputeGraphWork(r.builder.GetSchema().GetMaxDimensions())
 	return scheduler.SweepStats{
 		RowCount: stats.RowCount, TombstoneCount: stats.TombstoneCount,
 		SpareSlotCount: stats.SpareSlotCount, SweepInProgress: stats.SweepInProgress,

@@ -22,8 +22,8 @@ import (
 	"github.com/lagbound/lagbound/internal/index/tags"
 )
 
-// ID identifies a component of an index in checkpoints and reads. It is never reused for another Definition.
-type ID uint32
+// ID identifies a component of an index. It is never reused for another Definition.
+type ID = record.ComponentID
 
 // Definition describes one component of an index.
 type Definition struct {

@@ -15,7 +15,7 @@ type Change struct {
 	// With EmbeddingChanged, Embedding is the new default embedding, or empty for none.
 	EmbeddingChanged bool
 	Embedding        record.Embedding
-	// Hint, if not empty, lists neighbors of Embedding in an index with the same key ranges.
+	// Hint, if not empty, lists neighbors of the embedding that FindHintedPart names, in an index with the same key ranges.
 	Hint []uint32
 	// Fields holds all of the record's fields.
 	Fields record.Fields
@@ -35,6 +35,17 @@ func (c *Change) GetPart(id record.PartID) (value []byte, isChanged bool) {
 		value, isChanged = c.Parts.Get(id)
 	}
 	return value, isChanged || c.ReplacesParts
+}
+
+// FindHintedPart returns the embedding with the longest value among those that the change sets, if there is one.
+func (c *Change) FindHintedPart() (id record.PartID, exists bool) {
+	id, longest := record.EmbeddingPart, len(c.Embedding)
+	for partID, value := range c.Parts.All() {
+		if partID.IsEmbedding() && len(value) > longest {
+			id, longest = partID, len(value)
+		}
+	}
+	return id, longest > 0
 }
 
 // Write is the combined effect of a batch on one key.
@@ -83,10 +94,14 @@ func (b *Batch) GetPart(write *Write) (value []byte) {
 
 // GetHint returns the hint for the result of GetPart, which may be empty.
 func (b *Batch) GetHint(write *Write) []uint32 {
-	if b.PartID != record.EmbeddingPart || !b.IsPartChanged(write) {
+	if !b.IsPartChanged(write) {
 		return nil
 	}
-	return b.Changes[b.PartChanges[write.Number]].Hint
+	change := &b.Changes[b.PartChanges[write.Number]]
+	if id, _ := change.FindHintedPart(); id != b.PartID {
+		return nil
+	}
+	return change.Hint
 }
 
 // Update applies one Batch to a component. The index passes it copies of the batch's writes.

@@ -19,8 +19,9 @@ import (
 
 // Kind holds the parameters of an embedding. It implements component.Kind.
 type Kind struct {
-	Dimensions int
-	Metric     vector.Metric
+	Dimensions  int
+	Metric      vector.Metric
+	ElementType vector.ElementType
 }
 
 // Index implements component.Component, component.TagHolder and component.RowStateHolder.

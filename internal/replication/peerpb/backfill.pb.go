@@ -69,8 +69,12 @@ type GetProgressResponse struct {
 	BlockedReason string `protobuf:"bytes,4,opt,name=blocked_reason,json=blockedReason,proto3" json:"blocked_reason,omitempty"`
 	// The record.FieldSet that is complete, but awaits a checkpoint.
 	UnsavedFields uint64 `protobuf:"varint,5,opt,name=unsaved_fields,json=unsavedFields,proto3" json:"unsaved_fields,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Each record.ComponentID that is complete.
+	CompleteComponents []uint32 `protobuf:"varint,6,rep,packed,name=complete_components,json=completeComponents,proto3" json:"complete_components,omitempty"`
+	// A crash may leave some of complete_components incomplete.
+	HasUnsavedComponents bool `protobuf:"varint,7,opt,name=has_unsaved_components,json=hasUnsavedComponents,proto3" json:"has_unsaved_components,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetProgressResponse) Reset() {
@@ -136,6 +140,20 @@ func (x *GetProgressResponse) GetUnsavedFields() uint64 {
 		return x.UnsavedFields
 	}
 	return 0
+}
+
+func (x *GetProgressResponse) GetCompleteComponents() []uint32 {
+	if x != nil {
+		return x.CompleteComponents
+	}
+	return nil
+}
+
+func (x *GetProgressResponse) GetHasUnsavedComponents() bool {
+	if x != nil {
+		return x.HasUnsavedComponents
+	}
+	return false
 }
 
 type EstimateFieldRequest struct {
@@ -329,13 +347,15 @@ var File_lagbound_peer_v1_backfill_proto protoreflect.FileDescriptor
 const file_lagbound_peer_v1_backfill_proto_rawDesc = "" +
 	"\n" +
 	"\x1flagbound/peer/v1/backfill.proto\x12\x10lagbound.peer.v1\"\x14\n" +
-	"\x12GetProgressRequest\"\xcf\x01\n" +
+	"\x12GetProgressRequest\"\xb6\x02\n" +
 	"\x13GetProgressResponse\x12%\n" +
 	"\x0eschema_version\x18\x01 \x01(\x04R\rschemaVersion\x12'\n" +
 	"\x0fcomplete_fields\x18\x02 \x01(\x04R\x0ecompleteFields\x12\x1a\n" +
 	"\bfraction\x18\x03 \x01(\x01R\bfraction\x12%\n" +
 	"\x0eblocked_reason\x18\x04 \x01(\tR\rblockedReason\x12%\n" +
-	"\x0eunsaved_fields\x18\x05 \x01(\x04R\runsavedFields\"P\n" +
+	"\x0eunsaved_fields\x18\x05 \x01(\x04R\runsavedFields\x12/\n" +
+	"\x13complete_components\x18\x06 \x03(\rR\x12completeComponents\x124\n" +
+	"\x16has_unsaved_components\x18\a \x01(\bR\x14hasUnsavedComponents\"P\n" +
 	"\x14EstimateFieldRequest\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12\x1d\n" +
 	"\n" +

@@ -24,11 +24,16 @@ func (b *BackfillServer) GetProgress(context.Context, *peerpb.GetProgressRequest
 	if data := b.service.data.Load(); data != nil {
 		status = data.Builder.GetFieldStatus()
 	}
-	return &peerpb.GetProgressResponse{
+	response := &peerpb.GetProgressResponse{
 		SchemaVersion: status.SchemaVersion, Fraction: status.Fraction, BlockedReason: status.BlockedReason,
 		// During a repeated backfill, admission would give the memory of a ready field to other writes.
 		CompleteFields: uint64(status.Complete &^ status.Unsaved), UnsavedFields: uint64(status.Complete & status.Unsaved),
-	}, nil
+		HasUnsavedComponents: status.HasUnsavedComponents(),
+	}
+	for _, id := range status.CompleteComponents {
+		response.CompleteComponents = append(response.CompleteComponents, uint32(id))
+	}
+	return response, nil
 }
 
 // EstimateField implements peerpb.BackfillServer.

@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package vector
+
+func encodeFloat16SIMD([]float32, []byte) (done int) { return 0 }
+
+func decodeFloat16SIMD([]float32, []byte) (done int) { return 0 }
