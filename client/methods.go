@@ -40,11 +40,16 @@ func (c *Client) Facets(ctx context.Context, request *lagboundv1.FacetsRequest) 
 	return call(ctx, c, indexQueryPolicy, lagboundv1.LagboundClient.Facets, request)
 }
 
-// Search returns the records nearest to an embedding.
+// Search returns the records that best match a text, an embedding, or both.
 func (c *Client) Search(ctx context.Context, request *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error) {
 	response, err := call(ctx, c, indexQueryPolicy, lagboundv1.LagboundClient.Search, request)
 	markUnreadEmbeddings(request.GetWithEmbedding(), response.GetRecords()...)
 	return response, err
+}
+
+// Suggest completes the last word of a text that is being typed.
+func (c *Client) Suggest(ctx context.Context, request *lagboundv1.SuggestRequest) (*lagboundv1.SuggestResponse, error) {
+	return call(ctx, c, indexQueryPolicy, lagboundv1.LagboundClient.Suggest, request)
 }
 
 // CreatePurge starts a durable job that deletes the records matching a filter. On expires_at or the

@@ -17,6 +17,11 @@ func (c *Client) DropIndex(ctx context.Context, request *lagboundv1.DropIndexReq
 	return call(ctx, c, callPolicy{kind: mutationCall}, lagboundv1.LagboundClient.DropIndex, request)
 }
 
+// SetText replaces the language and the synonyms. Synonyms apply at once, and a new language is built online.
+func (c *Client) SetText(ctx context.Context, request *lagboundv1.SetTextRequest) (*lagboundv1.SetTextResponse, error) {
+	return call(ctx, c, callPolicy{kind: mutationCall}, lagboundv1.LagboundClient.SetText, request)
+}
+
 // SetExpiry schedules purges of the records whose int64 field, in Unix seconds, has passed.
 func (c *Client) SetExpiry(ctx context.Context, request *lagboundv1.SetExpiryRequest) (*lagboundv1.SetExpiryResponse, error) {
 	return call(ctx, c, callPolicy{kind: mutationCall}, lagboundv1.LagboundClient.SetExpiry, request)

@@ -12,7 +12,7 @@ import (
 type Fields = map[string]*lagboundv1.Value
 
 // Filter maps field names to conditions, all of which must hold. The name "$id"
-// stands for the record's id, and "$or" takes the result of AnyOf.
+// stands for the record's id, "$or" takes the result of AnyOf, and "$text" that of MatchText.
 type Filter = map[string]*lagboundv1.Condition
 
 // Scalar is a Go type that converts to a field value.
@@ -100,6 +100,15 @@ func AnyOf(filters ...Filter) *lagboundv1.Condition {
 		condition.AnyOf = append(condition.AnyOf, &lagboundv1.Filter{Conditions: filter})
 	}
 	return condition
+}
+
+// NewTextQuery returns a text query with the default options, as for SearchRequest.Text.
+func NewTextQuery(text string) *lagboundv1.TextQuery { return &lagboundv1.TextQuery{Query: text} }
+
+// MatchText is the condition of "$text". It matches a record whose text fields have all terms of text.
+// The result's Text field holds the other options.
+func MatchText(text string) *lagboundv1.Condition {
+	return &lagboundv1.Condition{Text: NewTextQuery(text)}
 }
 
 // GreaterThan matches field > value.

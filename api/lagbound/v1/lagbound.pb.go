@@ -231,6 +231,61 @@ func (OperationKind) EnumDescriptor() ([]byte, []int) {
 	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{2}
 }
 
+// TextMatch says how many of a text query's terms a record needs.
+type TextMatch int32
+
+const (
+	// TEXT_MATCH_AUTO in SearchRequest.text, and TEXT_MATCH_ALL in "$text".
+	TextMatch_TEXT_MATCH_UNSPECIFIED TextMatch = 0
+	TextMatch_TEXT_MATCH_ALL         TextMatch = 1
+	TextMatch_TEXT_MATCH_ANY         TextMatch = 2
+	// TEXT_MATCH_ALL, unless no record that passes the filter has all terms, and then TEXT_MATCH_ANY.
+	TextMatch_TEXT_MATCH_AUTO TextMatch = 3
+)
+
+// Enum value maps for TextMatch.
+var (
+	TextMatch_name = map[int32]string{
+		0: "TEXT_MATCH_UNSPECIFIED",
+		1: "TEXT_MATCH_ALL",
+		2: "TEXT_MATCH_ANY",
+		3: "TEXT_MATCH_AUTO",
+	}
+	TextMatch_value = map[string]int32{
+		"TEXT_MATCH_UNSPECIFIED": 0,
+		"TEXT_MATCH_ALL":         1,
+		"TEXT_MATCH_ANY":         2,
+		"TEXT_MATCH_AUTO":        3,
+	}
+)
+
+func (x TextMatch) Enum() *TextMatch {
+	p := new(TextMatch)
+	*p = x
+	return p
+}
+
+func (x TextMatch) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TextMatch) Descriptor() protoreflect.EnumDescriptor {
+	return file_lagbound_v1_lagbound_proto_enumTypes[3].Descriptor()
+}
+
+func (TextMatch) Type() protoreflect.EnumType {
+	return &file_lagbound_v1_lagbound_proto_enumTypes[3]
+}
+
+func (x TextMatch) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TextMatch.Descriptor instead.
+func (TextMatch) EnumDescriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{3}
+}
+
 type Consistency int32
 
 const (
@@ -267,11 +322,11 @@ func (x Consistency) String() string {
 }
 
 func (Consistency) Descriptor() protoreflect.EnumDescriptor {
-	return file_lagbound_v1_lagbound_proto_enumTypes[3].Descriptor()
+	return file_lagbound_v1_lagbound_proto_enumTypes[4].Descriptor()
 }
 
 func (Consistency) Type() protoreflect.EnumType {
-	return &file_lagbound_v1_lagbound_proto_enumTypes[3]
+	return &file_lagbound_v1_lagbound_proto_enumTypes[4]
 }
 
 func (x Consistency) Number() protoreflect.EnumNumber {
@@ -280,7 +335,7 @@ func (x Consistency) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Consistency.Descriptor instead.
 func (Consistency) EnumDescriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{3}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{4}
 }
 
 type PurgeState int32
@@ -319,11 +374,11 @@ func (x PurgeState) String() string {
 }
 
 func (PurgeState) Descriptor() protoreflect.EnumDescriptor {
-	return file_lagbound_v1_lagbound_proto_enumTypes[4].Descriptor()
+	return file_lagbound_v1_lagbound_proto_enumTypes[5].Descriptor()
 }
 
 func (PurgeState) Type() protoreflect.EnumType {
-	return &file_lagbound_v1_lagbound_proto_enumTypes[4]
+	return &file_lagbound_v1_lagbound_proto_enumTypes[5]
 }
 
 func (x PurgeState) Number() protoreflect.EnumNumber {
@@ -332,7 +387,7 @@ func (x PurgeState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PurgeState.Descriptor instead.
 func (PurgeState) EnumDescriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{4}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{5}
 }
 
 type NodeState int32
@@ -371,11 +426,11 @@ func (x NodeState) String() string {
 }
 
 func (NodeState) Descriptor() protoreflect.EnumDescriptor {
-	return file_lagbound_v1_lagbound_proto_enumTypes[5].Descriptor()
+	return file_lagbound_v1_lagbound_proto_enumTypes[6].Descriptor()
 }
 
 func (NodeState) Type() protoreflect.EnumType {
-	return &file_lagbound_v1_lagbound_proto_enumTypes[5]
+	return &file_lagbound_v1_lagbound_proto_enumTypes[6]
 }
 
 func (x NodeState) Number() protoreflect.EnumNumber {
@@ -384,7 +439,7 @@ func (x NodeState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeState.Descriptor instead.
 func (NodeState) EnumDescriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{5}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{6}
 }
 
 type ReplicaState int32
@@ -423,11 +478,11 @@ func (x ReplicaState) String() string {
 }
 
 func (ReplicaState) Descriptor() protoreflect.EnumDescriptor {
-	return file_lagbound_v1_lagbound_proto_enumTypes[6].Descriptor()
+	return file_lagbound_v1_lagbound_proto_enumTypes[7].Descriptor()
 }
 
 func (ReplicaState) Type() protoreflect.EnumType {
-	return &file_lagbound_v1_lagbound_proto_enumTypes[6]
+	return &file_lagbound_v1_lagbound_proto_enumTypes[7]
 }
 
 func (x ReplicaState) Number() protoreflect.EnumNumber {
@@ -436,7 +491,7 @@ func (x ReplicaState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaState.Descriptor instead.
 func (ReplicaState) EnumDescriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{6}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{7}
 }
 
 type IndexState int32
@@ -475,11 +530,11 @@ func (x IndexState) String() string {
 }
 
 func (IndexState) Descriptor() protoreflect.EnumDescriptor {
-	return file_lagbound_v1_lagbound_proto_enumTypes[7].Descriptor()
+	return file_lagbound_v1_lagbound_proto_enumTypes[8].Descriptor()
 }
 
 func (IndexState) Type() protoreflect.EnumType {
-	return &file_lagbound_v1_lagbound_proto_enumTypes[7]
+	return &file_lagbound_v1_lagbound_proto_enumTypes[8]
 }
 
 func (x IndexState) Number() protoreflect.EnumNumber {
@@ -488,7 +543,7 @@ func (x IndexState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use IndexState.Descriptor instead.
 func (IndexState) EnumDescriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{7}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{8}
 }
 
 type Error struct {
@@ -809,8 +864,10 @@ type Record struct {
 	Distance *float32 `protobuf:"fixed32,6,opt,name=distance,proto3,oneof" json:"distance,omitempty"`
 	// Set by the Go client on a record of the change feed whose payload was not read.
 	PayloadOmitted bool `protobuf:"varint,7,opt,name=payload_omitted,json=payloadOmitted,proto3" json:"payload_omitted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set in the results of a search with text. The highest comes first.
+	Score         *float64 `protobuf:"fixed64,30,opt,name=score,proto3,oneof" json:"score,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -890,6 +947,13 @@ func (x *Record) GetPayloadOmitted() bool {
 		return x.PayloadOmitted
 	}
 	return false
+}
+
+func (x *Record) GetScore() float64 {
+	if x != nil && x.Score != nil {
+		return *x.Score
+	}
+	return 0
 }
 
 type PutRequest struct {
@@ -1883,7 +1947,9 @@ type Condition struct {
 	// Whether the field has a value. An empty list has none.
 	Exists *bool `protobuf:"varint,9,opt,name=exists,proto3,oneof" json:"exists,omitempty"`
 	// At least one of these 1 to 16 filters holds. It is the only part of the condition named "$or".
-	AnyOf         []*Filter `protobuf:"bytes,10,rep,name=any_of,json=anyOf,proto3" json:"any_of,omitempty"`
+	AnyOf []*Filter `protobuf:"bytes,10,rep,name=any_of,json=anyOf,proto3" json:"any_of,omitempty"`
+	// The record's text fields match this. It is the only part of the condition named "$text".
+	Text          *TextQuery `protobuf:"bytes,30,opt,name=text,proto3" json:"text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1988,6 +2054,85 @@ func (x *Condition) GetAnyOf() []*Filter {
 	return nil
 }
 
+func (x *Condition) GetText() *TextQuery {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
+// TextQuery looks in all text fields together.
+type TextQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,024 bytes, without operators. Terms after the 32nd are ignored, and a query without terms matches nothing.
+	Query string    `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
+	Match TextMatch `protobuf:"varint,2,opt,name=match,proto3,enum=lagbound.v1.TextMatch" json:"match,omitempty"`
+	// Whether a term may also match terms at one or two edits. Defaults to true.
+	Typos *bool `protobuf:"varint,3,opt,name=typos,proto3,oneof" json:"typos,omitempty"`
+	// The last term also matches as a prefix.
+	Prefix        bool `protobuf:"varint,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TextQuery) Reset() {
+	*x = TextQuery{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TextQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TextQuery) ProtoMessage() {}
+
+func (x *TextQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TextQuery.ProtoReflect.Descriptor instead.
+func (*TextQuery) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *TextQuery) GetQuery() string {
+	if x != nil {
+		return x.Query
+	}
+	return ""
+}
+
+func (x *TextQuery) GetMatch() TextMatch {
+	if x != nil {
+		return x.Match
+	}
+	return TextMatch_TEXT_MATCH_UNSPECIFIED
+}
+
+func (x *TextQuery) GetTypos() bool {
+	if x != nil && x.Typos != nil {
+		return *x.Typos
+	}
+	return false
+}
+
+func (x *TextQuery) GetPrefix() bool {
+	if x != nil {
+		return x.Prefix
+	}
+	return false
+}
+
 // Filter is one alternative of "$or".
 type Filter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1998,7 +2143,7 @@ type Filter struct {
 
 func (x *Filter) Reset() {
 	*x = Filter{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2155,7 @@ func (x *Filter) String() string {
 func (*Filter) ProtoMessage() {}
 
 func (x *Filter) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2168,7 @@ func (x *Filter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filter.ProtoReflect.Descriptor instead.
 func (*Filter) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{21}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Filter) GetConditions() map[string]*Condition {
@@ -2043,7 +2188,7 @@ type OrderBy struct {
 
 func (x *OrderBy) Reset() {
 	*x = OrderBy{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2200,7 @@ func (x *OrderBy) String() string {
 func (*OrderBy) ProtoMessage() {}
 
 func (x *OrderBy) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2213,7 @@ func (x *OrderBy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderBy.ProtoReflect.Descriptor instead.
 func (*OrderBy) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{22}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OrderBy) GetField() string {
@@ -2101,7 +2246,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2258,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2271,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{23}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *QueryRequest) GetFilter() map[string]*Condition {
@@ -2189,7 +2334,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2346,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2359,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{24}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HashRange) GetFirstHash() uint64 {
@@ -2240,13 +2385,17 @@ type QueryResponse struct {
 	MissingShardsUnconfirmed bool `protobuf:"varint,4,opt,name=missing_shards_unconfirmed,json=missingShardsUnconfirmed,proto3" json:"missing_shards_unconfirmed,omitempty"`
 	// Exactly the keys that the response omits, in ascending order. missing_shards is a hint at their shards.
 	MissingRanges []*HashRange `protobuf:"bytes,15,rep,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in SearchResponse.
+	TextMatch       TextMatch               `protobuf:"varint,30,opt,name=text_match,json=textMatch,proto3,enum=lagbound.v1.TextMatch" json:"text_match,omitempty"`
+	Corrections     map[string]*KeywordList `protobuf:"bytes,31,rep,name=corrections,proto3" json:"corrections,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	IncompleteTerms bool                    `protobuf:"varint,32,opt,name=incomplete_terms,json=incompleteTerms,proto3" json:"incomplete_terms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2407,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2420,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{25}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *QueryResponse) GetRecords() []*Record {
@@ -2309,6 +2458,27 @@ func (x *QueryResponse) GetMissingRanges() []*HashRange {
 	return nil
 }
 
+func (x *QueryResponse) GetTextMatch() TextMatch {
+	if x != nil {
+		return x.TextMatch
+	}
+	return TextMatch_TEXT_MATCH_UNSPECIFIED
+}
+
+func (x *QueryResponse) GetCorrections() map[string]*KeywordList {
+	if x != nil {
+		return x.Corrections
+	}
+	return nil
+}
+
+func (x *QueryResponse) GetIncompleteTerms() bool {
+	if x != nil {
+		return x.IncompleteTerms
+	}
+	return false
+}
+
 type CountRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Filter        map[string]*Condition  `protobuf:"bytes,1,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -2320,7 +2490,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2502,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2515,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{26}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CountRequest) GetFilter() map[string]*Condition {
@@ -2377,13 +2547,17 @@ type CountResponse struct {
 	MissingShardsUnconfirmed bool `protobuf:"varint,3,opt,name=missing_shards_unconfirmed,json=missingShardsUnconfirmed,proto3" json:"missing_shards_unconfirmed,omitempty"`
 	// Exactly the keys that the response omits, in ascending order. missing_shards is a hint at their shards.
 	MissingRanges []*HashRange `protobuf:"bytes,15,rep,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in SearchResponse.
+	TextMatch       TextMatch               `protobuf:"varint,30,opt,name=text_match,json=textMatch,proto3,enum=lagbound.v1.TextMatch" json:"text_match,omitempty"`
+	Corrections     map[string]*KeywordList `protobuf:"bytes,31,rep,name=corrections,proto3" json:"corrections,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	IncompleteTerms bool                    `protobuf:"varint,32,opt,name=incomplete_terms,json=incompleteTerms,proto3" json:"incomplete_terms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2569,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2582,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{27}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CountResponse) GetCount() uint64 {
@@ -2439,6 +2613,27 @@ func (x *CountResponse) GetMissingRanges() []*HashRange {
 	return nil
 }
 
+func (x *CountResponse) GetTextMatch() TextMatch {
+	if x != nil {
+		return x.TextMatch
+	}
+	return TextMatch_TEXT_MATCH_UNSPECIFIED
+}
+
+func (x *CountResponse) GetCorrections() map[string]*KeywordList {
+	if x != nil {
+		return x.Corrections
+	}
+	return nil
+}
+
+func (x *CountResponse) GetIncompleteTerms() bool {
+	if x != nil {
+		return x.IncompleteTerms
+	}
+	return false
+}
+
 // Facet says how to count one field.
 type Facet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2454,7 +2649,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2661,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2674,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{28}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Facet) GetLimit() uint32 {
@@ -2516,7 +2711,7 @@ type FacetsRequest struct {
 
 func (x *FacetsRequest) Reset() {
 	*x = FacetsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2723,7 @@ func (x *FacetsRequest) String() string {
 func (*FacetsRequest) ProtoMessage() {}
 
 func (x *FacetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2736,7 @@ func (x *FacetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetsRequest.ProtoReflect.Descriptor instead.
 func (*FacetsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{29}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FacetsRequest) GetFilter() map[string]*Condition {
@@ -2590,7 +2785,7 @@ type FacetBucket struct {
 
 func (x *FacetBucket) Reset() {
 	*x = FacetBucket{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2797,7 @@ func (x *FacetBucket) String() string {
 func (*FacetBucket) ProtoMessage() {}
 
 func (x *FacetBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2810,7 @@ func (x *FacetBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetBucket.ProtoReflect.Descriptor instead.
 func (*FacetBucket) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{30}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FacetBucket) GetValue() string {
@@ -2677,7 +2872,7 @@ type FacetBuckets struct {
 
 func (x *FacetBuckets) Reset() {
 	*x = FacetBuckets{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2884,7 @@ func (x *FacetBuckets) String() string {
 func (*FacetBuckets) ProtoMessage() {}
 
 func (x *FacetBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2897,7 @@ func (x *FacetBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetBuckets.ProtoReflect.Descriptor instead.
 func (*FacetBuckets) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{31}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FacetBuckets) GetBuckets() []*FacetBucket {
@@ -2724,13 +2919,17 @@ type FacetsResponse struct {
 	MissingShardsUnconfirmed bool `protobuf:"varint,5,opt,name=missing_shards_unconfirmed,json=missingShardsUnconfirmed,proto3" json:"missing_shards_unconfirmed,omitempty"`
 	// Exactly the keys that the response omits, in ascending order. missing_shards is a hint at their shards.
 	MissingRanges []*HashRange `protobuf:"bytes,15,rep,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in SearchResponse.
+	TextMatch       TextMatch               `protobuf:"varint,30,opt,name=text_match,json=textMatch,proto3,enum=lagbound.v1.TextMatch" json:"text_match,omitempty"`
+	Corrections     map[string]*KeywordList `protobuf:"bytes,31,rep,name=corrections,proto3" json:"corrections,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	IncompleteTerms bool                    `protobuf:"varint,32,opt,name=incomplete_terms,json=incompleteTerms,proto3" json:"incomplete_terms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FacetsResponse) Reset() {
 	*x = FacetsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2941,7 @@ func (x *FacetsResponse) String() string {
 func (*FacetsResponse) ProtoMessage() {}
 
 func (x *FacetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2954,7 @@ func (x *FacetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetsResponse.ProtoReflect.Descriptor instead.
 func (*FacetsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{32}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FacetsResponse) GetCount() uint64 {
@@ -2800,6 +2999,27 @@ func (x *FacetsResponse) GetMissingRanges() []*HashRange {
 	return nil
 }
 
+func (x *FacetsResponse) GetTextMatch() TextMatch {
+	if x != nil {
+		return x.TextMatch
+	}
+	return TextMatch_TEXT_MATCH_UNSPECIFIED
+}
+
+func (x *FacetsResponse) GetCorrections() map[string]*KeywordList {
+	if x != nil {
+		return x.Corrections
+	}
+	return nil
+}
+
+func (x *FacetsResponse) GetIncompleteTerms() bool {
+	if x != nil {
+		return x.IncompleteTerms
+	}
+	return false
+}
+
 // GroupBy limits the results that share a value of a keyword or int64 field.
 // Records without a value are not limited.
 type GroupBy struct {
@@ -2813,7 +3033,7 @@ type GroupBy struct {
 
 func (x *GroupBy) Reset() {
 	*x = GroupBy{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2825,7 +3045,7 @@ func (x *GroupBy) String() string {
 func (*GroupBy) ProtoMessage() {}
 
 func (x *GroupBy) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2838,7 +3058,7 @@ func (x *GroupBy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupBy.ProtoReflect.Descriptor instead.
 func (*GroupBy) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{33}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GroupBy) GetField() string {
@@ -2857,7 +3077,7 @@ func (x *GroupBy) GetLimit() uint32 {
 
 type SearchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Exactly one of embedding and like_id is set.
+	// At most one of embedding and like_id is set, and one of them unless text is.
 	Embedding []float32 `protobuf:"fixed32,1,rep,packed,name=embedding,proto3" json:"embedding,omitempty"`
 	LikeId    string    `protobuf:"bytes,2,opt,name=like_id,json=likeId,proto3" json:"like_id,omitempty"`
 	// Defaults to 10.
@@ -2871,15 +3091,17 @@ type SearchRequest struct {
 	AllowPartial  bool        `protobuf:"varint,8,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	WithEmbedding bool        `protobuf:"varint,9,opt,name=with_embedding,json=withEmbedding,proto3" json:"with_embedding,omitempty"`
 	// The next_cursor of the previous page.
-	Cursor        string   `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	GroupBy       *GroupBy `protobuf:"bytes,11,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
+	Cursor  string   `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	GroupBy *GroupBy `protobuf:"bytes,11,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
+	// Ranks by BM25F. With embedding or like_id, the two rankings are fused by reciprocal rank.
+	Text          *TextQuery `protobuf:"bytes,30,opt,name=text,proto3" json:"text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +3113,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +3126,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{34}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SearchRequest) GetEmbedding() []float32 {
@@ -2984,6 +3206,13 @@ func (x *SearchRequest) GetGroupBy() *GroupBy {
 	return nil
 }
 
+func (x *SearchRequest) GetText() *TextQuery {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
 type SearchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -2994,13 +3223,19 @@ type SearchResponse struct {
 	MissingShardsUnconfirmed bool `protobuf:"varint,4,opt,name=missing_shards_unconfirmed,json=missingShardsUnconfirmed,proto3" json:"missing_shards_unconfirmed,omitempty"`
 	// Exactly the keys that the response omits, in ascending order. missing_shards is a hint at their shards.
 	MissingRanges []*HashRange `protobuf:"bytes,15,rep,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// How text, or else "$text", was matched: TEXT_MATCH_ALL or TEXT_MATCH_ANY. Unspecified without a text query.
+	TextMatch TextMatch `protobuf:"varint,30,opt,name=text_match,json=textMatch,proto3,enum=lagbound.v1.TextMatch" json:"text_match,omitempty"`
+	// Maps each corrected word of the request, folded, to the words that it also matches.
+	Corrections map[string]*KeywordList `protobuf:"bytes,31,rep,name=corrections,proto3" json:"corrections,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// A limit on completions or corrections may have cut the matches.
+	IncompleteTerms bool `protobuf:"varint,32,opt,name=incomplete_terms,json=incompleteTerms,proto3" json:"incomplete_terms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3247,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3260,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{35}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SearchResponse) GetRecords() []*Record {
@@ -3063,6 +3298,126 @@ func (x *SearchResponse) GetMissingRanges() []*HashRange {
 	return nil
 }
 
+func (x *SearchResponse) GetTextMatch() TextMatch {
+	if x != nil {
+		return x.TextMatch
+	}
+	return TextMatch_TEXT_MATCH_UNSPECIFIED
+}
+
+func (x *SearchResponse) GetCorrections() map[string]*KeywordList {
+	if x != nil {
+		return x.Corrections
+	}
+	return nil
+}
+
+func (x *SearchResponse) GetIncompleteTerms() bool {
+	if x != nil {
+		return x.IncompleteTerms
+	}
+	return false
+}
+
+type SuggestRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,024 bytes.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Defaults to 10. At most 100.
+	Limit         *uint32 `protobuf:"varint,2,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuggestRequest) Reset() {
+	*x = SuggestRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuggestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuggestRequest) ProtoMessage() {}
+
+func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuggestRequest.ProtoReflect.Descriptor instead.
+func (*SuggestRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *SuggestRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *SuggestRequest) GetLimit() uint32 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
+type SuggestResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The folded prefix with its last word completed, the most frequent completion first.
+	Suggestions   []string `protobuf:"bytes,1,rep,name=suggestions,proto3" json:"suggestions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuggestResponse) Reset() {
+	*x = SuggestResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuggestResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuggestResponse) ProtoMessage() {}
+
+func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuggestResponse.ProtoReflect.Descriptor instead.
+func (*SuggestResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *SuggestResponse) GetSuggestions() []string {
+	if x != nil {
+		return x.Suggestions
+	}
+	return nil
+}
+
 type CreatePurgeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// On expires_at or the scheduled expiry field, a range that has no lower bound and includes 1 starts at 1.
@@ -3079,7 +3434,7 @@ type CreatePurgeRequest struct {
 
 func (x *CreatePurgeRequest) Reset() {
 	*x = CreatePurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3446,7 @@ func (x *CreatePurgeRequest) String() string {
 func (*CreatePurgeRequest) ProtoMessage() {}
 
 func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3459,7 @@ func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeRequest.ProtoReflect.Descriptor instead.
 func (*CreatePurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{36}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CreatePurgeRequest) GetFilter() map[string]*Condition {
@@ -3146,7 +3501,7 @@ type CreatePurgeResponse struct {
 
 func (x *CreatePurgeResponse) Reset() {
 	*x = CreatePurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3513,7 @@ func (x *CreatePurgeResponse) String() string {
 func (*CreatePurgeResponse) ProtoMessage() {}
 
 func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3526,7 @@ func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeResponse.ProtoReflect.Descriptor instead.
 func (*CreatePurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{37}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CreatePurgeResponse) GetPurgeId() string {
@@ -3197,7 +3552,7 @@ type GetPurgeRequest struct {
 
 func (x *GetPurgeRequest) Reset() {
 	*x = GetPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3564,7 @@ func (x *GetPurgeRequest) String() string {
 func (*GetPurgeRequest) ProtoMessage() {}
 
 func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3577,7 @@ func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeRequest.ProtoReflect.Descriptor instead.
 func (*GetPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetPurgeRequest) GetPurgeId() string {
@@ -3246,7 +3601,7 @@ type GetPurgeResponse struct {
 
 func (x *GetPurgeResponse) Reset() {
 	*x = GetPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3613,7 @@ func (x *GetPurgeResponse) String() string {
 func (*GetPurgeResponse) ProtoMessage() {}
 
 func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3626,7 @@ func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeResponse.ProtoReflect.Descriptor instead.
 func (*GetPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetPurgeResponse) GetState() PurgeState {
@@ -3311,7 +3666,7 @@ type CancelPurgeRequest struct {
 
 func (x *CancelPurgeRequest) Reset() {
 	*x = CancelPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3678,7 @@ func (x *CancelPurgeRequest) String() string {
 func (*CancelPurgeRequest) ProtoMessage() {}
 
 func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3691,7 @@ func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeRequest.ProtoReflect.Descriptor instead.
 func (*CancelPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CancelPurgeRequest) GetPurgeId() string {
@@ -3359,7 +3714,7 @@ type CancelPurgeResponse struct {
 
 func (x *CancelPurgeResponse) Reset() {
 	*x = CancelPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3726,7 @@ func (x *CancelPurgeResponse) String() string {
 func (*CancelPurgeResponse) ProtoMessage() {}
 
 func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3739,7 @@ func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeResponse.ProtoReflect.Descriptor instead.
 func (*CancelPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CancelPurgeResponse) GetState() PurgeState {
@@ -3423,7 +3778,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3790,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3803,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
 }
 
 // record_count counts records. The other counts are summed over replicas.
@@ -3467,7 +3822,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3834,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3847,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *VerifyResponse) GetConsistent() bool {
@@ -3578,7 +3933,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3590,7 +3945,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3603,7 +3958,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3736,7 +4091,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3748,7 +4103,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3761,7 +4116,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -3797,7 +4152,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +4164,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +4177,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ShardStatus) GetId() uint64 {
@@ -3859,14 +4214,18 @@ type Schema struct {
 	// "cosine", "l2" or "dot".
 	Metric string `protobuf:"bytes,2,opt,name=metric,proto3" json:"metric,omitempty"`
 	// Maps each field name to "keyword", "keyword_list", "int64", "float64", "bool", "timestamp" or "text".
-	Fields        map[string]string `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Fields map[string]string `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Unset for no language and no synonyms.
+	Text *TextSettings `protobuf:"bytes,30,opt,name=text,proto3" json:"text,omitempty"`
+	// By field name. Only text fields have options.
+	FieldOptions  map[string]*FieldOptions `protobuf:"bytes,31,rep,name=field_options,json=fieldOptions,proto3" json:"field_options,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Schema) Reset() {
 	*x = Schema{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3878,7 +4237,7 @@ func (x *Schema) String() string {
 func (*Schema) ProtoMessage() {}
 
 func (x *Schema) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3891,7 +4250,7 @@ func (x *Schema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schema.ProtoReflect.Descriptor instead.
 func (*Schema) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Schema) GetDimensions() uint32 {
@@ -3915,6 +4274,173 @@ func (x *Schema) GetFields() map[string]string {
 	return nil
 }
 
+func (x *Schema) GetText() *TextSettings {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
+func (x *Schema) GetFieldOptions() map[string]*FieldOptions {
+	if x != nil {
+		return x.FieldOptions
+	}
+	return nil
+}
+
+// FieldOptions holds the keys of a field's declaration other than its type.
+type FieldOptions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The share of a text field in a score, from 0.001 to 1,000. Defaults to 1.
+	Weight *float64 `protobuf:"fixed64,1,opt,name=weight,proto3,oneof" json:"weight,omitempty"`
+	// The typical number of terms in a text field, from 0.001 to 16,384. Defaults to 100.
+	MeanLength    *float64 `protobuf:"fixed64,2,opt,name=mean_length,json=meanLength,proto3,oneof" json:"mean_length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FieldOptions) Reset() {
+	*x = FieldOptions{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FieldOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FieldOptions) ProtoMessage() {}
+
+func (x *FieldOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FieldOptions.ProtoReflect.Descriptor instead.
+func (*FieldOptions) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *FieldOptions) GetWeight() float64 {
+	if x != nil && x.Weight != nil {
+		return *x.Weight
+	}
+	return 0
+}
+
+func (x *FieldOptions) GetMeanLength() float64 {
+	if x != nil && x.MeanLength != nil {
+		return *x.MeanLength
+	}
+	return 0
+}
+
+type TextSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An ISO 639-1 code such as "en", which adds stemming. Empty for none.
+	Language string `protobuf:"bytes,1,opt,name=language,proto3" json:"language,omitempty"`
+	// Each element lists at least two phrases that stand for each other in queries.
+	Synonyms      []*SynonymGroup `protobuf:"bytes,2,rep,name=synonyms,proto3" json:"synonyms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TextSettings) Reset() {
+	*x = TextSettings{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TextSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TextSettings) ProtoMessage() {}
+
+func (x *TextSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TextSettings.ProtoReflect.Descriptor instead.
+func (*TextSettings) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *TextSettings) GetLanguage() string {
+	if x != nil {
+		return x.Language
+	}
+	return ""
+}
+
+func (x *TextSettings) GetSynonyms() []*SynonymGroup {
+	if x != nil {
+		return x.Synonyms
+	}
+	return nil
+}
+
+type SynonymGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Phrases       []string               `protobuf:"bytes,1,rep,name=phrases,proto3" json:"phrases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SynonymGroup) Reset() {
+	*x = SynonymGroup{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SynonymGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SynonymGroup) ProtoMessage() {}
+
+func (x *SynonymGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SynonymGroup.ProtoReflect.Descriptor instead.
+func (*SynonymGroup) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *SynonymGroup) GetPhrases() []string {
+	if x != nil {
+		return x.Phrases
+	}
+	return nil
+}
+
 type PurgeStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	PurgeId      string                 `protobuf:"bytes,1,opt,name=purge_id,json=purgeId,proto3" json:"purge_id,omitempty"`
@@ -3929,7 +4455,7 @@ type PurgeStatus struct {
 
 func (x *PurgeStatus) Reset() {
 	*x = PurgeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3941,7 +4467,7 @@ func (x *PurgeStatus) String() string {
 func (*PurgeStatus) ProtoMessage() {}
 
 func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3954,7 +4480,7 @@ func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeStatus.ProtoReflect.Descriptor instead.
 func (*PurgeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *PurgeStatus) GetPurgeId() string {
@@ -4003,7 +4529,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4015,7 +4541,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4028,7 +4554,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *StatusRequest) GetLinearizable() bool {
@@ -4074,7 +4600,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4086,7 +4612,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4099,7 +4625,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *StatusResponse) GetRecordCount() uint64 {
@@ -4222,7 +4748,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4234,7 +4760,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4247,7 +4773,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
 }
 
 // Route covers the ids whose SHA-256 digest starts with a big-endian uint64
@@ -4263,7 +4789,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4275,7 +4801,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4288,7 +4814,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -4319,7 +4845,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4331,7 +4857,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4344,7 +4870,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -4389,7 +4915,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4401,7 +4927,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4414,7 +4940,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *InitRequest) GetSchema() *Schema {
@@ -4476,7 +5002,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4488,7 +5014,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4501,7 +5027,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *InitResponse) GetCreated() bool {
@@ -4521,7 +5047,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +5059,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +5072,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ResumeRequest) GetWithout() []string {
@@ -4568,7 +5094,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4580,7 +5106,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4593,7 +5119,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ResumeResponse) GetResumedNodes() []string {
@@ -4619,7 +5145,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +5157,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +5170,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *DecommissionRequest) GetName() string {
@@ -4662,7 +5188,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4674,7 +5200,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4687,7 +5213,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -4698,7 +5224,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4710,7 +5236,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4723,7 +5249,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -4736,7 +5262,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4748,7 +5274,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4761,7 +5287,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() string {
@@ -4787,7 +5313,7 @@ type PendingUpgrade struct {
 
 func (x *PendingUpgrade) Reset() {
 	*x = PendingUpgrade{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4799,7 +5325,7 @@ func (x *PendingUpgrade) String() string {
 func (*PendingUpgrade) ProtoMessage() {}
 
 func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4812,7 +5338,7 @@ func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingUpgrade.ProtoReflect.Descriptor instead.
 func (*PendingUpgrade) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *PendingUpgrade) GetRelease() string {
@@ -4855,7 +5381,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4867,7 +5393,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4880,7 +5406,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -4913,7 +5439,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4925,7 +5451,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4938,7 +5464,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RecoverResponse) GetRecovered() bool {
@@ -4983,7 +5509,7 @@ type RecoveredShard struct {
 
 func (x *RecoveredShard) Reset() {
 	*x = RecoveredShard{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4995,7 +5521,7 @@ func (x *RecoveredShard) String() string {
 func (*RecoveredShard) ProtoMessage() {}
 
 func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5008,7 +5534,7 @@ func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredShard.ProtoReflect.Descriptor instead.
 func (*RecoveredShard) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *RecoveredShard) GetId() uint64 {
@@ -5049,7 +5575,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5061,7 +5587,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5074,7 +5600,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ForkRequest) GetWithout() []string {
@@ -5092,7 +5618,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5104,7 +5630,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5117,7 +5643,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
 }
 
 type ReadChangesRequest struct {
@@ -5136,7 +5662,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5148,7 +5674,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5161,7 +5687,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ReadChangesRequest) GetCursor() string {
@@ -5216,7 +5742,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5228,7 +5754,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5241,7 +5767,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Change) GetRecord() *Record {
@@ -5290,7 +5816,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5302,7 +5828,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5315,7 +5841,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*Change {
@@ -5369,7 +5895,7 @@ type ReadBackupRequest struct {
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5381,7 +5907,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5394,7 +5920,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ReadBackupRequest) GetFirstHash() uint64 {
@@ -5434,7 +5960,7 @@ type ReadBackupResponse struct {
 
 func (x *ReadBackupResponse) Reset() {
 	*x = ReadBackupResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5446,7 +5972,7 @@ func (x *ReadBackupResponse) String() string {
 func (*ReadBackupResponse) ProtoMessage() {}
 
 func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5459,7 +5985,7 @@ func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ReadBackupResponse) GetRecords() []*Record {
@@ -5503,7 +6029,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5515,7 +6041,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5528,7 +6054,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *BeginRestoreRequest) GetBackupId() string {
@@ -5564,7 +6090,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5576,7 +6102,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5589,7 +6115,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *BeginRestoreResponse) GetDone() bool {
@@ -5617,7 +6143,7 @@ type RestoreRecordsRequest struct {
 
 func (x *RestoreRecordsRequest) Reset() {
 	*x = RestoreRecordsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5629,7 +6155,7 @@ func (x *RestoreRecordsRequest) String() string {
 func (*RestoreRecordsRequest) ProtoMessage() {}
 
 func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5642,7 +6168,7 @@ func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *RestoreRecordsRequest) GetBackupId() string {
@@ -5667,7 +6193,7 @@ type RestoreRecordsResponse struct {
 
 func (x *RestoreRecordsResponse) Reset() {
 	*x = RestoreRecordsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5679,7 +6205,7 @@ func (x *RestoreRecordsResponse) String() string {
 func (*RestoreRecordsResponse) ProtoMessage() {}
 
 func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5692,7 +6218,7 @@ func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
 }
 
 type FinishRestoreRequest struct {
@@ -5706,7 +6232,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5718,7 +6244,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5731,7 +6257,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *FinishRestoreRequest) GetBackupId() string {
@@ -5757,7 +6283,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5769,7 +6295,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5782,7 +6308,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *FinishRestoreResponse) GetRecordCount() uint64 {
@@ -5804,7 +6330,7 @@ type AbortRestoreRequest struct {
 
 func (x *AbortRestoreRequest) Reset() {
 	*x = AbortRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5816,7 +6342,7 @@ func (x *AbortRestoreRequest) String() string {
 func (*AbortRestoreRequest) ProtoMessage() {}
 
 func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5829,7 +6355,7 @@ func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AbortRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *AbortRestoreRequest) GetBackupId() string {
@@ -5856,7 +6382,7 @@ type AbortRestoreResponse struct {
 
 func (x *AbortRestoreResponse) Reset() {
 	*x = AbortRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5868,7 +6394,7 @@ func (x *AbortRestoreResponse) String() string {
 func (*AbortRestoreResponse) ProtoMessage() {}
 
 func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5881,7 +6407,7 @@ func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AbortRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *AbortRestoreResponse) GetAborted() bool {
@@ -5897,14 +6423,17 @@ type IndexStatus struct {
 	Field string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
 	State IndexState             `protobuf:"varint,2,opt,name=state,proto3,enum=lagbound.v1.IndexState" json:"state,omitempty"`
 	// From 0 to 1.
-	Progress      float64 `protobuf:"fixed64,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress float64 `protobuf:"fixed64,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Set for a text field, as in FieldOptions.
+	Weight        *float64 `protobuf:"fixed64,30,opt,name=weight,proto3,oneof" json:"weight,omitempty"`
+	MeanLength    *float64 `protobuf:"fixed64,31,opt,name=mean_length,json=meanLength,proto3,oneof" json:"mean_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5916,7 +6445,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5929,7 +6458,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *IndexStatus) GetField() string {
@@ -5953,18 +6482,35 @@ func (x *IndexStatus) GetProgress() float64 {
 	return 0
 }
 
+func (x *IndexStatus) GetWeight() float64 {
+	if x != nil && x.Weight != nil {
+		return *x.Weight
+	}
+	return 0
+}
+
+func (x *IndexStatus) GetMeanLength() float64 {
+	if x != nil && x.MeanLength != nil {
+		return *x.MeanLength
+	}
+	return 0
+}
+
 type AddIndexRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Field string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
 	// "keyword", "keyword_list", "int64", "float64", "bool", "timestamp" or "text".
-	Type          string `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	Type string `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	// For a text field, as in FieldOptions. Other values than the present ones are built online.
+	Weight        *float64 `protobuf:"fixed64,30,opt,name=weight,proto3,oneof" json:"weight,omitempty"`
+	MeanLength    *float64 `protobuf:"fixed64,31,opt,name=mean_length,json=meanLength,proto3,oneof" json:"mean_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddIndexRequest) Reset() {
 	*x = AddIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5976,7 +6522,7 @@ func (x *AddIndexRequest) String() string {
 func (*AddIndexRequest) ProtoMessage() {}
 
 func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5989,7 +6535,7 @@ func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
 func (*AddIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *AddIndexRequest) GetField() string {
@@ -6006,6 +6552,20 @@ func (x *AddIndexRequest) GetType() string {
 	return ""
 }
 
+func (x *AddIndexRequest) GetWeight() float64 {
+	if x != nil && x.Weight != nil {
+		return *x.Weight
+	}
+	return 0
+}
+
+func (x *AddIndexRequest) GetMeanLength() float64 {
+	if x != nil && x.MeanLength != nil {
+		return *x.MeanLength
+	}
+	return 0
+}
+
 type AddIndexResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -6014,7 +6574,7 @@ type AddIndexResponse struct {
 
 func (x *AddIndexResponse) Reset() {
 	*x = AddIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6026,7 +6586,7 @@ func (x *AddIndexResponse) String() string {
 func (*AddIndexResponse) ProtoMessage() {}
 
 func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6039,7 +6599,7 @@ func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
 func (*AddIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
 }
 
 type DropIndexRequest struct {
@@ -6051,7 +6611,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6063,7 +6623,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6076,7 +6636,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *DropIndexRequest) GetField() string {
@@ -6094,7 +6654,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6106,7 +6666,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6119,7 +6679,88 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{91}
+}
+
+// Synonyms apply at once. A new language is built online, and the old index answers until it is ready.
+type SetTextRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Text          *TextSettings          `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTextRequest) Reset() {
+	*x = SetTextRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTextRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTextRequest) ProtoMessage() {}
+
+func (x *SetTextRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTextRequest.ProtoReflect.Descriptor instead.
+func (*SetTextRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{92}
+}
+
+func (x *SetTextRequest) GetText() *TextSettings {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
+type SetTextResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTextResponse) Reset() {
+	*x = SetTextResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTextResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTextResponse) ProtoMessage() {}
+
+func (x *SetTextResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTextResponse.ProtoReflect.Descriptor instead.
+func (*SetTextResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{93}
 }
 
 // Each purge deletes the records whose field is from 1 to the current Unix time.
@@ -6142,7 +6783,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6154,7 +6795,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6167,7 +6808,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *SetExpiryRequest) GetField() string {
@@ -6222,7 +6863,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6234,7 +6875,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6247,7 +6888,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Expiry) GetField() string {
@@ -6301,7 +6942,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6313,7 +6954,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6326,7 +6967,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *SetExpiryResponse) GetExpiry() *Expiry {
@@ -6344,7 +6985,7 @@ type ClearExpiryRequest struct {
 
 func (x *ClearExpiryRequest) Reset() {
 	*x = ClearExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6356,7 +6997,7 @@ func (x *ClearExpiryRequest) String() string {
 func (*ClearExpiryRequest) ProtoMessage() {}
 
 func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6369,7 +7010,7 @@ func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{97}
 }
 
 type ClearExpiryResponse struct {
@@ -6380,7 +7021,7 @@ type ClearExpiryResponse struct {
 
 func (x *ClearExpiryResponse) Reset() {
 	*x = ClearExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6392,7 +7033,7 @@ func (x *ClearExpiryResponse) String() string {
 func (*ClearExpiryResponse) ProtoMessage() {}
 
 func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6405,7 +7046,7 @@ func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{98}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -6431,7 +7072,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"jsonNumberB\x06\n" +
 	"\x04kind\")\n" +
 	"\vKeywordList\x12\x1a\n" +
-	"\bkeywords\x18\x01 \x03(\tR\bkeywords\"\xc9\x02\n" +
+	"\bkeywords\x18\x01 \x03(\tR\bkeywords\"\xee\x02\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
@@ -6439,11 +7080,13 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\tembedding\x18\x04 \x03(\x02R\tembedding\x12\x18\n" +
 	"\apayload\x18\x05 \x01(\tR\apayload\x12\x1f\n" +
 	"\bdistance\x18\x06 \x01(\x02H\x00R\bdistance\x88\x01\x01\x12'\n" +
-	"\x0fpayload_omitted\x18\a \x01(\bR\x0epayloadOmitted\x1aM\n" +
+	"\x0fpayload_omitted\x18\a \x01(\bR\x0epayloadOmitted\x12\x19\n" +
+	"\x05score\x18\x1e \x01(\x01H\x01R\x05score\x88\x01\x01\x1aM\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01B\v\n" +
-	"\t_distance\"\xe5\x02\n" +
+	"\t_distanceB\b\n" +
+	"\x06_score\"\xe5\x02\n" +
 	"\n" +
 	"PutRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12;\n" +
@@ -6531,7 +7174,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\fReadResponse\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.lagbound.v1.ReadResultR\arecords\"7\n" +
 	"\tValueList\x12*\n" +
-	"\x06values\x18\x01 \x03(\v2\x12.lagbound.v1.ValueR\x06values\"\x98\x03\n" +
+	"\x06values\x18\x01 \x03(\v2\x12.lagbound.v1.ValueR\x06values\"\xc4\x03\n" +
 	"\tCondition\x12\"\n" +
 	"\x02eq\x18\x01 \x01(\v2\x12.lagbound.v1.ValueR\x02eq\x12&\n" +
 	"\x02in\x18\x02 \x01(\v2\x16.lagbound.v1.ValueListR\x02in\x12-\n" +
@@ -6543,8 +7186,15 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x03all\x18\b \x01(\v2\x16.lagbound.v1.ValueListR\x03all\x12\x1b\n" +
 	"\x06exists\x18\t \x01(\bH\x00R\x06exists\x88\x01\x01\x12*\n" +
 	"\x06any_of\x18\n" +
-	" \x03(\v2\x13.lagbound.v1.FilterR\x05anyOfB\t\n" +
-	"\a_exists\"\xa4\x01\n" +
+	" \x03(\v2\x13.lagbound.v1.FilterR\x05anyOf\x12*\n" +
+	"\x04text\x18\x1e \x01(\v2\x16.lagbound.v1.TextQueryR\x04textB\t\n" +
+	"\a_exists\"\x8c\x01\n" +
+	"\tTextQuery\x12\x14\n" +
+	"\x05query\x18\x01 \x01(\tR\x05query\x12,\n" +
+	"\x05match\x18\x02 \x01(\x0e2\x16.lagbound.v1.TextMatchR\x05match\x12\x19\n" +
+	"\x05typos\x18\x03 \x01(\bH\x00R\x05typos\x88\x01\x01\x12\x16\n" +
+	"\x06prefix\x18\x04 \x01(\bR\x06prefixB\b\n" +
+	"\x06_typos\"\xa4\x01\n" +
 	"\x06Filter\x12C\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2#.lagbound.v1.Filter.ConditionsEntryR\n" +
@@ -6572,26 +7222,40 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\tHashRange\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x04R\tfirstHash\x12\x1b\n" +
-	"\tlast_hash\x18\x02 \x01(\x04R\blastHash\"\x83\x02\n" +
+	"\tlast_hash\x18\x02 \x01(\x04R\blastHash\"\x8e\x04\n" +
 	"\rQueryResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.lagbound.v1.RecordR\arecords\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12%\n" +
 	"\x0emissing_shards\x18\x03 \x03(\x04R\rmissingShards\x12<\n" +
 	"\x1amissing_shards_unconfirmed\x18\x04 \x01(\bR\x18missingShardsUnconfirmed\x12=\n" +
-	"\x0emissing_ranges\x18\x0f \x03(\v2\x16.lagbound.v1.HashRangeR\rmissingRanges\"\x81\x02\n" +
+	"\x0emissing_ranges\x18\x0f \x03(\v2\x16.lagbound.v1.HashRangeR\rmissingRanges\x125\n" +
+	"\n" +
+	"text_match\x18\x1e \x01(\x0e2\x16.lagbound.v1.TextMatchR\ttextMatch\x12M\n" +
+	"\vcorrections\x18\x1f \x03(\v2+.lagbound.v1.QueryResponse.CorrectionsEntryR\vcorrections\x12)\n" +
+	"\x10incomplete_terms\x18  \x01(\bR\x0fincompleteTerms\x1aX\n" +
+	"\x10CorrectionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.lagbound.v1.KeywordListR\x05value:\x028\x01\"\x81\x02\n" +
 	"\fCountRequest\x12=\n" +
 	"\x06filter\x18\x01 \x03(\v2%.lagbound.v1.CountRequest.FilterEntryR\x06filter\x12:\n" +
 	"\vconsistency\x18\x02 \x01(\x0e2\x18.lagbound.v1.ConsistencyR\vconsistency\x12#\n" +
 	"\rallow_partial\x18\x03 \x01(\bR\fallowPartial\x1aQ\n" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\"\xc9\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\"\xd4\x03\n" +
 	"\rCountResponse\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12%\n" +
 	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\x12<\n" +
 	"\x1amissing_shards_unconfirmed\x18\x03 \x01(\bR\x18missingShardsUnconfirmed\x12=\n" +
-	"\x0emissing_ranges\x18\x0f \x03(\v2\x16.lagbound.v1.HashRangeR\rmissingRanges\"\x8b\x01\n" +
+	"\x0emissing_ranges\x18\x0f \x03(\v2\x16.lagbound.v1.HashRangeR\rmissingRanges\x125\n" +
+	"\n" +
+	"text_match\x18\x1e \x01(\x0e2\x16.lagbound.v1.TextMatchR\ttextMatch\x12M\n" +
+	"\vcorrections\x18\x1f \x03(\v2+.lagbound.v1.CountResponse.CorrectionsEntryR\vcorrections\x12)\n" +
+	"\x10incomplete_terms\x18  \x01(\bR\x0fincompleteTerms\x1aX\n" +
+	"\x10CorrectionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.lagbound.v1.KeywordListR\x05value:\x028\x01\"\x8b\x01\n" +
 	"\x05Facet\x12\x19\n" +
 	"\x05limit\x18\x01 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x1e\n" +
 	"\n" +
@@ -6623,21 +7287,28 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x04_gteB\x05\n" +
 	"\x03_lt\"B\n" +
 	"\fFacetBuckets\x122\n" +
-	"\abuckets\x18\x01 \x03(\v2\x18.lagbound.v1.FacetBucketR\abuckets\"\x8e\x03\n" +
+	"\abuckets\x18\x01 \x03(\v2\x18.lagbound.v1.FacetBucketR\abuckets\"\x9a\x05\n" +
 	"\x0eFacetsResponse\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12?\n" +
 	"\x06facets\x18\x02 \x03(\v2'.lagbound.v1.FacetsResponse.FacetsEntryR\x06facets\x12+\n" +
 	"\x11incomplete_facets\x18\x03 \x03(\tR\x10incompleteFacets\x12%\n" +
 	"\x0emissing_shards\x18\x04 \x03(\x04R\rmissingShards\x12<\n" +
 	"\x1amissing_shards_unconfirmed\x18\x05 \x01(\bR\x18missingShardsUnconfirmed\x12=\n" +
-	"\x0emissing_ranges\x18\x0f \x03(\v2\x16.lagbound.v1.HashRangeR\rmissingRanges\x1aT\n" +
+	"\x0emissing_ranges\x18\x0f \x03(\v2\x16.lagbound.v1.HashRangeR\rmissingRanges\x125\n" +
+	"\n" +
+	"text_match\x18\x1e \x01(\x0e2\x16.lagbound.v1.TextMatchR\ttextMatch\x12N\n" +
+	"\vcorrections\x18\x1f \x03(\v2,.lagbound.v1.FacetsResponse.CorrectionsEntryR\vcorrections\x12)\n" +
+	"\x10incomplete_terms\x18  \x01(\bR\x0fincompleteTerms\x1aT\n" +
 	"\vFacetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.lagbound.v1.FacetBucketsR\x05value:\x028\x01\"D\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.lagbound.v1.FacetBucketsR\x05value:\x028\x01\x1aX\n" +
+	"\x10CorrectionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.lagbound.v1.KeywordListR\x05value:\x028\x01\"D\n" +
 	"\aGroupBy\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01B\b\n" +
-	"\x06_limit\"\xf5\x03\n" +
+	"\x06_limit\"\xa1\x04\n" +
 	"\rSearchRequest\x12\x1c\n" +
 	"\tembedding\x18\x01 \x03(\x02R\tembedding\x12\x17\n" +
 	"\alike_id\x18\x02 \x01(\tR\x06likeId\x12\x11\n" +
@@ -6650,19 +7321,33 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x0ewith_embedding\x18\t \x01(\bR\rwithEmbedding\x12\x16\n" +
 	"\x06cursor\x18\n" +
 	" \x01(\tR\x06cursor\x12/\n" +
-	"\bgroup_by\x18\v \x01(\v2\x14.lagbound.v1.GroupByR\agroupBy\x1aQ\n" +
+	"\bgroup_by\x18\v \x01(\v2\x14.lagbound.v1.GroupByR\agroupBy\x12*\n" +
+	"\x04text\x18\x1e \x01(\v2\x16.lagbound.v1.TextQueryR\x04text\x1aQ\n" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01B\x04\n" +
 	"\x02_kB\x05\n" +
-	"\x03_ef\"\x84\x02\n" +
+	"\x03_ef\"\x90\x04\n" +
 	"\x0eSearchResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.lagbound.v1.RecordR\arecords\x12%\n" +
 	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\tR\n" +
 	"nextCursor\x12<\n" +
 	"\x1amissing_shards_unconfirmed\x18\x04 \x01(\bR\x18missingShardsUnconfirmed\x12=\n" +
-	"\x0emissing_ranges\x18\x0f \x03(\v2\x16.lagbound.v1.HashRangeR\rmissingRanges\"\xa6\x03\n" +
+	"\x0emissing_ranges\x18\x0f \x03(\v2\x16.lagbound.v1.HashRangeR\rmissingRanges\x125\n" +
+	"\n" +
+	"text_match\x18\x1e \x01(\x0e2\x16.lagbound.v1.TextMatchR\ttextMatch\x12N\n" +
+	"\vcorrections\x18\x1f \x03(\v2,.lagbound.v1.SearchResponse.CorrectionsEntryR\vcorrections\x12)\n" +
+	"\x10incomplete_terms\x18  \x01(\bR\x0fincompleteTerms\x1aX\n" +
+	"\x10CorrectionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.lagbound.v1.KeywordListR\x05value:\x028\x01\"M\n" +
+	"\x0eSuggestRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x19\n" +
+	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01B\b\n" +
+	"\x06_limit\"3\n" +
+	"\x0fSuggestResponse\x12 \n" +
+	"\vsuggestions\x18\x01 \x03(\tR\vsuggestions\"\xa6\x03\n" +
 	"\x12CreatePurgeRequest\x12C\n" +
 	"\x06filter\x18\x03 \x03(\v2+.lagbound.v1.CreatePurgeRequest.FilterEntryR\x06filter\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12V\n" +
@@ -6741,16 +7426,32 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x126\n" +
 	"\breplicas\x18\x03 \x03(\v2\x1a.lagbound.v1.ReplicaStatusR\breplicas\x12!\n" +
-	"\frecord_count\x18\x04 \x01(\x04R\vrecordCount\"\xb4\x01\n" +
+	"\frecord_count\x18\x04 \x01(\x04R\vrecordCount\"\x8b\x03\n" +
 	"\x06Schema\x12\x1e\n" +
 	"\n" +
 	"dimensions\x18\x01 \x01(\rR\n" +
 	"dimensions\x12\x16\n" +
 	"\x06metric\x18\x02 \x01(\tR\x06metric\x127\n" +
-	"\x06fields\x18\x03 \x03(\v2\x1f.lagbound.v1.Schema.FieldsEntryR\x06fields\x1a9\n" +
+	"\x06fields\x18\x03 \x03(\v2\x1f.lagbound.v1.Schema.FieldsEntryR\x06fields\x12-\n" +
+	"\x04text\x18\x1e \x01(\v2\x19.lagbound.v1.TextSettingsR\x04text\x12J\n" +
+	"\rfield_options\x18\x1f \x03(\v2%.lagbound.v1.Schema.FieldOptionsEntryR\ffieldOptions\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb3\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aZ\n" +
+	"\x11FieldOptionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.lagbound.v1.FieldOptionsR\x05value:\x028\x01\"l\n" +
+	"\fFieldOptions\x12\x1b\n" +
+	"\x06weight\x18\x01 \x01(\x01H\x00R\x06weight\x88\x01\x01\x12$\n" +
+	"\vmean_length\x18\x02 \x01(\x01H\x01R\n" +
+	"meanLength\x88\x01\x01B\t\n" +
+	"\a_weightB\x0e\n" +
+	"\f_mean_length\"a\n" +
+	"\fTextSettings\x12\x1a\n" +
+	"\blanguage\x18\x01 \x01(\tR\blanguage\x125\n" +
+	"\bsynonyms\x18\x02 \x03(\v2\x19.lagbound.v1.SynonymGroupR\bsynonyms\"(\n" +
+	"\fSynonymGroup\x12\x18\n" +
+	"\aphrases\x18\x01 \x03(\tR\aphrases\"\xb3\x01\n" +
 	"\vPurgeStatus\x12\x19\n" +
 	"\bpurge_id\x18\x01 \x01(\tR\apurgeId\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.lagbound.v1.PurgeStateR\x05state\x12#\n" +
@@ -6888,18 +7589,31 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x19\n" +
 	"\bif_empty\x18\x02 \x01(\bR\aifEmpty\"0\n" +
 	"\x14AbortRestoreResponse\x12\x18\n" +
-	"\aaborted\x18\x01 \x01(\bR\aaborted\"n\n" +
+	"\aaborted\x18\x01 \x01(\bR\aaborted\"\xcc\x01\n" +
 	"\vIndexStatus\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.lagbound.v1.IndexStateR\x05state\x12\x1a\n" +
-	"\bprogress\x18\x03 \x01(\x01R\bprogress\";\n" +
+	"\bprogress\x18\x03 \x01(\x01R\bprogress\x12\x1b\n" +
+	"\x06weight\x18\x1e \x01(\x01H\x00R\x06weight\x88\x01\x01\x12$\n" +
+	"\vmean_length\x18\x1f \x01(\x01H\x01R\n" +
+	"meanLength\x88\x01\x01B\t\n" +
+	"\a_weightB\x0e\n" +
+	"\f_mean_length\"\x99\x01\n" +
 	"\x0fAddIndexRequest\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x12\n" +
-	"\x04type\x18\x02 \x01(\tR\x04type\"\x12\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\x12\x1b\n" +
+	"\x06weight\x18\x1e \x01(\x01H\x00R\x06weight\x88\x01\x01\x12$\n" +
+	"\vmean_length\x18\x1f \x01(\x01H\x01R\n" +
+	"meanLength\x88\x01\x01B\t\n" +
+	"\a_weightB\x0e\n" +
+	"\f_mean_length\"\x12\n" +
 	"\x10AddIndexResponse\"(\n" +
 	"\x10DropIndexRequest\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\"\x13\n" +
-	"\x11DropIndexResponse\"\xc2\x01\n" +
+	"\x11DropIndexResponse\"?\n" +
+	"\x0eSetTextRequest\x12-\n" +
+	"\x04text\x18\x01 \x01(\v2\x19.lagbound.v1.TextSettingsR\x04text\"\x11\n" +
+	"\x0fSetTextResponse\"\xc2\x01\n" +
 	"\x10SetExpiryRequest\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12)\n" +
 	"\x10interval_seconds\x18\x02 \x01(\x04R\x0fintervalSeconds\x12\x19\n" +
@@ -6945,7 +7659,12 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_KIND_PUT\x10\x01\x12\x18\n" +
 	"\x14OPERATION_KIND_PATCH\x10\x02\x12\x19\n" +
-	"\x15OPERATION_KIND_DELETE\x10\x03*[\n" +
+	"\x15OPERATION_KIND_DELETE\x10\x03*d\n" +
+	"\tTextMatch\x12\x1a\n" +
+	"\x16TEXT_MATCH_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eTEXT_MATCH_ALL\x10\x01\x12\x12\n" +
+	"\x0eTEXT_MATCH_ANY\x10\x02\x12\x13\n" +
+	"\x0fTEXT_MATCH_AUTO\x10\x03*[\n" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13CONSISTENCY_BOUNDED\x10\x01\x12\x16\n" +
@@ -6971,7 +7690,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x17INDEX_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11INDEX_STATE_READY\x10\x01\x12\x18\n" +
 	"\x14INDEX_STATE_BUILDING\x10\x02\x12\x17\n" +
-	"\x13INDEX_STATE_DROPPED\x10\x032\xaa\x12\n" +
+	"\x13INDEX_STATE_DROPPED\x10\x032\xb6\x13\n" +
 	"\bLagbound\x128\n" +
 	"\x03Put\x12\x17.lagbound.v1.PutRequest\x1a\x18.lagbound.v1.PutResponse\x12>\n" +
 	"\x05Patch\x12\x19.lagbound.v1.PatchRequest\x1a\x1a.lagbound.v1.PatchResponse\x12A\n" +
@@ -6982,7 +7701,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x05Query\x12\x19.lagbound.v1.QueryRequest\x1a\x1a.lagbound.v1.QueryResponse\x12>\n" +
 	"\x05Count\x12\x19.lagbound.v1.CountRequest\x1a\x1a.lagbound.v1.CountResponse\x12A\n" +
 	"\x06Facets\x12\x1a.lagbound.v1.FacetsRequest\x1a\x1b.lagbound.v1.FacetsResponse\x12A\n" +
-	"\x06Search\x12\x1a.lagbound.v1.SearchRequest\x1a\x1b.lagbound.v1.SearchResponse\x12P\n" +
+	"\x06Search\x12\x1a.lagbound.v1.SearchRequest\x1a\x1b.lagbound.v1.SearchResponse\x12D\n" +
+	"\aSuggest\x12\x1b.lagbound.v1.SuggestRequest\x1a\x1c.lagbound.v1.SuggestResponse\x12P\n" +
 	"\vCreatePurge\x12\x1f.lagbound.v1.CreatePurgeRequest\x1a .lagbound.v1.CreatePurgeResponse\x12G\n" +
 	"\bGetPurge\x12\x1c.lagbound.v1.GetPurgeRequest\x1a\x1d.lagbound.v1.GetPurgeResponse\x12P\n" +
 	"\vCancelPurge\x12\x1f.lagbound.v1.CancelPurgeRequest\x1a .lagbound.v1.CancelPurgeResponse\x12A\n" +
@@ -7003,7 +7723,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\rFinishRestore\x12!.lagbound.v1.FinishRestoreRequest\x1a\".lagbound.v1.FinishRestoreResponse\x12S\n" +
 	"\fAbortRestore\x12 .lagbound.v1.AbortRestoreRequest\x1a!.lagbound.v1.AbortRestoreResponse\x12G\n" +
 	"\bAddIndex\x12\x1c.lagbound.v1.AddIndexRequest\x1a\x1d.lagbound.v1.AddIndexResponse\x12J\n" +
-	"\tDropIndex\x12\x1d.lagbound.v1.DropIndexRequest\x1a\x1e.lagbound.v1.DropIndexResponse\x12J\n" +
+	"\tDropIndex\x12\x1d.lagbound.v1.DropIndexRequest\x1a\x1e.lagbound.v1.DropIndexResponse\x12D\n" +
+	"\aSetText\x12\x1b.lagbound.v1.SetTextRequest\x1a\x1c.lagbound.v1.SetTextResponse\x12J\n" +
 	"\tSetExpiry\x12\x1d.lagbound.v1.SetExpiryRequest\x1a\x1e.lagbound.v1.SetExpiryResponse\x12P\n" +
 	"\vClearExpiry\x12\x1f.lagbound.v1.ClearExpiryRequest\x1a .lagbound.v1.ClearExpiryResponseB9Z7github.com/lagbound/lagbound/api/lagbound/v1;lagboundv1b\x06proto3"
 
@@ -7019,283 +7740,321 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 	return file_lagbound_v1_lagbound_proto_rawDescData
 }
 
-var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 106)
+var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 119)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                  // 0: lagbound.v1.ErrorCode
 	(ErrorReason)(0),                // 1: lagbound.v1.ErrorReason
 	(OperationKind)(0),              // 2: lagbound.v1.OperationKind
-	(Consistency)(0),                // 3: lagbound.v1.Consistency
-	(PurgeState)(0),                 // 4: lagbound.v1.PurgeState
-	(NodeState)(0),                  // 5: lagbound.v1.NodeState
-	(ReplicaState)(0),               // 6: lagbound.v1.ReplicaState
-	(IndexState)(0),                 // 7: lagbound.v1.IndexState
-	(*Error)(nil),                   // 8: lagbound.v1.Error
-	(*Value)(nil),                   // 9: lagbound.v1.Value
-	(*KeywordList)(nil),             // 10: lagbound.v1.KeywordList
-	(*Record)(nil),                  // 11: lagbound.v1.Record
-	(*PutRequest)(nil),              // 12: lagbound.v1.PutRequest
-	(*PutResponse)(nil),             // 13: lagbound.v1.PutResponse
-	(*PatchRequest)(nil),            // 14: lagbound.v1.PatchRequest
-	(*PatchResponse)(nil),           // 15: lagbound.v1.PatchResponse
-	(*DeleteRequest)(nil),           // 16: lagbound.v1.DeleteRequest
-	(*DeleteResponse)(nil),          // 17: lagbound.v1.DeleteResponse
-	(*GetRequest)(nil),              // 18: lagbound.v1.GetRequest
-	(*GetResponse)(nil),             // 19: lagbound.v1.GetResponse
-	(*Operation)(nil),               // 20: lagbound.v1.Operation
-	(*WriteRequest)(nil),            // 21: lagbound.v1.WriteRequest
-	(*OperationResult)(nil),         // 22: lagbound.v1.OperationResult
-	(*WriteResponse)(nil),           // 23: lagbound.v1.WriteResponse
-	(*ReadRequest)(nil),             // 24: lagbound.v1.ReadRequest
-	(*ReadResult)(nil),              // 25: lagbound.v1.ReadResult
-	(*ReadResponse)(nil),            // 26: lagbound.v1.ReadResponse
-	(*ValueList)(nil),               // 27: lagbound.v1.ValueList
-	(*Condition)(nil),               // 28: lagbound.v1.Condition
-	(*Filter)(nil),                  // 29: lagbound.v1.Filter
-	(*OrderBy)(nil),                 // 30: lagbound.v1.OrderBy
-	(*QueryRequest)(nil),            // 31: lagbound.v1.QueryRequest
-	(*HashRange)(nil),               // 32: lagbound.v1.HashRange
-	(*QueryResponse)(nil),           // 33: lagbound.v1.QueryResponse
-	(*CountRequest)(nil),            // 34: lagbound.v1.CountRequest
-	(*CountResponse)(nil),           // 35: lagbound.v1.CountResponse
-	(*Facet)(nil),                   // 36: lagbound.v1.Facet
-	(*FacetsRequest)(nil),           // 37: lagbound.v1.FacetsRequest
-	(*FacetBucket)(nil),             // 38: lagbound.v1.FacetBucket
-	(*FacetBuckets)(nil),            // 39: lagbound.v1.FacetBuckets
-	(*FacetsResponse)(nil),          // 40: lagbound.v1.FacetsResponse
-	(*GroupBy)(nil),                 // 41: lagbound.v1.GroupBy
-	(*SearchRequest)(nil),           // 42: lagbound.v1.SearchRequest
-	(*SearchResponse)(nil),          // 43: lagbound.v1.SearchResponse
-	(*CreatePurgeRequest)(nil),      // 44: lagbound.v1.CreatePurgeRequest
-	(*CreatePurgeResponse)(nil),     // 45: lagbound.v1.CreatePurgeResponse
-	(*GetPurgeRequest)(nil),         // 46: lagbound.v1.GetPurgeRequest
-	(*GetPurgeResponse)(nil),        // 47: lagbound.v1.GetPurgeResponse
-	(*CancelPurgeRequest)(nil),      // 48: lagbound.v1.CancelPurgeRequest
-	(*CancelPurgeResponse)(nil),     // 49: lagbound.v1.CancelPurgeResponse
-	(*VerifyRequest)(nil),           // 50: lagbound.v1.VerifyRequest
-	(*VerifyResponse)(nil),          // 51: lagbound.v1.VerifyResponse
-	(*NodeStatus)(nil),              // 52: lagbound.v1.NodeStatus
-	(*ReplicaStatus)(nil),           // 53: lagbound.v1.ReplicaStatus
-	(*ShardStatus)(nil),             // 54: lagbound.v1.ShardStatus
-	(*Schema)(nil),                  // 55: lagbound.v1.Schema
-	(*PurgeStatus)(nil),             // 56: lagbound.v1.PurgeStatus
-	(*StatusRequest)(nil),           // 57: lagbound.v1.StatusRequest
-	(*StatusResponse)(nil),          // 58: lagbound.v1.StatusResponse
-	(*GetRoutesRequest)(nil),        // 59: lagbound.v1.GetRoutesRequest
-	(*Route)(nil),                   // 60: lagbound.v1.Route
-	(*GetRoutesResponse)(nil),       // 61: lagbound.v1.GetRoutesResponse
-	(*InitRequest)(nil),             // 62: lagbound.v1.InitRequest
-	(*InitResponse)(nil),            // 63: lagbound.v1.InitResponse
-	(*ResumeRequest)(nil),           // 64: lagbound.v1.ResumeRequest
-	(*ResumeResponse)(nil),          // 65: lagbound.v1.ResumeResponse
-	(*DecommissionRequest)(nil),     // 66: lagbound.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),    // 67: lagbound.v1.DecommissionResponse
-	(*FinalizeUpgradeRequest)(nil),  // 68: lagbound.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil), // 69: lagbound.v1.FinalizeUpgradeResponse
-	(*PendingUpgrade)(nil),          // 70: lagbound.v1.PendingUpgrade
-	(*RecoverRequest)(nil),          // 71: lagbound.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 72: lagbound.v1.RecoverResponse
-	(*RecoveredShard)(nil),          // 73: lagbound.v1.RecoveredShard
-	(*ForkRequest)(nil),             // 74: lagbound.v1.ForkRequest
-	(*ForkResponse)(nil),            // 75: lagbound.v1.ForkResponse
-	(*ReadChangesRequest)(nil),      // 76: lagbound.v1.ReadChangesRequest
-	(*Change)(nil),                  // 77: lagbound.v1.Change
-	(*ReadChangesResponse)(nil),     // 78: lagbound.v1.ReadChangesResponse
-	(*ReadBackupRequest)(nil),       // 79: lagbound.v1.ReadBackupRequest
-	(*ReadBackupResponse)(nil),      // 80: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),     // 81: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),    // 82: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),   // 83: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil),  // 84: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),    // 85: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),   // 86: lagbound.v1.FinishRestoreResponse
-	(*AbortRestoreRequest)(nil),     // 87: lagbound.v1.AbortRestoreRequest
-	(*AbortRestoreResponse)(nil),    // 88: lagbound.v1.AbortRestoreResponse
-	(*IndexStatus)(nil),             // 89: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),         // 90: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),        // 91: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),        // 92: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),       // 93: lagbound.v1.DropIndexResponse
-	(*SetExpiryRequest)(nil),        // 94: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                  // 95: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),       // 96: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),      // 97: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),     // 98: lagbound.v1.ClearExpiryResponse
-	nil,                             // 99: lagbound.v1.Record.FieldsEntry
-	nil,                             // 100: lagbound.v1.PutRequest.FieldsEntry
-	nil,                             // 101: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                             // 102: lagbound.v1.Operation.FieldsEntry
-	nil,                             // 103: lagbound.v1.Filter.ConditionsEntry
-	nil,                             // 104: lagbound.v1.QueryRequest.FilterEntry
-	nil,                             // 105: lagbound.v1.CountRequest.FilterEntry
-	nil,                             // 106: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                             // 107: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                             // 108: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                             // 109: lagbound.v1.SearchRequest.FilterEntry
-	nil,                             // 110: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                             // 111: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	nil,                             // 112: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                             // 113: lagbound.v1.Schema.FieldsEntry
+	(TextMatch)(0),                  // 3: lagbound.v1.TextMatch
+	(Consistency)(0),                // 4: lagbound.v1.Consistency
+	(PurgeState)(0),                 // 5: lagbound.v1.PurgeState
+	(NodeState)(0),                  // 6: lagbound.v1.NodeState
+	(ReplicaState)(0),               // 7: lagbound.v1.ReplicaState
+	(IndexState)(0),                 // 8: lagbound.v1.IndexState
+	(*Error)(nil),                   // 9: lagbound.v1.Error
+	(*Value)(nil),                   // 10: lagbound.v1.Value
+	(*KeywordList)(nil),             // 11: lagbound.v1.KeywordList
+	(*Record)(nil),                  // 12: lagbound.v1.Record
+	(*PutRequest)(nil),              // 13: lagbound.v1.PutRequest
+	(*PutResponse)(nil),             // 14: lagbound.v1.PutResponse
+	(*PatchRequest)(nil),            // 15: lagbound.v1.PatchRequest
+	(*PatchResponse)(nil),           // 16: lagbound.v1.PatchResponse
+	(*DeleteRequest)(nil),           // 17: lagbound.v1.DeleteRequest
+	(*DeleteResponse)(nil),          // 18: lagbound.v1.DeleteResponse
+	(*GetRequest)(nil),              // 19: lagbound.v1.GetRequest
+	(*GetResponse)(nil),             // 20: lagbound.v1.GetResponse
+	(*Operation)(nil),               // 21: lagbound.v1.Operation
+	(*WriteRequest)(nil),            // 22: lagbound.v1.WriteRequest
+	(*OperationResult)(nil),         // 23: lagbound.v1.OperationResult
+	(*WriteResponse)(nil),           // 24: lagbound.v1.WriteResponse
+	(*ReadRequest)(nil),             // 25: lagbound.v1.ReadRequest
+	(*ReadResult)(nil),              // 26: lagbound.v1.ReadResult
+	(*ReadResponse)(nil),            // 27: lagbound.v1.ReadResponse
+	(*ValueList)(nil),               // 28: lagbound.v1.ValueList
+	(*Condition)(nil),               // 29: lagbound.v1.Condition
+	(*TextQuery)(nil),               // 30: lagbound.v1.TextQuery
+	(*Filter)(nil),                  // 31: lagbound.v1.Filter
+	(*OrderBy)(nil),                 // 32: lagbound.v1.OrderBy
+	(*QueryRequest)(nil),            // 33: lagbound.v1.QueryRequest
+	(*HashRange)(nil),               // 34: lagbound.v1.HashRange
+	(*QueryResponse)(nil),           // 35: lagbound.v1.QueryResponse
+	(*CountRequest)(nil),            // 36: lagbound.v1.CountRequest
+	(*CountResponse)(nil),           // 37: lagbound.v1.CountResponse
+	(*Facet)(nil),                   // 38: lagbound.v1.Facet
+	(*FacetsRequest)(nil),           // 39: lagbound.v1.FacetsRequest
+	(*FacetBucket)(nil),             // 40: lagbound.v1.FacetBucket
+	(*FacetBuckets)(nil),            // 41: lagbound.v1.FacetBuckets
+	(*FacetsResponse)(nil),          // 42: lagbound.v1.FacetsResponse
+	(*GroupBy)(nil),                 // 43: lagbound.v1.GroupBy
+	(*SearchRequest)(nil),           // 44: lagbound.v1.SearchRequest
+	(*SearchResponse)(nil),          // 45: lagbound.v1.SearchResponse
+	(*SuggestRequest)(nil),          // 46: lagbound.v1.SuggestRequest
+	(*SuggestResponse)(nil),         // 47: lagbound.v1.SuggestResponse
+	(*CreatePurgeRequest)(nil),      // 48: lagbound.v1.CreatePurgeRequest
+	(*CreatePurgeResponse)(nil),     // 49: lagbound.v1.CreatePurgeResponse
+	(*GetPurgeRequest)(nil),         // 50: lagbound.v1.GetPurgeRequest
+	(*GetPurgeResponse)(nil),        // 51: lagbound.v1.GetPurgeResponse
+	(*CancelPurgeRequest)(nil),      // 52: lagbound.v1.CancelPurgeRequest
+	(*CancelPurgeResponse)(nil),     // 53: lagbound.v1.CancelPurgeResponse
+	(*VerifyRequest)(nil),           // 54: lagbound.v1.VerifyRequest
+	(*VerifyResponse)(nil),          // 55: lagbound.v1.VerifyResponse
+	(*NodeStatus)(nil),              // 56: lagbound.v1.NodeStatus
+	(*ReplicaStatus)(nil),           // 57: lagbound.v1.ReplicaStatus
+	(*ShardStatus)(nil),             // 58: lagbound.v1.ShardStatus
+	(*Schema)(nil),                  // 59: lagbound.v1.Schema
+	(*FieldOptions)(nil),            // 60: lagbound.v1.FieldOptions
+	(*TextSettings)(nil),            // 61: lagbound.v1.TextSettings
+	(*SynonymGroup)(nil),            // 62: lagbound.v1.SynonymGroup
+	(*PurgeStatus)(nil),             // 63: lagbound.v1.PurgeStatus
+	(*StatusRequest)(nil),           // 64: lagbound.v1.StatusRequest
+	(*StatusResponse)(nil),          // 65: lagbound.v1.StatusResponse
+	(*GetRoutesRequest)(nil),        // 66: lagbound.v1.GetRoutesRequest
+	(*Route)(nil),                   // 67: lagbound.v1.Route
+	(*GetRoutesResponse)(nil),       // 68: lagbound.v1.GetRoutesResponse
+	(*InitRequest)(nil),             // 69: lagbound.v1.InitRequest
+	(*InitResponse)(nil),            // 70: lagbound.v1.InitResponse
+	(*ResumeRequest)(nil),           // 71: lagbound.v1.ResumeRequest
+	(*ResumeResponse)(nil),          // 72: lagbound.v1.ResumeResponse
+	(*DecommissionRequest)(nil),     // 73: lagbound.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),    // 74: lagbound.v1.DecommissionResponse
+	(*FinalizeUpgradeRequest)(nil),  // 75: lagbound.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 76: lagbound.v1.FinalizeUpgradeResponse
+	(*PendingUpgrade)(nil),          // 77: lagbound.v1.PendingUpgrade
+	(*RecoverRequest)(nil),          // 78: lagbound.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 79: lagbound.v1.RecoverResponse
+	(*RecoveredShard)(nil),          // 80: lagbound.v1.RecoveredShard
+	(*ForkRequest)(nil),             // 81: lagbound.v1.ForkRequest
+	(*ForkResponse)(nil),            // 82: lagbound.v1.ForkResponse
+	(*ReadChangesRequest)(nil),      // 83: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                  // 84: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),     // 85: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),       // 86: lagbound.v1.ReadBackupRequest
+	(*ReadBackupResponse)(nil),      // 87: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),     // 88: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),    // 89: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),   // 90: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil),  // 91: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),    // 92: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),   // 93: lagbound.v1.FinishRestoreResponse
+	(*AbortRestoreRequest)(nil),     // 94: lagbound.v1.AbortRestoreRequest
+	(*AbortRestoreResponse)(nil),    // 95: lagbound.v1.AbortRestoreResponse
+	(*IndexStatus)(nil),             // 96: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),         // 97: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),        // 98: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),        // 99: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),       // 100: lagbound.v1.DropIndexResponse
+	(*SetTextRequest)(nil),          // 101: lagbound.v1.SetTextRequest
+	(*SetTextResponse)(nil),         // 102: lagbound.v1.SetTextResponse
+	(*SetExpiryRequest)(nil),        // 103: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                  // 104: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),       // 105: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),      // 106: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),     // 107: lagbound.v1.ClearExpiryResponse
+	nil,                             // 108: lagbound.v1.Record.FieldsEntry
+	nil,                             // 109: lagbound.v1.PutRequest.FieldsEntry
+	nil,                             // 110: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                             // 111: lagbound.v1.Operation.FieldsEntry
+	nil,                             // 112: lagbound.v1.Filter.ConditionsEntry
+	nil,                             // 113: lagbound.v1.QueryRequest.FilterEntry
+	nil,                             // 114: lagbound.v1.QueryResponse.CorrectionsEntry
+	nil,                             // 115: lagbound.v1.CountRequest.FilterEntry
+	nil,                             // 116: lagbound.v1.CountResponse.CorrectionsEntry
+	nil,                             // 117: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                             // 118: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                             // 119: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                             // 120: lagbound.v1.FacetsResponse.CorrectionsEntry
+	nil,                             // 121: lagbound.v1.SearchRequest.FilterEntry
+	nil,                             // 122: lagbound.v1.SearchResponse.CorrectionsEntry
+	nil,                             // 123: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                             // 124: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	nil,                             // 125: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                             // 126: lagbound.v1.Schema.FieldsEntry
+	nil,                             // 127: lagbound.v1.Schema.FieldOptionsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
 	1,   // 1: lagbound.v1.Error.reason:type_name -> lagbound.v1.ErrorReason
-	10,  // 2: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
-	99,  // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	100, // 4: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	101, // 5: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
-	11,  // 6: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
+	11,  // 2: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
+	108, // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	109, // 4: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	110, // 5: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	12,  // 6: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
 	2,   // 7: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	102, // 8: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
-	20,  // 9: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
-	8,   // 10: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
-	22,  // 11: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
-	11,  // 12: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
-	25,  // 13: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
-	9,   // 14: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
-	9,   // 15: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
-	27,  // 16: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
-	27,  // 17: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
-	9,   // 18: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
-	9,   // 19: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
-	9,   // 20: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
-	9,   // 21: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
-	27,  // 22: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
-	29,  // 23: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
-	103, // 24: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
-	104, // 25: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
-	30,  // 26: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
-	3,   // 27: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
-	11,  // 28: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
-	32,  // 29: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	105, // 30: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
-	3,   // 31: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
-	32,  // 32: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	9,   // 33: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
-	106, // 34: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	107, // 35: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
-	3,   // 36: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
-	9,   // 37: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
-	9,   // 38: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
-	9,   // 39: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
-	38,  // 40: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	108, // 41: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
-	32,  // 42: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	109, // 43: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
-	3,   // 44: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
-	41,  // 45: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
-	11,  // 46: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	32,  // 47: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	110, // 48: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	111, // 49: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	4,   // 50: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	4,   // 51: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 52: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	112, // 53: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
-	6,   // 54: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
-	53,  // 55: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	113, // 56: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
-	4,   // 57: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
-	52,  // 58: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
-	54,  // 59: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
-	55,  // 60: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	89,  // 61: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	95,  // 62: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
-	56,  // 63: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	70,  // 64: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
-	60,  // 65: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	55,  // 66: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	73,  // 67: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	11,  // 68: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	77,  // 69: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	32,  // 70: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	11,  // 71: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	55,  // 72: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	11,  // 73: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	7,   // 74: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	95,  // 75: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	9,   // 76: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	9,   // 77: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	9,   // 78: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	9,   // 79: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	28,  // 80: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 81: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 82: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 83: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	36,  // 84: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	39,  // 85: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	28,  // 86: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 87: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	28,  // 88: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
-	12,  // 89: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	14,  // 90: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	16,  // 91: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	18,  // 92: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	21,  // 93: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	24,  // 94: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	31,  // 95: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	34,  // 96: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	37,  // 97: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	42,  // 98: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	44,  // 99: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	46,  // 100: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	48,  // 101: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	50,  // 102: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	57,  // 103: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	59,  // 104: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	62,  // 105: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	64,  // 106: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
-	66,  // 107: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	68,  // 108: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
-	71,  // 109: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	74,  // 110: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
-	76,  // 111: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	79,  // 112: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	81,  // 113: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	83,  // 114: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	85,  // 115: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	87,  // 116: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	90,  // 117: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	92,  // 118: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	94,  // 119: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	97,  // 120: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	13,  // 121: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	15,  // 122: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	17,  // 123: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	19,  // 124: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	23,  // 125: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	26,  // 126: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	33,  // 127: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	35,  // 128: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	40,  // 129: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	43,  // 130: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	45,  // 131: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	47,  // 132: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	49,  // 133: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	51,  // 134: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	58,  // 135: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	61,  // 136: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	63,  // 137: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	65,  // 138: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
-	67,  // 139: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	69,  // 140: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
-	72,  // 141: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	75,  // 142: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
-	78,  // 143: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	80,  // 144: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	82,  // 145: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	84,  // 146: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	86,  // 147: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	88,  // 148: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	91,  // 149: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	93,  // 150: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	96,  // 151: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	98,  // 152: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	121, // [121:153] is the sub-list for method output_type
-	89,  // [89:121] is the sub-list for method input_type
-	89,  // [89:89] is the sub-list for extension type_name
-	89,  // [89:89] is the sub-list for extension extendee
-	0,   // [0:89] is the sub-list for field type_name
+	111, // 8: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	21,  // 9: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
+	9,   // 10: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
+	23,  // 11: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
+	12,  // 12: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
+	26,  // 13: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
+	10,  // 14: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
+	10,  // 15: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
+	28,  // 16: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
+	28,  // 17: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
+	10,  // 18: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
+	10,  // 19: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
+	10,  // 20: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
+	10,  // 21: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
+	28,  // 22: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
+	31,  // 23: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
+	30,  // 24: lagbound.v1.Condition.text:type_name -> lagbound.v1.TextQuery
+	3,   // 25: lagbound.v1.TextQuery.match:type_name -> lagbound.v1.TextMatch
+	112, // 26: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	113, // 27: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	32,  // 28: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
+	4,   // 29: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
+	12,  // 30: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
+	34,  // 31: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 32: lagbound.v1.QueryResponse.text_match:type_name -> lagbound.v1.TextMatch
+	114, // 33: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
+	115, // 34: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	4,   // 35: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
+	34,  // 36: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 37: lagbound.v1.CountResponse.text_match:type_name -> lagbound.v1.TextMatch
+	116, // 38: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
+	10,  // 39: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
+	117, // 40: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	118, // 41: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	4,   // 42: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
+	10,  // 43: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
+	10,  // 44: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
+	10,  // 45: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
+	40,  // 46: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
+	119, // 47: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	34,  // 48: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 49: lagbound.v1.FacetsResponse.text_match:type_name -> lagbound.v1.TextMatch
+	120, // 50: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
+	121, // 51: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	4,   // 52: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
+	43,  // 53: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
+	30,  // 54: lagbound.v1.SearchRequest.text:type_name -> lagbound.v1.TextQuery
+	12,  // 55: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
+	34,  // 56: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 57: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
+	122, // 58: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
+	123, // 59: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	124, // 60: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	5,   // 61: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 62: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	6,   // 63: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
+	125, // 64: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	7,   // 65: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
+	57,  // 66: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
+	126, // 67: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	61,  // 68: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
+	127, // 69: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
+	62,  // 70: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
+	5,   // 71: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
+	56,  // 72: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
+	58,  // 73: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
+	59,  // 74: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
+	96,  // 75: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	104, // 76: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	63,  // 77: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
+	77,  // 78: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
+	67,  // 79: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	59,  // 80: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	80,  // 81: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	12,  // 82: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	84,  // 83: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	34,  // 84: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	12,  // 85: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	59,  // 86: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	12,  // 87: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	8,   // 88: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	61,  // 89: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
+	104, // 90: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	10,  // 91: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	10,  // 92: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	10,  // 93: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	10,  // 94: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	29,  // 95: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	29,  // 96: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 97: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	29,  // 98: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 99: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	29,  // 100: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	38,  // 101: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	41,  // 102: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	11,  // 103: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	29,  // 104: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 105: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	29,  // 106: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	29,  // 107: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
+	60,  // 108: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
+	13,  // 109: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	15,  // 110: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	17,  // 111: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	19,  // 112: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	22,  // 113: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	25,  // 114: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	33,  // 115: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	36,  // 116: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	39,  // 117: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	44,  // 118: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	46,  // 119: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
+	48,  // 120: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	50,  // 121: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	52,  // 122: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	54,  // 123: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	64,  // 124: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	66,  // 125: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	69,  // 126: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	71,  // 127: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
+	73,  // 128: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	75,  // 129: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
+	78,  // 130: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	81,  // 131: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
+	83,  // 132: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	86,  // 133: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	88,  // 134: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	90,  // 135: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	92,  // 136: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	94,  // 137: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	97,  // 138: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	99,  // 139: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	101, // 140: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
+	103, // 141: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	106, // 142: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	14,  // 143: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	16,  // 144: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	18,  // 145: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	20,  // 146: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	24,  // 147: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	27,  // 148: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	35,  // 149: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	37,  // 150: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	42,  // 151: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	45,  // 152: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	47,  // 153: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
+	49,  // 154: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	51,  // 155: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	53,  // 156: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	55,  // 157: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	65,  // 158: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	68,  // 159: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	70,  // 160: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	72,  // 161: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
+	74,  // 162: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	76,  // 163: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
+	79,  // 164: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	82,  // 165: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
+	85,  // 166: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	87,  // 167: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	89,  // 168: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	91,  // 169: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	93,  // 170: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	95,  // 171: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	98,  // 172: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	100, // 173: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	102, // 174: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
+	105, // 175: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	107, // 176: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	143, // [143:177] is the sub-list for method output_type
+	109, // [109:143] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -7319,21 +8078,26 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[8].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[12].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[20].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[23].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[28].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[30].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[33].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[21].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[24].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[29].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[31].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[34].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[36].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[65].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[68].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[35].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[37].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[39].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[51].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[71].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[74].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[87].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[88].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   106,
+			NumEnums:      9,
+			NumMessages:   119,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ const (
 	Lagbound_Count_FullMethodName           = "/lagbound.v1.Lagbound/Count"
 	Lagbound_Facets_FullMethodName          = "/lagbound.v1.Lagbound/Facets"
 	Lagbound_Search_FullMethodName          = "/lagbound.v1.Lagbound/Search"
+	Lagbound_Suggest_FullMethodName         = "/lagbound.v1.Lagbound/Suggest"
 	Lagbound_CreatePurge_FullMethodName     = "/lagbound.v1.Lagbound/CreatePurge"
 	Lagbound_GetPurge_FullMethodName        = "/lagbound.v1.Lagbound/GetPurge"
 	Lagbound_CancelPurge_FullMethodName     = "/lagbound.v1.Lagbound/CancelPurge"
@@ -49,6 +50,7 @@ const (
 	Lagbound_AbortRestore_FullMethodName    = "/lagbound.v1.Lagbound/AbortRestore"
 	Lagbound_AddIndex_FullMethodName        = "/lagbound.v1.Lagbound/AddIndex"
 	Lagbound_DropIndex_FullMethodName       = "/lagbound.v1.Lagbound/DropIndex"
+	Lagbound_SetText_FullMethodName         = "/lagbound.v1.Lagbound/SetText"
 	Lagbound_SetExpiry_FullMethodName       = "/lagbound.v1.Lagbound/SetExpiry"
 	Lagbound_ClearExpiry_FullMethodName     = "/lagbound.v1.Lagbound/ClearExpiry"
 )
@@ -78,8 +80,10 @@ type LagboundClient interface {
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
 	// Facets counts the records that match a filter, by the values of some fields.
 	Facets(ctx context.Context, in *FacetsRequest, opts ...grpc.CallOption) (*FacetsResponse, error)
-	// Search returns the records nearest to an embedding.
+	// Search returns the records that best match a text, an embedding, or both.
 	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error)
+	// Suggest completes the last word of a text that is being typed.
+	Suggest(ctx context.Context, in *SuggestRequest, opts ...grpc.CallOption) (*SuggestResponse, error)
 	// CreatePurge starts a durable job that deletes the records matching a filter.
 	CreatePurge(ctx context.Context, in *CreatePurgeRequest, opts ...grpc.CallOption) (*CreatePurgeResponse, error)
 	// GetPurge reports the progress of a purge.
@@ -122,6 +126,8 @@ type LagboundClient interface {
 	AddIndex(ctx context.Context, in *AddIndexRequest, opts ...grpc.CallOption) (*AddIndexResponse, error)
 	// DropIndex frees a field's index. The field's values stay stored and writable.
 	DropIndex(ctx context.Context, in *DropIndexRequest, opts ...grpc.CallOption) (*DropIndexResponse, error)
+	// SetText replaces the schema's text settings.
+	SetText(ctx context.Context, in *SetTextRequest, opts ...grpc.CallOption) (*SetTextResponse, error)
 	// SetExpiry schedules purges of the records whose int64 field has passed.
 	SetExpiry(ctx context.Context, in *SetExpiryRequest, opts ...grpc.CallOption) (*SetExpiryResponse, error)
 	// ClearExpiry removes the expiry schedule.
@@ -230,6 +236,16 @@ func (c *lagboundClient) Search(ctx context.Context, in *SearchRequest, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SearchResponse)
 	err := c.cc.Invoke(ctx, Lagbound_Search_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *lagboundClient) Suggest(ctx context.Context, in *SuggestRequest, opts ...grpc.CallOption) (*SuggestResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SuggestResponse)
+	err := c.cc.Invoke(ctx, Lagbound_Suggest_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -436,6 +452,16 @@ func (c *lagboundClient) DropIndex(ctx context.Context, in *DropIndexRequest, op
 	return out, nil
 }
 
+func (c *lagboundClient) SetText(ctx context.Context, in *SetTextRequest, opts ...grpc.CallOption) (*SetTextResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetTextResponse)
+	err := c.cc.Invoke(ctx, Lagbound_SetText_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *lagboundClient) SetExpiry(ctx context.Context, in *SetExpiryRequest, opts ...grpc.CallOption) (*SetExpiryResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetExpiryResponse)
@@ -481,8 +507,10 @@ type LagboundServer interface {
 	Count(context.Context, *CountRequest) (*CountResponse, error)
 	// Facets counts the records that match a filter, by the values of some fields.
 	Facets(context.Context, *FacetsRequest) (*FacetsResponse, error)
-	// Search returns the records nearest to an embedding.
+	// Search returns the records that best match a text, an embedding, or both.
 	Search(context.Context, *SearchRequest) (*SearchResponse, error)
+	// Suggest completes the last word of a text that is being typed.
+	Suggest(context.Context, *SuggestRequest) (*SuggestResponse, error)
 	// CreatePurge starts a durable job that deletes the records matching a filter.
 	CreatePurge(context.Context, *CreatePurgeRequest) (*CreatePurgeResponse, error)
 	// GetPurge reports the progress of a purge.
@@ -525,6 +553,8 @@ type LagboundServer interface {
 	AddIndex(context.Context, *AddIndexRequest) (*AddIndexResponse, error)
 	// DropIndex frees a field's index. The field's values stay stored and writable.
 	DropIndex(context.Context, *DropIndexRequest) (*DropIndexResponse, error)
+	// SetText replaces the schema's text settings.
+	SetText(context.Context, *SetTextRequest) (*SetTextResponse, error)
 	// SetExpiry schedules purges of the records whose int64 field has passed.
 	SetExpiry(context.Context, *SetExpiryRequest) (*SetExpiryResponse, error)
 	// ClearExpiry removes the expiry schedule.
@@ -568,6 +598,9 @@ func (UnimplementedLagboundServer) Facets(context.Context, *FacetsRequest) (*Fac
 }
 func (UnimplementedLagboundServer) Search(context.Context, *SearchRequest) (*SearchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Search not implemented")
+}
+func (UnimplementedLagboundServer) Suggest(context.Context, *SuggestRequest) (*SuggestResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Suggest not implemented")
 }
 func (UnimplementedLagboundServer) CreatePurge(context.Context, *CreatePurgeRequest) (*CreatePurgeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreatePurge not implemented")
@@ -628,6 +661,9 @@ func (UnimplementedLagboundServer) AddIndex(context.Context, *AddIndexRequest) (
 }
 func (UnimplementedLagboundServer) DropIndex(context.Context, *DropIndexRequest) (*DropIndexResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DropIndex not implemented")
+}
+func (UnimplementedLagboundServer) SetText(context.Context, *SetTextRequest) (*SetTextResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetText not implemented")
 }
 func (UnimplementedLagboundServer) SetExpiry(context.Context, *SetExpiryRequest) (*SetExpiryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetExpiry not implemented")
@@ -832,6 +868,24 @@ func _Lagbound_Search_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LagboundServer).Search(ctx, req.(*SearchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Lagbound_Suggest_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SuggestRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).Suggest(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_Suggest_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).Suggest(ctx, req.(*SuggestRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1196,6 +1250,24 @@ func _Lagbound_DropIndex_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Lagbound_SetText_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetTextRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).SetText(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_SetText_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).SetText(ctx, req.(*SetTextRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Lagbound_SetExpiry_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetExpiryRequest)
 	if err := dec(in); err != nil {
@@ -1280,6 +1352,10 @@ var Lagbound_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Lagbound_Search_Handler,
 		},
 		{
+			MethodName: "Suggest",
+			Handler:    _Lagbound_Suggest_Handler,
+		},
+		{
 			MethodName: "CreatePurge",
 			Handler:    _Lagbound_CreatePurge_Handler,
 		},
@@ -1358,6 +1434,10 @@ var Lagbound_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DropIndex",
 			Handler:    _Lagbound_DropIndex_Handler,
+		},
+		{
+			MethodName: "SetText",
+			Handler:    _Lagbound_SetText_Handler,
 		},
 		{
 			MethodName: "SetExpiry",

@@ -6,6 +6,8 @@ const (
 	IDKey = "$id"
 	// OrKey holds a condition that has only AnyOf.
 	OrKey = "$or"
+	// TextKey holds a condition that has only Text.
+	TextKey = "$text"
 	// ReleaseKey is ignored, also among the fields of a write. The Go client of release 0.5.0 sends it.
 	ReleaseKey = "$requires_release_0.4.0"
 )
@@ -17,7 +19,9 @@ const InitReleaseKey = "$requires_release_0.5.0"
 const RecordFormat = 2
 
 // IsReservedKey reports whether name is one of the keys above.
-func IsReservedKey(name string) bool { return name == IDKey || name == OrKey || name == ReleaseKey }
+func IsReservedKey(name string) bool {
+	return name == IDKey || name == OrKey || name == TextKey || name == ReleaseKey
+}
 
 // GetTypeName returns the type, as a Schema names it, of a field that holds v. It is empty for no kind.
 func (v *Value) GetTypeName() string {

@@ -29,7 +29,7 @@ func GetClass(rpcName string) Class {
 		return Write
 	case "Delete":
 		return Delete
-	case "Get", "Read", "Query", "Count", "Facets", "Search", "ReadChanges", "ReadBackup":
+	case "Get", "Read", "Query", "Count", "Facets", "Search", "Suggest", "ReadChanges", "ReadBackup":
 		return Read
 	default:
 		return Control

@@ -144,7 +144,7 @@ func (f *File) limitGarbage(size int) {
 // IsEmpty reports whether the file has no record.
 func (f *File) IsEmpty() bool { return len(f.extents) == 0 }
 
-// Load returns the record of a placeholder, with the placeholder's distance. It
+// Load returns the record of a placeholder, with the placeholder's distance and score. It
 // returns any other record unchanged.
 func (f *File) Load(placeholder *lagboundv1.Record) (*lagboundv1.Record, error) {
 	location, isStored := f.extents[placeholder]
@@ -160,7 +160,7 @@ func (f *File) Load(placeholder *lagboundv1.Record) (*lagboundv1.Record, error) 
 		return nil, fmt.Errorf("the spilled record at offset %d has a wrong checksum", location.offset)
 	}
 	err := proto.Unmarshal(encoded, record)
-	record.Distance = placeholder.Distance
+	record.Distance, record.Score = placeholder.Distance, placeholder.Score
 	return record, err
 }
 

@@ -18,7 +18,7 @@ func (r Role) String() string {
 }
 
 var requiredRoles = map[string]Role{
-	"Get": Read, "Read": Read, "Query": Read, "Count": Read, "Facets": Read, "Search": Read,
+	"Get": Read, "Read": Read, "Query": Read, "Count": Read, "Facets": Read, "Search": Read, "Suggest": Read,
 	"GetPurge": Read, "Status": Read, "GetRoutes": Read, "ReadChanges": Read,
 
 	"Put": Write, "Patch": Write, "Delete": Write, "Write": Write,
@@ -27,6 +27,7 @@ var requiredRoles = map[string]Role{
 	"Verify": Admin, "Init": Admin, "Decommission": Admin, "Recover": Admin, "Fork": Admin, "Resume": Admin,
 	"ReadBackup": Admin, "BeginRestore": Admin, "RestoreRecords": Admin, "FinishRestore": Admin, "AbortRestore": Admin,
 	"AddIndex": Admin, "DropIndex": Admin, "SetExpiry": Admin, "ClearExpiry": Admin, "FinalizeUpgrade": Admin,
+	"SetText": Admin,
 }
 
 // GetRequiredRole returns the lowest role that may call an RPC of the public

@@ -103,6 +103,14 @@ func (sampleService) Search(context.Context, *lagboundv1.SearchRequest) (*lagbou
 	return newSample[lagboundv1.SearchResponse](), nil
 }
 
+func (sampleService) Suggest(context.Context, *lagboundv1.SuggestRequest) (*lagboundv1.SuggestResponse, error) {
+	return newSample[lagboundv1.SuggestResponse](), nil
+}
+
+func (sampleService) SetText(context.Context, *lagboundv1.SetTextRequest) (*lagboundv1.SetTextResponse, error) {
+	return newSample[lagboundv1.SetTextResponse](), nil
+}
+
 func (sampleService) CreatePurge(context.Context, *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
 	return newSample[lagboundv1.CreatePurgeResponse](), nil
 }

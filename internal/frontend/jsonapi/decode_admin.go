@@ -7,7 +7,7 @@ import (
 
 var (
 	purgeKeys  = []string{"filter", "dry_run", "max_count"}
-	schemaKeys = []string{"dimensions", "metric", "fields"}
+	schemaKeys = []string{"dimensions", "metric", "fields", "text", "field_options"}
 	initKeys   = []string{"schema", "shards", "replicas", "lag_bound_ms", "expect_nodes", "unindexed_fields", "expected_record_counts"}
 )
 
@@ -47,7 +47,15 @@ func (d *decoder) readSchema(schema *lagboundv1.Schema) error {
 		case "metric":
 			schema.Metric, err = d.readString()
 		case "fields":
-			schema.Fields, err = readFieldMap(d, (*decoder).readFieldType)
+			schema.Fields, err = readNamedValues(d, func(name string) (string, error) {
+				return d.readSchemaField(schema, name, declarationKeys)
+			})
+		case "field_options":
+			_, err = readNamedValues(d, func(name string) (string, error) {
+				return d.readSchemaField(schema, name, fieldOptionKeys)
+			})
+		case "text":
+			schema.Text, err = d.readTextSettings()
 		}
 		return err
 	})

@@ -31,10 +31,15 @@ func (d *decoder) readConjunction(alternativeCount *int) (map[string]*lagboundv1
 		if err := d.charge(conditionHeapBytes); err != nil {
 			return nil, err
 		}
-		if name == lagboundv1.OrKey {
+		switch name {
+		case lagboundv1.OrKey:
 			return d.readDisjunction(alternativeCount)
+		case lagboundv1.TextKey:
+			query, err := d.readTextQuery()
+			return &lagboundv1.Condition{Text: query}, err
+		default:
+			return d.readCondition()
 		}
-		return d.readCondition()
 	})
 }
 

@@ -11,7 +11,7 @@ var (
 	queryKeys  = []string{"filter", "order_by", "limit", "cursor", "consistency", "allow_partial", "with_embedding"}
 	countKeys  = []string{"filter", "consistency", "allow_partial", "with_embedding"}
 	searchKeys = []string{
-		"embedding", "like_id", "k", "filter", "ef",
+		"text", "embedding", "like_id", "k", "filter", "ef",
 		"exact", "cursor", "group_by", "consistency", "allow_partial", "with_embedding",
 	}
 
@@ -104,12 +104,14 @@ func DecodeCountRequest(input Input) (*lagboundv1.CountRequest, error) {
 	})
 }
 
-// DecodeSearchRequest decodes the body of a vector search.
+// DecodeSearchRequest decodes the body of a search.
 func DecodeSearchRequest(input Input) (*lagboundv1.SearchRequest, error) {
 	return decode(input, func(d *decoder, request *lagboundv1.SearchRequest) error {
 		var options queryOptions
 		err := d.readOptions(searchKeys, func(key string) (err error) {
 			switch key {
+			case "text":
+				request.Text, err = d.readTextQuery()
 			case "embedding":
 				request.Embedding, err = d.readEmbedding()
 			case "like_id":

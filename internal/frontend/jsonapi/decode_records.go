@@ -20,7 +20,7 @@ var (
 	putKeys       = []string{"fields", "embedding", "payload", "if_version", "clear_embedding"}
 	patchKeys     = slices.Concat(putKeys, []string{"upsert", "replace_fields"})
 	operationKeys = slices.Concat([]string{"op", "id"}, patchKeys)
-	recordKeys    = []string{"id", "version", "fields", "embedding", "payload", "distance"}
+	recordKeys    = []string{"id", "version", "fields", "embedding", "payload", "distance", "score"}
 
 	operationKinds = map[string]lagboundv1.OperationKind{
 		"put": putKind, "patch": patchKind, "delete": lagboundv1.OperationKind_OPERATION_KIND_DELETE,
@@ -34,6 +34,8 @@ func (d *decoder) readRecord(result *lagboundv1.Record) error {
 		switch key {
 		case "version":
 			result.Version, err = readUnsigned[uint64](d)
+		case "score":
+			result.Score, err = d.readOptionalFloat64()
 		case "distance":
 			result.Distance, err = d.readDistance()
 		default:

@@ -13,7 +13,10 @@ func DecodeRecord(input Input) (*lagboundv1.Record, error) {
 // DecodeRecordPage decodes the records and the cursor of a query's or a search's response.
 func DecodeRecordPage(input Input) (*lagboundv1.QueryResponse, error) {
 	return decode(input, func(d *decoder, page *lagboundv1.QueryResponse) error {
-		keys := []string{"records", "next_cursor", "missing_ranges", "missing_shards", "missing_shards_unconfirmed"}
+		keys := []string{
+			"records", "next_cursor", "text_match", "corrections", "incomplete_terms",
+			"missing_ranges", "missing_shards", "missing_shards_unconfirmed",
+		}
 		return d.readObject(keys, func(key string) (err error) {
 			switch key {
 			case "records":

@@ -84,6 +84,9 @@ func AppendRecord(buffer []byte, record *lagboundv1.Record) []byte {
 	if record.Payload != "" {
 		buffer = append(append(buffer, `,"payload":`...), record.Payload...)
 	}
+	if record.Score != nil {
+		buffer = jsontext.AppendFloat(append(buffer, `,"score":`...), *record.Score, 64)
+	}
 	if record.Distance != nil {
 		buffer = appendFloat32(append(buffer, `,"distance":`...), *record.Distance)
 	}
@@ -171,6 +174,7 @@ func encodeList[T any](e *encoder, prefix string, elements []T, appendElement fu
 type recordPage interface {
 	GetRecords() []*lagboundv1.Record
 	GetNextCursor() string
+	TextResponse
 	PartialResponse
 }
 
@@ -212,9 +216,11 @@ func (e *encoder) encodeResponse(response proto.Message) {
 		if response.GetNextCursor() != "" {
 			e.buffer = appendString(append(e.buffer, `,"next_cursor":`...), response.GetNextCursor())
 		}
+		e.encodeTextMatch(response)
 		e.encodeMissingShards(response)
 	case *lagboundv1.CountResponse:
 		e.buffer = appendUint64(append(e.buffer, `{"count":`...), response.GetCount())
+		e.encodeTextMatch(response)
 		e.encodeMissingShards(response)
 	case *lagboundv1.FacetsResponse:
 		e.encodeFacets(response)

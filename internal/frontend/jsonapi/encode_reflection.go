@@ -11,23 +11,33 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// appendMessage appends a message that needs no special form. Every field is
+// omittedIfUnset has the fields that apply only to some schemas.
+var omittedIfUnset = map[protoreflect.FullName]bool{
+	"lagbound.v1.Schema.text": true, "lagbound.v1.Schema.field_options": true,
+	"lagbound.v1.IndexStatus.weight": true, "lagbound.v1.IndexStatus.mean_length": true,
+	"lagbound.v1.FieldOptions.weight": true, "lagbound.v1.FieldOptions.mean_length": true,
+}
+
+// appendMessage appends a message that needs no special form. Every field outside omittedIfUnset is
 // present, integers are numbers, and NODE_STATE_LIVE is "live".
 func appendMessage(buffer []byte, message protoreflect.Message) []byte {
-	buffer = append(buffer, '{')
 	fields := message.Descriptor().Fields()
+	if message.Descriptor().Name() == "SynonymGroup" {
+		return appendList(buffer, fields.Get(0), message.Get(fields.Get(0)).List())
+	}
+	buffer = append(buffer, '{')
+	start := len(buffer)
 	for i := range fields.Len() {
 		field := fields.Get(i)
-		buffer = append(appendString(appendSeparator(buffer, i), string(field.Name())), ':')
+		if omittedIfUnset[field.FullName()] && !message.Has(field) {
+			continue
+		}
+		buffer = append(appendString(appendSeparator(buffer, len(buffer)-start), string(field.Name())), ':')
 		switch value := message.Get(field); {
 		case field.IsMap():
 			buffer = appendMap(buffer, field.MapValue(), value.Map())
 		case field.IsList():
-			buffer = append(buffer, '[')
-			for j := range value.List().Len() {
-				buffer = appendSingular(appendSeparator(buffer, j), field, value.List().Get(j))
-			}
-			buffer = append(buffer, ']')
+			buffer = appendList(buffer, field, value.List())
 		case field.HasPresence() && !message.Has(field):
 			buffer = append(buffer, "null"...)
 		case field.Name() == "filter" && field.Kind() == protoreflect.StringKind:
@@ -37,6 +47,14 @@ func appendMessage(buffer []byte, message protoreflect.Message) []byte {
 		}
 	}
 	return append(buffer, '}')
+}
+
+func appendList(buffer []byte, field protoreflect.FieldDescriptor, elements protoreflect.List) []byte {
+	buffer = append(buffer, '[')
+	for i := range elements.Len() {
+		buffer = appendSingular(appendSeparator(buffer, i), field, elements.Get(i))
+	}
+	return append(buffer, ']')
 }
 
 func appendMap(buffer []byte, valueField protoreflect.FieldDescriptor, entries protoreflect.Map) []byte {

@@ -76,6 +76,7 @@ func (e *encoder) encodeFacets(response *lagboundv1.FacetsResponse) {
 		encodeList(e, ":", response.GetFacets()[name].GetBuckets(), appendFacetBucket)
 	}
 	encodeList(e, `},"incomplete_facets":`, response.GetIncompleteFacets(), appendString)
+	e.encodeTextMatch(response)
 	e.encodeMissingShards(response)
 }
 

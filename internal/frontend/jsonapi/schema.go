@@ -1,14 +1,22 @@
 package jsonapi
 
-import lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+import (
+	"slices"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+)
+
+var (
+	declarationKeys = []string{"type", "weight", "mean_length"}
+	fieldOptionKeys = declarationKeys[1:]
+)
 
 // DecodeAddIndexRequest decodes the body that adds an index. The caller sets the field.
 func DecodeAddIndexRequest(input Input) (*lagboundv1.AddIndexRequest, error) {
 	return decode(input, func(d *decoder, request *lagboundv1.AddIndexRequest) error {
-		return d.readOptions([]string{"type"}, func(string) (err error) {
-			request.Type, err = d.readString()
-			return err
-		})
+		typeName, options, err := d.readDeclaration(declarationKeys)
+		request.Type, request.Weight, request.MeanLength = typeName, options.Weight, options.MeanLength
+		return err
 	})
 }
 
@@ -34,14 +42,33 @@ func DecodeSetExpiryRequest(input Input) (*lagboundv1.SetExpiryRequest, error) {
 	})
 }
 
-// readFieldType reads an entry of a schema's fields: a type's name, or an object with the key type.
-func (d *decoder) readFieldType() (typeName string, err error) {
-	if d.tokens.PeekKind() != '{' {
+// readSchemaField reads a type's name, or an object with keys, whose options it adds to schema.
+func (d *decoder) readSchemaField(schema *lagboundv1.Schema, name string, keys []string) (typeName string, _ error) {
+	if d.tokens.PeekKind() != '{' && slices.Contains(keys, "type") {
 		return d.readString()
 	}
-	err = d.readOptions([]string{"type"}, func(string) (err error) {
-		typeName, err = d.readString()
+	typeName, options, err := d.readDeclaration(keys)
+	if options.Weight != nil || options.MeanLength != nil {
+		if schema.FieldOptions == nil {
+			schema.FieldOptions = map[string]*lagboundv1.FieldOptions{}
+		}
+		schema.FieldOptions[name] = options
+	}
+	return typeName, err
+}
+
+func (d *decoder) readDeclaration(keys []string) (typeName string, options *lagboundv1.FieldOptions, err error) {
+	options = &lagboundv1.FieldOptions{}
+	err = d.readOptions(keys, func(key string) (err error) {
+		switch key {
+		case "type":
+			typeName, err = d.readString()
+		case "weight":
+			options.Weight, err = d.readOptionalFloat64()
+		case "mean_length":
+			options.MeanLength, err = d.readOptionalFloat64()
+		}
 		return err
 	})
-	return typeName, err
+	return typeName, options, err
 }

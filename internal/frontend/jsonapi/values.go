@@ -68,6 +68,18 @@ func readOptionalUnsigned[T uint32 | uint64](d *decoder) (*T, error) {
 	return &value, err
 }
 
+func (d *decoder) readOptionalFloat64() (*float64, error) {
+	text, err := d.readRaw('0', "a number")
+	if err != nil {
+		return nil, err
+	}
+	value, err := strconv.ParseFloat(string(text), 64)
+	if err != nil {
+		return nil, d.newError(" is %s, outside the float64 range", truncateText(text))
+	}
+	return &value, nil
+}
+
 // readValue reads a scalar. It does not know the schema: every string is a keyword, and a number is
 // an int64 if it can be. The field's type converts them.
 func (d *decoder) readValue() (*lagboundv1.Value, error) {

@@ -138,7 +138,7 @@ func (r *jsonLinesReader) decodeLine(line []byte, builder *rowBuilder) error {
 	}
 	for _, member := range r.members {
 		// The API's records have these keys, which a write cannot set.
-		if isNested && (member.key == "version" || member.key == "distance") {
+		if isNested && (member.key == "version" || member.key == "distance" || member.key == "score") {
 			continue
 		}
 		// Only in a patch does null clear a value.
