@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
@@ -314,18 +315,18 @@ func TestWriteCannotOvershootTheKeywordWindow(t *testing.T) {
 		{1100, Request{Cost: Cost{Weight: 125}}, newRefusal(IndexLag, 0)},
 	} {
 		controller := newController(
-			Report{Serving: true, IndexedWeight: 100, Window: 1 << 20, KeywordWindow: 1000},
-			Report{Serving: true, IndexedWeight: 100, Window: 1 << 20, KeywordWindow: 5000},
+			Report{Serving: true, IndexedWeight: 100, Window: 1 << 20, Memory: capacity.ShardLimits{KeywordWindow: 1000}},
+			Report{Serving: true, IndexedWeight: 100, Window: 1 << 20, Memory: capacity.ShardLimits{KeywordWindow: 5000}},
 		)
 		require.Equal(t, test.expected, controller.Decide(testStart, LeaderState{AppliedWeight: test.admittedWeight}, test.request), "%+v", test)
 	}
 }
 
 func TestWriteBeyondTheKeywordWindowIsJudgedByItsKeywords(t *testing.T) {
-	const keywordBytes = 1000 * indexBytesPerWeight
+	const keywordBytes = 1000 * capacity.BytesPerWeight
 	reports := []Report{
-		{Serving: true, IndexedWeight: 100, Window: 1 << 20, KeywordWindow: 5000, KeywordBytes: 5 * keywordBytes},
-		{Serving: true, IndexedWeight: 100, Window: 1 << 20, KeywordWindow: 1000, KeywordBytes: keywordBytes},
+		{Serving: true, IndexedWeight: 100, Window: 1 << 20, Memory: capacity.ShardLimits{KeywordWindow: 5000, KeywordBytes: 5 * keywordBytes}},
+		{Serving: true, IndexedWeight: 100, Window: 1 << 20, Memory: capacity.ShardLimits{KeywordWindow: 1000, KeywordBytes: keywordBytes}},
 	}
 	for name, test := range map[string]struct {
 		backlogWeight, keywordBytes uint64
@@ -345,7 +346,7 @@ func TestWriteBeyondTheKeywordWindowIsJudgedByItsKeywords(t *testing.T) {
 }
 
 func TestWriteIsDividedIfItsPartsFit(t *testing.T) {
-	policy := Policy{KeywordWindow: 1000, KeywordBytes: 10_000, DiskWindow: 1 << 20}
+	policy := Policy{Memory: capacity.ShardLimits{KeywordWindow: 1000, KeywordBytes: 10_000}, DiskWindow: 1 << 20}
 	for name, test := range map[string]struct {
 		request  Cost
 		expected bool
@@ -359,13 +360,13 @@ func TestWriteIsDividedIfItsPartsFit(t *testing.T) {
 	} {
 		require.Equal(t, test.expected, policy.ShouldDivide(test.request), name)
 	}
-	full := Policy{KeywordWindow: 10, KeywordBytes: 1000, DiskWindow: 1 << 20}
+	full := Policy{Memory: capacity.ShardLimits{KeywordWindow: 10, KeywordBytes: 1000}, DiskWindow: 1 << 20}
 	require.True(t, full.ShouldDivide(Cost{Weight: 1000, MemoryBytes: 10_000}), "few small parts")
 	require.False(t, full.ShouldDivide(Cost{Weight: 1000, MemoryBytes: 100_000}), "many small parts")
 }
 
 func TestFirstPartSeparatesOperationsThatCannotFit(t *testing.T) {
-	policy := Policy{KeywordBytes: 1000}
+	policy := Policy{Memory: capacity.ShardLimits{KeywordBytes: 1000}}
 	for _, test := range []struct {
 		keywordBytes  []uint64
 		expectedCount int

@@ -49,11 +49,11 @@ type Controller struct {
 
 // Update replaces the reports of the shard's replicas, of which voterCount are voters.
 func (c *Controller) Update(now time.Time, leader LeaderState, reports []Report, voterCount int) {
-	previousRecordLimit := c.policy.RecordLimit
+	previousRecordLimit := c.policy.Memory.RecordLimit
 	c.policy = newPolicy(reports, voterCount)
-	if c.policy.RecordLimit == 0 {
+	if c.policy.Memory.RecordLimit == 0 {
 		// Commands that are already admitted still need a limit.
-		c.policy.RecordLimit = previousRecordLimit
+		c.policy.Memory.RecordLimit = previousRecordLimit
 	}
 	c.waiting = Cost{}
 	c.laggards.update(now, leader.getAdmittedWeight(), reports, c.policy.DrainRate)
@@ -93,7 +93,10 @@ func (c *Controller) Decide(now time.Time, leader LeaderState, request Request) 
 
 func (c *Controller) applyRules(now time.Time, leader LeaderState, request Request, needsSharedWindow bool) Decision {
 	policy := &c.policy
-	admitted := Decision{Shortage: Shortage{KeywordsFull: !policy.allowsKeywords(request.Cost), DiskFull: request.DiskBytes > policy.DiskWindow}}
+	admitted := Decision{Shortage: Shortage{
+		KeywordsFull: !policy.Memory.AllowsKeywords(request.Weight, request.MemoryBytes),
+		DiskFull:     request.DiskBytes > policy.DiskWindow,
+	}}
 	switch {
 	case request.Weight == 0:
 		return admitted
@@ -142,7 +145,7 @@ func (c *Controller) applyRules(now time.Time, leader LeaderState, request Reque
 }
 
 func (c *Controller) isLargeForKeywords(request Request) bool {
-	return request.Weight > c.policy.KeywordWindow/minRequestsPerWindow
+	return request.Weight > c.policy.Memory.KeywordWindow/minRequestsPerWindow
 }
 
 func (c *Controller) recordArrival(now time.Time, request Request) {
@@ -161,7 +164,8 @@ func (c *Controller) checkSpace(now time.Time, admittedWeight uint64, request Re
 	var reason Reason
 	var isLarge bool
 	switch {
-	case policy.isKeywordMemoryPending(admittedWeight, request.Cost):
+	case policy.Memory.IsKeywordMemoryPending(admittedWeight-min(admittedWeight, policy.IndexedWeight),
+		request.Weight, request.MemoryBytes):
 		// A request that follows a large one may be the small last part of the same write.
 		reason, isLarge = IndexLag, c.isLargeForKeywords(request) || now.Add(-request.Waited).Sub(c.lastLarge) < maxWait
 	case !request.IsDeleteOnly && diskBytes <= policy.DiskWindow &&

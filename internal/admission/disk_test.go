@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/capacity"
 )
 
 func newDiskReport(diskWindow uint64) Report {
-	return Report{Serving: true, Window: 1 << 20, KeywordWindow: 1 << 20, DiskWindow: diskWindow}
+	return Report{Serving: true, Window: 1 << 20, Memory: capacity.ShardLimits{KeywordWindow: 1 << 20}, DiskWindow: diskWindow}
 }
 
 func TestWritesNeedDiskSpaceOnAResponsiveMajority(t *testing.T) {

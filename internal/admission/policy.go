@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/lagbound/lagbound/internal/capacity"
 )
 
 const (
@@ -30,12 +32,9 @@ type Report struct {
 	Window        uint64
 	WorkWindow    Work
 	DrainRate     float64
-	// RecordLimit is 0 while the replica's index is not loaded.
-	RecordLimit uint64
+	Memory        capacity.ShardLimits
 	// DiskWindow is the size of the commands that fit the shard's share of the free disk.
-	DiskWindow    uint64
-	KeywordWindow uint64
-	KeywordBytes  uint64
+	DiskWindow uint64
 	// IndexFull means that the replica cannot serve until records are deleted.
 	IndexFull bool
 	// IsSlowMachine means that the network, disk or processor of its node is much slower than the others'.
@@ -63,14 +62,10 @@ type Policy struct {
 	// IndexedWeight, Window and DrainRate, in weight per second, are those of the replica that sets Limit.
 	IndexedWeight, Window uint64
 	DrainRate             float64
-	// RecordLimit is the number of records that every voter has memory for.
-	RecordLimit uint64
+	// Memory has the lowest RecordLimit of all voters, and the lowest keyword limits of those that serve.
+	Memory capacity.ShardLimits
 	// DiskWindow bytes fit the disks of a majority. A silent voter counts as full.
 	DiskWindow uint64
-	// KeywordWindow is the weight whose keywords every serving voter has memory for.
-	KeywordWindow uint64
-	// KeywordBytes of new keywords fit in every serving voter beside RecordLimit records.
-	KeywordBytes uint64
 	// ApplyDelay and ScanDelay are the highest of the serving voters, apart from slow machines.
 	ApplyDelay, ScanDelay time.Duration
 
@@ -81,25 +76,19 @@ type Policy struct {
 
 func (p *Policy) getFloorRate() float64 { return floorShare * p.DrainRate }
 
-// allowsKeywords reports whether request may set new keyword values. Weight overstates
-// short keywords many times, so a write beyond KeywordWindow is judged by their size.
-func (p *Policy) allowsKeywords(request Cost) bool {
-	return request.Weight <= p.KeywordWindow || request.MemoryBytes > 0 && request.MemoryBytes <= p.KeywordBytes
-}
-
 // ShouldDivide reports whether request is too large for one part, and the shard has room for its parts.
 // A request that exceeds DiskWindow stays whole, because the refusal of a part would hold back its later deletes.
 func (p *Policy) ShouldDivide(request Cost) bool {
-	return request.DiskBytes <= p.DiskWindow && !p.allowsPart(request) && p.allowsPart(Cost{
-		Weight:      min(request.Weight/maxSmallPartCount+1, minPartBytes/indexBytesPerWeight),
-		MemoryBytes: min(request.MemoryBytes/maxSmallPartCount+1, minPartBytes),
-	})
+	return request.DiskBytes <= p.DiskWindow && !p.Memory.AllowsPart(request.Weight, request.MemoryBytes) &&
+		p.Memory.AllowsPart(min(request.Weight/maxSmallPartCount+1, minPartBytes/capacity.BytesPerWeight),
+			min(request.MemoryBytes/maxSmallPartCount+1, minPartBytes))
 }
 
 // CountFirstPart returns how many of operations, at least one, form the first part of a divided write.
 // Consecutive operations whose keywords do not fit even alone share a part.
 func (p *Policy) CountFirstPart(operations []Cost) (count int) {
-	for count < len(operations) && operations[count].MemoryBytes > 0 && !p.allowsKeywords(operations[count]) {
+	for count < len(operations) && operations[count].MemoryBytes > 0 &&
+		!p.Memory.AllowsKeywords(operations[count].Weight, operations[count].MemoryBytes) {
 		count++
 	}
 	if count > 0 {
@@ -108,26 +97,11 @@ func (p *Policy) CountFirstPart(operations []Cost) (count int) {
 	var part Cost
 	for i, operation := range operations {
 		part = part.Add(operation)
-		if !p.allowsPart(part) {
+		if !p.Memory.AllowsPart(part.Weight, part.MemoryBytes) {
 			return max(i, 1)
 		}
 	}
 	return len(operations)
-}
-
-// allowsPart reports whether part takes at most half of the keyword memory,
-// so that it is still allowed after a report that includes its predecessor, or other shards' writes.
-func (p *Policy) allowsPart(part Cost) bool {
-	return 2*part.Weight <= p.KeywordWindow || 2*part.MemoryBytes <= p.KeywordBytes
-}
-
-// isKeywordMemoryPending reports whether unindexed writes may take the memory that
-// the keywords of request need.
-func (p *Policy) isKeywordMemoryPending(admittedWeight uint64, request Cost) bool {
-	if request.Weight <= p.KeywordWindow {
-		return admittedWeight+request.Weight > p.IndexedWeight+p.KeywordWindow
-	}
-	return p.allowsKeywords(request) && admittedWeight > p.IndexedWeight+(p.KeywordBytes-request.MemoryBytes)/indexBytesPerWeight
 }
 
 // newPolicy combines the reports of a shard with voterCount voters. It follows
@@ -142,8 +116,8 @@ func newPolicy(reports []Report, voterCount int) Policy {
 		if report.Learner {
 			continue
 		}
-		if report.RecordLimit > 0 && (policy.RecordLimit == 0 || report.RecordLimit < policy.RecordLimit) {
-			policy.RecordLimit = report.RecordLimit
+		if report.Memory.RecordLimit > 0 && (policy.Memory.RecordLimit == 0 || report.Memory.RecordLimit < policy.Memory.RecordLimit) {
+			policy.Memory.RecordLimit = report.Memory.RecordLimit
 		}
 		if report.Age >= ReportLifetime {
 			continue
@@ -167,10 +141,10 @@ func newPolicy(reports []Report, voterCount int) Policy {
 	policy.HasServingReplica = true
 	policy.Limit, policy.ElasticLimit = slowest.getLimit(), slowest.getElasticLimit()
 	policy.IndexedWeight, policy.Window, policy.DrainRate = slowest.IndexedWeight, slowest.Window, slowest.DrainRate
-	policy.KeywordWindow, policy.KeywordBytes = slowest.KeywordWindow, slowest.KeywordBytes
+	policy.Memory.KeywordWindow, policy.Memory.KeywordBytes = slowest.Memory.KeywordWindow, slowest.Memory.KeywordBytes
 	for _, report := range serving {
-		policy.KeywordWindow = min(policy.KeywordWindow, report.KeywordWindow)
-		policy.KeywordBytes = min(policy.KeywordBytes, report.KeywordBytes)
+		policy.Memory.KeywordWindow = min(policy.Memory.KeywordWindow, report.Memory.KeywordWindow)
+		policy.Memory.KeywordBytes = min(policy.Memory.KeywordBytes, report.Memory.KeywordBytes)
 		if report.Age < minorityReportLifetime && !report.IsSlowMachine {
 			policy.ElasticLimit = min(policy.ElasticLimit, report.getElasticLimit())
 			policy.ApplyDelay = max(policy.ApplyDelay, report.ApplyDelay)

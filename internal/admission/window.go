@@ -16,9 +16,6 @@ const (
 	minWindow = 500
 	// maxTotalMinWindow bounds the sum of that minimum over a node's replicas, which share one index.
 	maxTotalMinWindow = 64 * minWindow
-	// indexBytesPerWeight is the index memory allowed for each unit of weight. A create
-	// with an embedding and a new 256-byte keyword takes about 40 bytes per unit.
-	indexBytesPerWeight = 4 * FieldBytesPerWeight
 )
 
 // Load is what limits one replica's intake.
@@ -68,10 +65,4 @@ func ComputeWindow(load Load) uint64 {
 	headroom := 1 - load.CompactionDebt
 	window := load.DrainRate * backlogSeconds * headroom * headroom * headroom
 	return max(uint64(window), uint64(min(minWindow, maxTotalMinWindow/max(load.ReplicaCount, 1))))
-}
-
-// ComputeKeywordWindow returns the weight that fits in freeBytes of index memory,
-// even if all its keywords are new.
-func ComputeKeywordWindow(freeBytes int64) uint64 {
-	return uint64(max(freeBytes, 0)) / indexBytesPerWeight
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/capacity"
 )
 
 // newWorkReport returns a report whose weight window was measured on very cheap work.
@@ -13,7 +15,7 @@ func newWorkReport(indexedWeight uint64, window Work) Report {
 	const unlimited = 1 << 40
 	return Report{
 		Serving: true, IndexedWeight: indexedWeight, WorkWindow: window,
-		Window: unlimited, DrainRate: unlimited, KeywordWindow: unlimited, DiskWindow: unlimited,
+		Window: unlimited, DrainRate: unlimited, Memory: capacity.ShardLimits{KeywordWindow: unlimited}, DiskWindow: unlimited,
 	}
 }
 
@@ -116,10 +118,10 @@ func TestMeterDoesNotOverstateTheRateOfLongPeriods(t *testing.T) {
 
 func TestSmallRequestAfterALargeOneWaitsForKeywordMemory(t *testing.T) {
 	report := newWorkReport(0, Work{})
-	report.KeywordWindow = 1000
+	report.Memory.KeywordWindow = 1000
 	controller, leader, small := newController(report), LeaderState{ApplyRate: 1e9}, Request{Cost: Cost{Weight: 10}}
-	require.Equal(t, Admit, controller.Decide(testStart, leader, Request{Cost: Cost{Weight: report.KeywordWindow}}).Action)
-	leader.AppliedWeight = report.KeywordWindow
+	require.Equal(t, Admit, controller.Decide(testStart, leader, Request{Cost: Cost{Weight: report.Memory.KeywordWindow}}).Action)
+	leader.AppliedWeight = report.Memory.KeywordWindow
 	require.Equal(t, Wait, controller.Decide(testStart, leader, small).Action)
 	require.Equal(t, Refuse, controller.Decide(testStart.Add(maxWait), leader, small).Action)
 }

@@ -70,3 +70,23 @@ func (l Limits) EstimateRecordCapacity(rowCount int, meanValueBytes float64) int
 	freeBytes := float64(l.RecordCapacity-rowCount) * float64(l.RowBytes)
 	return int(float64(rowCount) + freeBytes/(float64(l.RowBytes)+meanValueBytes))
 }
+
+// NodeCapacity is the number of records that fit on a node, or 0 if that is unknown.
+type NodeCapacity struct {
+	MemoryLimit int64
+	RecordCount uint64
+}
+
+// InferRecordCapacity returns the capacity of a node with memoryLimit that has not reported one. It scales that of the
+// node with the nearest memory limit. If no node has a capacity, it returns memoryLimit, which keeps their ratios.
+func InferRecordCapacity(memoryLimit int64, nodes []NodeCapacity) uint64 {
+	estimate, smallestDistance := float64(memoryLimit), int64(-1)
+	for _, other := range nodes {
+		distance := max(other.MemoryLimit-memoryLimit, memoryLimit-other.MemoryLimit)
+		if other.RecordCount > 0 && other.MemoryLimit > 0 && (smallestDistance < 0 || distance < smallestDistance) {
+			estimate = float64(other.RecordCount) * (float64(memoryLimit) / float64(other.MemoryLimit))
+			smallestDistance = distance
+		}
+	}
+	return uint64(max(1, estimate))
+}

@@ -1,16 +1,24 @@
 package capacity
 
-import (
-	"math"
+import "math"
 
-	"github.com/lagbound/lagbound/internal/admission"
+const (
+	// keywordMarginBytes of free memory are not offered for keywords, since arrays grow in steps.
+	keywordMarginBytes = 256 << 10
+	// BytesPerWeight is the memory for values that a write may take for each unit of its admission weight.
+	// A create with an embedding and a new 256-byte keyword takes about 40 bytes per unit.
+	BytesPerWeight = 128
 )
 
-// keywordMarginBytes of free memory are not offered for keywords, since arrays grow in steps.
-const keywordMarginBytes = 256 << 10
-
-// ShardLimits holds the fields of an admission.Report that follow from the index's memory.
-type ShardLimits struct{ RecordLimit, KeywordWindow, KeywordBytes uint64 }
+// ShardLimits is the room that an index offers to the writes of one shard. The terms of a text count as keywords.
+type ShardLimits struct {
+	// RecordLimit is 0 while the index is not loaded.
+	RecordLimit uint64
+	// KeywordWindow is the weight that fits even if all its keywords are new.
+	KeywordWindow uint64
+	// KeywordBytes of new keywords fit beside RecordLimit records.
+	KeywordBytes uint64
+}
 
 // UnlimitedShard is the identity of Lower.
 var UnlimitedShard = ShardLimits{math.MaxUint64, math.MaxUint64, math.MaxUint64}
@@ -22,11 +30,24 @@ func (l *ShardLimits) Lower(other ShardLimits) {
 	l.KeywordBytes = min(l.KeywordBytes, other.KeywordBytes)
 }
 
-// RestrictReport lowers the limits in report to l.
-func (l *ShardLimits) RestrictReport(report *admission.Report) {
-	report.RecordLimit = min(report.RecordLimit, l.RecordLimit)
-	report.KeywordWindow = min(report.KeywordWindow, l.KeywordWindow)
-	report.KeywordBytes = min(report.KeywordBytes, l.KeywordBytes)
+// AllowsKeywords reports whether a write of weight may set keywords that take memoryBytes if all are new.
+// Weight overstates short keywords many times, so a write beyond KeywordWindow is judged by memoryBytes.
+func (l ShardLimits) AllowsKeywords(weight, memoryBytes uint64) bool {
+	return weight <= l.KeywordWindow || memoryBytes > 0 && memoryBytes <= l.KeywordBytes
+}
+
+// AllowsPart reports whether a part of a write takes at most half of the keyword memory,
+// so that it is still allowed after a report that includes its predecessor, or other shards' writes.
+func (l ShardLimits) AllowsPart(weight, memoryBytes uint64) bool {
+	return 2*weight <= l.KeywordWindow || 2*memoryBytes <= l.KeywordBytes
+}
+
+// IsKeywordMemoryPending reports whether unindexedWeight may take the memory that an allowed write needs.
+func (l ShardLimits) IsKeywordMemoryPending(unindexedWeight, weight, memoryBytes uint64) bool {
+	if weight <= l.KeywordWindow {
+		return unindexedWeight+weight > l.KeywordWindow
+	}
+	return l.AllowsKeywords(weight, memoryBytes) && unindexedWeight > (l.KeywordBytes-memoryBytes)/BytesPerWeight
 }
 
 // ComputeShardLimits gives a shard its share of l. maxRestoredCount is the maxCount of computeRestoreLimit.
@@ -41,7 +62,7 @@ func (l Limits) ComputeShardLimits(share float64, isRestoring bool, maxRestoredC
 	}
 	return ShardLimits{
 		RecordLimit:   uint64(recordLimit),
-		KeywordWindow: admission.ComputeKeywordWindow(int64(share * float64(freeBytes-keywordMarginBytes))),
+		KeywordWindow: uint64(share*float64(max(freeBytes-keywordMarginBytes, 0))) / BytesPerWeight,
 		KeywordBytes:  uint64(share * float64(max(min(freeBytes, l.KeywordReserveBytes)-keywordMarginBytes, 0))),
 	}
 }

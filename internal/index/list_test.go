@@ -11,6 +11,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/test/testtier"
@@ -179,7 +180,7 @@ func TestListsOfNewKeywordsStayWithinTheirCost(t *testing.T) {
 		keywordBytes, _ := x.table.GetKeywordBytes()
 		require.Greater(t, rowCount, 1000)
 		require.InDelta(t, totalCost, keywordBytes-initialKeywordBytes, marginBytes)
-		require.LessOrEqual(t, admission.ComputeKeywordWindow(totalCost), uint64(totalWeight))
+		require.LessOrEqual(t, uint64(totalCost)/capacity.BytesPerWeight, uint64(totalWeight))
 		for i := range rowCount - 1 {
 			require.NoError(t, x.Apply([]Change{{Key: getKey(i), Deleted: true}}))
 		}

@@ -126,7 +126,7 @@ func (r *Replica) decideLocked(proposal *Proposal) admission.Action {
 	request.Waited = now.Sub(proposal.submittedAt)
 	// The last records of a backup belong to few shards, so one record may exceed its shard's share of the free memory.
 	if restore, isRestore := proposal.command.(*statemachine.Restore); isRestore && restore.HasSingleRecord() {
-		request.MemoryBytes = min(request.MemoryBytes, p.controller.GetPolicy().KeywordBytes)
+		request.MemoryBytes = min(request.MemoryBytes, p.controller.GetPolicy().Memory.KeywordBytes)
 	}
 	decision := p.controller.Decide(now, r.getLeaderStateLocked(), *request)
 	switch decision.Action {

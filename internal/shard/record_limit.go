@@ -10,7 +10,7 @@ import (
 func (r *Replica) MayExceedRecordLimit(write *statemachine.Write) bool {
 	p := &r.proposer
 	p.mutex.Lock()
-	limit := p.controller.GetPolicy().RecordLimit
+	limit := p.controller.GetPolicy().Memory.RecordLimit
 	maxRecordCount := r.GetState().RecordCount + p.pendingCost.Weight/admission.ComputeWeight(false, false, 0)
 	p.mutex.Unlock()
 	if maxRecordCount+uint64(statemachine.CountOperations(write)) <= limit || !r.GetRaftStatus().IsLeader {

@@ -10,6 +10,7 @@ import (
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -21,8 +22,8 @@ func startKeywordFixture(t *testing.T, keywordBytes uint64) (*splitFixture, reco
 	const unlimited = 1 << 30
 	f, put := startSplitFixture(t), machinetest.NewOperation(record.Put, "a")
 	f.replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{{
-		Serving: true, Window: unlimited, DiskWindow: unlimited, RecordLimit: unlimited,
-		IndexedWeight: unlimited, KeywordBytes: keywordBytes,
+		Serving: true, Window: unlimited, DiskWindow: unlimited, IndexedWeight: unlimited,
+		Memory: capacity.ShardLimits{RecordLimit: unlimited, KeywordBytes: keywordBytes},
 	}}})
 	put.Fields = record.Fields{}.Append(0, record.NewKeyword(strings.Repeat("k", record.MaxKeywordBytes)))
 	return f, put

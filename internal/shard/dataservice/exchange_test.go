@@ -53,15 +53,15 @@ func TestMemoryLimitsOfAMemberFollowTheCurrentKeywords(t *testing.T) {
 			},
 		}
 		limits, report := capacity.UnlimitedShard, test.report
-		report.RecordLimit = reportedLimit
+		report.Memory.RecordLimit = reportedLimit
 		estimator.addMember(&limits, &report, &store.ShardState{Range: ranges[0]})
-		require.Equal(t, test.expectedReportedLimit, report.RecordLimit, name)
+		require.Equal(t, test.expectedReportedLimit, report.Memory.RecordLimit, name)
 
-		leader := admission.Report{RecordLimit: unlimited, KeywordWindow: unlimited, KeywordBytes: unlimited}
-		limits.RestrictReport(&leader)
-		require.Equal(t, test.expectedMaximum, leader.RecordLimit, name)
-		require.Equal(t, test.expectsKeywordRoom, leader.KeywordWindow > 0, name)
-		require.Equal(t, test.expectsKeywordRoom, leader.KeywordBytes > 0, name)
+		leader := admission.Report{Memory: capacity.ShardLimits{RecordLimit: unlimited, KeywordWindow: unlimited, KeywordBytes: unlimited}}
+		leader.Memory.Lower(limits)
+		require.Equal(t, test.expectedMaximum, leader.Memory.RecordLimit, name)
+		require.Equal(t, test.expectsKeywordRoom, leader.Memory.KeywordWindow > 0, name)
+		require.Equal(t, test.expectsKeywordRoom, leader.Memory.KeywordBytes > 0, name)
 	}
 }
 

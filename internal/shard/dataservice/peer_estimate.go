@@ -45,15 +45,13 @@ func (e *peerEstimator) addMember(limits *capacity.ShardLimits, report *admissio
 	isSilent, node := report.Age >= admission.ReportLifetime, transport.NodeID(report.Node)
 	if report.Serving && !isSilent {
 		if report.Learner {
-			limits.Lower(capacity.ShardLimits{
-				RecordLimit: report.RecordLimit, KeywordWindow: report.KeywordWindow, KeywordBytes: report.KeywordBytes,
-			})
+			limits.Lower(report.Memory)
 		}
 		return
 	}
 	estimate := e.getEstimate(node)
 	if isSilent && (estimate.hasAsMuchRoom || estimate.stats.RecordCapacity > 0) {
-		report.RecordLimit = 0
+		report.Memory.RecordLimit = 0
 	}
 	limits.Lower(e.computeLimits(estimate, state.Range, state.RecordCount))
 }
@@ -62,9 +60,7 @@ func (e *peerEstimator) addMember(limits *capacity.ShardLimits, report *admissio
 // reports count the memory of a missing field as free. They are in the report because such a member may be the leader.
 func (e *peerEstimator) restrictOwnReport(backfillingNodes []transport.NodeID) {
 	for _, replica := range e.own.GetReplicas() {
-		limits := capacity.ShardLimits{
-			RecordLimit: replica.RecordLimit, KeywordWindow: replica.KeywordWindow, KeywordBytes: replica.KeywordBytes,
-		}
+		limits := getShardLimits(replica)
 		for _, member := range replica.GetShard().GetMembers() {
 			if node := transport.NodeID(member.GetNode()); slices.Contains(backfillingNodes, node) {
 				limits.Lower(e.computeLimits(e.getEstimate(node), replica.GetShard().GetRange().ToRange(), replica.RecordCount))
@@ -115,4 +111,10 @@ func (e *peerEstimator) estimatePeer(node transport.NodeID) peerEstimate {
 		BudgetBytes: memory.ComputeRecordBytes(memoryLimit), RecordCount: int(recordCount), IsRestoring: e.isRestoring,
 		RowRatio: recordCount / float64(max(ownCount, e.own.GetIndexedRecordCount(), 1)), WithheldBytes: withheldBytes,
 	})}
+}
+
+func getShardLimits(replica *peerpb.ReplicaReport) capacity.ShardLimits {
+	return capacity.ShardLimits{
+		RecordLimit: replica.GetRecordLimit(), KeywordWindow: replica.GetKeywordWindow(), KeywordBytes: replica.GetKeywordBytes(),
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
 )
@@ -16,7 +17,7 @@ func TestOnlyCreatesBeyondTheRecordLimitWaitForReports(t *testing.T) {
 	_, failure := f.replica.Propose(newPutCommand(t), false).Wait(t.Context())
 	require.Nil(t, failure)
 	for freeCount := range uint64(3) {
-		report := admission.Report{Serving: true, RecordLimit: f.replica.GetState().RecordCount + freeCount}
+		report := admission.Report{Serving: true, Memory: capacity.ShardLimits{RecordLimit: f.replica.GetState().RecordCount + freeCount}}
 		f.replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{report}})
 		operations := []record.Operation{
 			machinetest.NewOperation(record.Put, "a"),
@@ -57,7 +58,7 @@ func TestEarlierDeletesOfAWriteOffsetItsCreates(t *testing.T) {
 		"overwritten version":    {[]record.Operation{newPut("a"), matchingDelete, newPut("b")}, 0, true},
 		"shard above its limit":  {[]record.Operation{newDelete("a"), newPut("b")}, 1, true},
 	} {
-		report := admission.Report{Serving: true, RecordLimit: state.RecordCount - test.excessCount}
+		report := admission.Report{Serving: true, Memory: capacity.ShardLimits{RecordLimit: state.RecordCount - test.excessCount}}
 		f.replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{report}})
 		write := machinetest.NewWrite(t, "", test.operations...)
 		require.Equal(t, test.expected, f.replica.MayExceedRecordLimit(write), name)

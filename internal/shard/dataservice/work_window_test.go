@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
@@ -47,7 +48,7 @@ func TestShardsOfALeaderShareTheExcessOverTheirWindows(t *testing.T) {
 	}, waitTimeout, time.Millisecond)
 	for _, replica := range replicas.List() {
 		replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{{
-			Serving: true, Window: unlimited, KeywordWindow: unlimited, RecordLimit: unlimited, DiskWindow: unlimited,
+			Serving: true, Window: unlimited, Memory: capacity.ShardLimits{KeywordWindow: unlimited, RecordLimit: unlimited}, DiskWindow: unlimited,
 			WorkWindow: admission.Work{admission.GraphWork: 1},
 		}}})
 	}

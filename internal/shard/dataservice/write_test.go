@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -23,7 +24,7 @@ func startWritableFixture(t *testing.T) *splitFixture { return allowWrites(start
 func allowWrites(f *splitFixture) *splitFixture {
 	const unlimited = 1 << 30
 	f.replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{
-		{Serving: true, Window: unlimited, KeywordWindow: unlimited, DiskWindow: unlimited, RecordLimit: unlimited},
+		{Serving: true, Window: unlimited, Memory: capacity.ShardLimits{KeywordWindow: unlimited, RecordLimit: unlimited}, DiskWindow: unlimited},
 	}})
 	return f
 }
