@@ -12,6 +12,9 @@ package admission
 import (
 	"sync"
 	"time"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/capacity"
 )
 
 const (
@@ -31,6 +34,19 @@ func ComputeWeight(isDelete, hasEmbedding bool, fieldBytes int) uint64 {
 	}
 	if hasEmbedding {
 		weight += embeddingWeight
+	}
+	return weight
+}
+
+// ComputePartsWeight returns what the parts without a fixed slot add to ComputeWeight.
+func ComputePartsWeight(parts record.Parts) (weight uint64) {
+	for id, value := range parts.All() {
+		switch {
+		case id == record.TextPart:
+			weight += (capacity.EstimateTextBytes(len(value)) + capacity.BytesPerWeight - 1) / capacity.BytesPerWeight
+		case id.IsEmbedding() && len(value) > 0:
+			weight += embeddingWeight
+		}
 	}
 	return weight
 }

@@ -9,7 +9,7 @@ const (
 	// A leader cannot tell the cost of an embedding, which varies by a factor of up to 80. With these
 	// factors, a window of GraphWork drains in 45% of the lag bound even if it holds only the costliest.
 	graphWindowFraction, maxGraphCostRatio = 0.5, 3
-	// entryWindowFraction shrinks the windows of changed entries and long keywords, whose
+	// entryWindowFraction shrinks the windows of changed entries, long keywords and text, whose
 	// time varies by a factor of about 4 with the values.
 	entryWindowFraction = 0.5
 	// minWindow keeps writes moving when the rate estimate is very low.
@@ -47,6 +47,7 @@ func ComputeWorkWindow(load Load) (window Work) {
 	load.WorkRates[GraphWork] *= graphWindowFraction
 	load.WorkRates[ChangedEntryWork] *= entryWindowFraction
 	load.WorkRates[LongKeywordWork] *= entryWindowFraction
+	load.WorkRates[TextWork] *= entryWindowFraction
 	for kind, rate := range load.WorkRates {
 		window[kind] = max(uint64(rate*load.getBacklogSeconds()), 1)
 	}

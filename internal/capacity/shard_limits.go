@@ -8,7 +8,13 @@ const (
 	// BytesPerWeight is the memory for values that a write may take for each unit of its admission weight.
 	// A create with an embedding and a new 256-byte keyword takes about 40 bytes per unit.
 	BytesPerWeight = 128
+	// memoryPerTextByte covers a text of new terms of three bytes, each with a dictionary entry and a posting list.
+	// It is part of the replicated weight, and so cannot change.
+	memoryPerTextByte = 16
 )
+
+// EstimateTextBytes returns the index memory that byteCount bytes of text take if all their terms are new.
+func EstimateTextBytes(byteCount int) uint64 { return memoryPerTextByte * uint64(byteCount) }
 
 // ShardLimits is the room that an index offers to the writes of one shard. The terms of a text count as keywords.
 type ShardLimits struct {

@@ -39,6 +39,14 @@ func (x *Index) Prepare(documents []Document) (*Prepared, error) {
 	return prepared, nil
 }
 
+// CountPostings returns the number of postings in all documents.
+func (p *Prepared) CountPostings() (count int) {
+	for i := range p.documents {
+		count += int(p.documents[i].summary.postingCount)
+	}
+	return count
+}
+
 // Publish gives row the document at index, in place of its previous one. Each document is published at most once.
 // It cannot fail, and requires the exclusive lock.
 func (p *Prepared) Publish(index int, row uint32) {

@@ -85,6 +85,9 @@ func (t *transaction) checkCapacity(operation *record.Operation, target *row) *a
 			t.state.ID, t.state.RecordCount, t.header.RecordLimit)
 	case t.header.KeywordsFull && addsKeyword(operation.Fields, target.record.Fields):
 		return apierror.New(apierror.CapacityExceeded, "shard %d has too little memory for the keyword values of this request; send fewer operations, delete records, raise --memory-limit or add nodes", t.state.ID)
+	case t.header.KeywordsFull && record.CountTextBytes(operation.Parts.GetText()) > 0:
+		return apierror.New(apierror.CapacityExceeded, "shard %d has too little memory for the text of this request; "+
+			"send fewer operations, delete records, raise --memory-limit or add nodes", t.state.ID)
 	default:
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
@@ -31,6 +32,7 @@ func sumValueCosts(operations []record.Operation) (total uint64) {
 		for _, value := range operations[i].Fields.All() {
 			total += uint64(fieldindex.GetValueCost(value))
 		}
+		total += capacity.EstimateTextBytes(len(operations[i].Parts.GetText()))
 	}
 	return total
 }
@@ -39,9 +41,10 @@ func sumValueCosts(operations []record.Operation) (total uint64) {
 func EstimateCost(
 	command Command, schema *record.Schema, source *store.Store, hasCostlyKeywords bool,
 ) (admission.Cost, error) {
-	e := estimator{Cost: ComputeFixedCost(command), schema: schema, maxFieldsBytes: schema.ComputeMaxFieldsBytes()}
+	e := estimator{Cost: ComputeFixedCost(command), maxFieldsBytes: schema.ComputeMaxFieldsBytes()}
+	e.isNarrow = !hasCostlyKeywords && len(schema.Fields) <= maxNarrowFieldCount && e.maxFieldsBytes <= maxNarrowFieldsBytes
 	var err error
-	if !hasCostlyKeywords && len(schema.Fields) <= maxNarrowFieldCount && e.maxFieldsBytes <= maxNarrowFieldsBytes {
+	if write, isWrite := command.(*Write); e.isNarrow && (!isWrite || !hasTextPatch(write.operations)) {
 		err = e.addCommand(command)
 	} else {
 		err = source.WithView(func(view *store.View) error {
@@ -52,26 +55,43 @@ func EstimateCost(
 	e.Work[admission.ChangedEntryWork] = admission.ComputeEntryWork(e.changedCount)
 	e.Work[admission.UnchangedEntryWork] = admission.ComputeEntryWork(e.unchangedCount)
 	e.Work[admission.LongKeywordWork] = admission.ComputeLongKeywordWork(e.longKeywordBytes)
+	e.Work[admission.TextWork] = admission.ComputeTextWork(e.textBytes)
 	return e.Cost, err
+}
+
+// isTextPatch reports whether the text after operation depends on the stored one.
+func isTextPatch(operation *record.Operation) bool {
+	return operation.KeepsFields() && len(operation.Parts.GetText()) > 0
+}
+
+func hasTextPatch(operations []record.Operation) bool {
+	for i := range operations {
+		if isTextPatch(&operations[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 type estimator struct {
 	admission.Cost
-	schema         *record.Schema
 	maxFieldsBytes int
-	// view is nil for a narrow schema.
-	view *store.View
+	// isNarrow says that the stored fields do not matter. view is then nil, unless a text is patched.
+	isNarrow bool
+	view     *store.View
 	// changedCount and unchangedCount count index entries.
 	changedCount, unchangedCount int
 	// longKeywordBytes sums the long keywords of the changed entries.
 	longKeywordBytes int
+	// textBytes sums the texts that the index must analyze.
+	textBytes int
 	// entryFieldBytes is that of a transaction in which the command has an entry to itself.
 	entryFieldBytes int
 }
 
 // addCommand omits the operations that apply will defer, because they are admitted again.
 func (e *estimator) addCommand(command Command) (err error) {
-	if e.view != nil {
+	if !e.isNarrow {
 		e.view.Prefetch(listKeys(command), nil)
 	}
 	switch command := command.(type) {
@@ -92,8 +112,17 @@ func (e *estimator) addCommand(command Command) (err error) {
 }
 
 func (e *estimator) readAndAddOperation(operation *record.Operation) error {
+	if isTextPatch(operation) {
+		text, err := e.view.GetPart(operation.Key, record.TextPart)
+		if err != nil {
+			return err
+		}
+		keptBytes := len(record.Fields(nil).AppendPatched(text, operation.Parts.GetText())) - len(operation.Parts.GetText())
+		e.textBytes, e.entryFieldBytes = e.textBytes+max(keptBytes, 0), e.entryFieldBytes+len(text)
+		e.DiskBytes += uint64(max(keptBytes, 0))
+	}
 	var stored record.Record
-	if e.view != nil {
+	if !e.isNarrow {
 		encoded, err := e.view.GetRecord(operation.Key)
 		if err == nil && encoded != nil {
 			stored, err = record.DecodeRecord(encoded)
@@ -106,15 +135,26 @@ func (e *estimator) readAndAddOperation(operation *record.Operation) error {
 	return nil
 }
 
+// addPart charges the work of the components that index a new value of a part.
+func (e *estimator) addPart(id record.PartID, value []byte) {
+	switch kind := id.GetKind(); {
+	case len(value) == 0:
+	case kind == record.Float32Embedding:
+		e.Work[admission.GraphWork] += admission.ComputeGraphWork(len(value) / 4)
+	case kind == record.Float16Embedding:
+		e.Work[admission.GraphWork] += admission.ComputeGraphWork(len(value) / 2)
+	case kind == record.TextFields:
+		e.textBytes += len(value)
+	}
+}
+
 func (e *estimator) addOperation(operation *record.Operation, stored record.Fields) {
-	if len(operation.Embedding) > 0 {
-		e.Work[admission.GraphWork] += admission.ComputeGraphWork(e.schema.Dimensions)
+	e.addPart(record.EmbeddingPart, operation.Embedding)
+	for id, value := range operation.Parts.All() {
+		e.addPart(id, value)
 	}
 	keepsFields := operation.KeepsFields()
-	if keepsFields && len(operation.Parts.GetText()) > 0 {
-		e.DiskBytes += record.MaxTextBytes
-	}
-	if e.view == nil {
+	if e.isNarrow {
 		if keepsFields {
 			e.DiskBytes += uint64(e.maxFieldsBytes)
 		}

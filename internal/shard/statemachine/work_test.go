@@ -9,6 +9,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
 )
@@ -85,4 +86,37 @@ func TestLongKeywordsAreChargedByTheirLength(t *testing.T) {
 	estimate, err := statemachine.EstimateCost(machinetest.NewWrite(t, "", newDelete("b")), machinetest.Schema, shard.store, true)
 	require.NoError(t, err)
 	require.Equal(t, admission.ComputeLongKeywordWork(keywordBytes), estimate.Work[admission.LongKeywordWork], "delete in a narrow schema")
+}
+
+func TestEveryIndexedPartIsCharged(t *testing.T) {
+	shard, put := newTestShard(t), newTextOperation(record.Put, 3, 6400)
+	shard.write("", put)
+	estimateCost := func(operation record.Operation) admission.Cost {
+		cost, err := statemachine.EstimateCost(machinetest.NewWrite(t, "", operation), machinetest.Schema, shard.store, false)
+		require.NoError(t, err)
+		return cost
+	}
+	for name, test := range map[string]struct {
+		operation             record.Operation
+		textBytes, addedBytes int
+	}{
+		"put":                    {put, 6400, 6400},
+		"patch of the field":     {newTextOperation(record.Patch, 3, 320), 320, 320},
+		"patch of another field": {newTextOperation(record.Patch, 4, 320), 6720, 320},
+		"price patch":            {newPriceOperation(record.Patch, string(put.ID), 1), 0, 0},
+	} {
+		cost := estimateCost(test.operation)
+		require.InDelta(t, admission.ComputeTextWork(test.textBytes), cost.Work[admission.TextWork], 1, name)
+		require.GreaterOrEqual(t, cost.MemoryBytes, capacity.EstimateTextBytes(test.addedBytes), name)
+		require.GreaterOrEqual(t, cost.Weight*capacity.BytesPerWeight, cost.MemoryBytes, name)
+	}
+
+	patch := machinetest.NewOperation(record.Patch, "b")
+	plainWeight := estimateCost(patch).Weight
+	patch.Parts = patch.Parts.Append(record.NewPartID(1, record.Float32Embedding), make([]byte, 4*256)).
+		Append(record.NewPartID(2, record.Float16Embedding), make([]byte, 2*1024)).
+		Append(record.NewPartID(3, record.Float32Embedding), nil)
+	cost := estimateCost(patch)
+	require.Equal(t, admission.ComputeGraphWork(256+1024), cost.Work[admission.GraphWork])
+	require.Equal(t, 2*(admission.ComputeWeight(false, true, 0)-plainWeight), cost.Weight-plainWeight)
 }

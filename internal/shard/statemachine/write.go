@@ -202,6 +202,7 @@ func (w *Write) applyTo(t *transaction) (Result, error) {
 
 func computeWeight(operation *record.Operation) uint64 {
 	weight := admission.ComputeWeight(operation.Kind == record.Delete, len(operation.Embedding) > 0, len(operation.Fields))
+	weight += admission.ComputePartsWeight(operation.Parts)
 	for _, value := range operation.Fields.All() {
 		if value.Type == record.KeywordList {
 			weight += admission.ComputeListWeight(value.CountElements())

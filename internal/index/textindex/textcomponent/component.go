@@ -82,6 +82,7 @@ type Component struct {
 	kind        Kind
 	environment component.Environment
 	index       *textindex.Index
+	meter       admission.Meter
 	// hasMergeWork is false once a step of a merge has found nothing to do.
 	hasMergeWork  atomic.Bool
 	loadedSection string
@@ -109,8 +110,10 @@ func (c *Component) MoveRows(moves []rowtable.Move, rowLimit int) {
 // SetWorkerPool implements component.Component. Each update takes the present pool from the table.
 func (c *Component) SetWorkerPool(*concurrent.WorkerPool) {}
 
-// LimitWorkRates implements component.Component. No kind of admission.Work depends on the text yet.
-func (c *Component) LimitWorkRates(rates admission.WorkRates) admission.WorkRates { return rates }
+// LimitWorkRates implements component.Component.
+func (c *Component) LimitWorkRates(rates admission.WorkRates) admission.WorkRates {
+	return rates.AddTextStage(c.meter.GetRate())
+}
 
 // CompareRows implements component.Structure.
 func (c *Component) CompareRows(comparisons []component.Comparison) error {

@@ -2,7 +2,9 @@ package textcomponent
 
 import (
 	"errors"
+	"time"
 
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/textindex"
@@ -14,6 +16,9 @@ const (
 	// A byte of text pays for this many postings of merges. A posting takes about 8 bytes, and is copied 4 times on its
 	// way to a full segment, and 20 times by the rewrites that reclaim the text which it replaces. The rest is slack.
 	mergedPostingsPerByte = 16
+	// Leaders charge a text by its bytes, but its time follows its postings. So the meter counts a posting as the bytes
+	// of a short word, and long or repeated words cannot raise the rate by much.
+	meteredBytesPerPosting, maxBytesPerMeteredByte = 4, 8
 )
 
 // writeState is what an update knows about one component.Write.
@@ -30,9 +35,10 @@ type update struct {
 	*Component
 	batch *component.Batch
 	// states is indexed by component.Write.Number. It is nil if no write has a document.
-	states    []writeState
-	prepared  []*textindex.Prepared
-	textBytes int
+	states      []writeState
+	prepared    []*textindex.Prepared
+	textBytes   int
+	prepareTime time.Duration
 }
 
 // BeginUpdate implements component.Component. It skips unchanged texts, so that a replay leaves no garbage.
@@ -73,6 +79,7 @@ func (u *update) Reserve([]component.Write) error                       { return
 func (u *update) Flush() error                                          { return nil }
 
 func (u *update) Prepare(writes []component.Write) error {
+	defer func(start time.Time) { u.prepareTime += time.Since(start) }(time.Now())
 	var states []*writeState
 	var documents []textindex.Document
 	for i := range writes {
@@ -119,8 +126,10 @@ func (u *update) Publish(writes []component.Write) {
 
 // Finish merges in proportion to the batch's text, so that merges keep pace with writes and delay no batch for long.
 func (u *update) Finish() error {
+	start, postingCount := time.Now(), 0
 	for _, prepared := range u.prepared {
 		if prepared != nil {
+			postingCount += prepared.CountPostings()
 			prepared.Release()
 		}
 	}
@@ -129,5 +138,7 @@ func (u *update) Finish() error {
 	}
 	stepCount := u.textBytes * mergedPostingsPerByte / textindex.PostingsPerMergeStep
 	_, err := u.runMergeSteps(textindex.MaxGarbagePercent, func() bool { stepCount--; return stepCount < 0 })
+	meteredBytes := max(meteredBytesPerPosting*postingCount, u.textBytes/maxBytesPerMeteredByte)
+	u.meter.Record(admission.ComputeTextWork(meteredBytes), u.prepareTime+time.Since(start))
 	return ignoreExhaustion(err)
 }
