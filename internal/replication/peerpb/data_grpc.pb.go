@@ -19,17 +19,20 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Data_Write_FullMethodName         = "/lagbound.peer.v1.Data/Write"
-	Data_Read_FullMethodName          = "/lagbound.peer.v1.Data/Read"
-	Data_Search_FullMethodName        = "/lagbound.peer.v1.Data/Search"
-	Data_Query_FullMethodName         = "/lagbound.peer.v1.Data/Query"
-	Data_Count_FullMethodName         = "/lagbound.peer.v1.Data/Count"
-	Data_Facets_FullMethodName        = "/lagbound.peer.v1.Data/Facets"
-	Data_StepPurge_FullMethodName     = "/lagbound.peer.v1.Data/StepPurge"
-	Data_StartChecksum_FullMethodName = "/lagbound.peer.v1.Data/StartChecksum"
-	Data_Verify_FullMethodName        = "/lagbound.peer.v1.Data/Verify"
-	Data_Split_FullMethodName         = "/lagbound.peer.v1.Data/Split"
-	Data_GetReport_FullMethodName     = "/lagbound.peer.v1.Data/GetReport"
+	Data_Write_FullMethodName           = "/lagbound.peer.v1.Data/Write"
+	Data_Read_FullMethodName            = "/lagbound.peer.v1.Data/Read"
+	Data_Search_FullMethodName          = "/lagbound.peer.v1.Data/Search"
+	Data_Query_FullMethodName           = "/lagbound.peer.v1.Data/Query"
+	Data_Count_FullMethodName           = "/lagbound.peer.v1.Data/Count"
+	Data_Facets_FullMethodName          = "/lagbound.peer.v1.Data/Facets"
+	Data_SearchText_FullMethodName      = "/lagbound.peer.v1.Data/SearchText"
+	Data_ListCompletions_FullMethodName = "/lagbound.peer.v1.Data/ListCompletions"
+	Data_FindTextMatches_FullMethodName = "/lagbound.peer.v1.Data/FindTextMatches"
+	Data_StepPurge_FullMethodName       = "/lagbound.peer.v1.Data/StepPurge"
+	Data_StartChecksum_FullMethodName   = "/lagbound.peer.v1.Data/StartChecksum"
+	Data_Verify_FullMethodName          = "/lagbound.peer.v1.Data/Verify"
+	Data_Split_FullMethodName           = "/lagbound.peer.v1.Data/Split"
+	Data_GetReport_FullMethodName       = "/lagbound.peer.v1.Data/GetReport"
 )
 
 // DataClient is the client API for Data service.
@@ -52,6 +55,12 @@ type DataClient interface {
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
 	// Facets is Count, also by the values of some fields.
 	Facets(ctx context.Context, in *FacetsRequest, opts ...grpc.CallOption) (*FacetsResponse, error)
+	// SearchText returns the best matches of a text query from the index.
+	SearchText(ctx context.Context, in *SearchTextRequest, opts ...grpc.CallOption) (*SearchTextResponse, error)
+	// ListCompletions returns the indexed terms that begin with a prefix.
+	ListCompletions(ctx context.Context, in *ListCompletionsRequest, opts ...grpc.CallOption) (*ListCompletionsResponse, error)
+	// FindTextMatches returns a few matches for each of several text queries, from which suggestions are confirmed.
+	FindTextMatches(ctx context.Context, in *FindTextMatchesRequest, opts ...grpc.CallOption) (*FindTextMatchesResponse, error)
 	// StepPurge advances one shard's part of a purge, at its leader.
 	StepPurge(ctx context.Context, in *StepPurgeRequest, opts ...grpc.CallOption) (*StepPurgeResponse, error)
 	// StartChecksum, at a leader, makes every replica hash its data at one log index.
@@ -132,6 +141,36 @@ func (c *dataClient) Facets(ctx context.Context, in *FacetsRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *dataClient) SearchText(ctx context.Context, in *SearchTextRequest, opts ...grpc.CallOption) (*SearchTextResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SearchTextResponse)
+	err := c.cc.Invoke(ctx, Data_SearchText_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *dataClient) ListCompletions(ctx context.Context, in *ListCompletionsRequest, opts ...grpc.CallOption) (*ListCompletionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListCompletionsResponse)
+	err := c.cc.Invoke(ctx, Data_ListCompletions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *dataClient) FindTextMatches(ctx context.Context, in *FindTextMatchesRequest, opts ...grpc.CallOption) (*FindTextMatchesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindTextMatchesResponse)
+	err := c.cc.Invoke(ctx, Data_FindTextMatches_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *dataClient) StepPurge(ctx context.Context, in *StepPurgeRequest, opts ...grpc.CallOption) (*StepPurgeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StepPurgeResponse)
@@ -202,6 +241,12 @@ type DataServer interface {
 	Count(context.Context, *CountRequest) (*CountResponse, error)
 	// Facets is Count, also by the values of some fields.
 	Facets(context.Context, *FacetsRequest) (*FacetsResponse, error)
+	// SearchText returns the best matches of a text query from the index.
+	SearchText(context.Context, *SearchTextRequest) (*SearchTextResponse, error)
+	// ListCompletions returns the indexed terms that begin with a prefix.
+	ListCompletions(context.Context, *ListCompletionsRequest) (*ListCompletionsResponse, error)
+	// FindTextMatches returns a few matches for each of several text queries, from which suggestions are confirmed.
+	FindTextMatches(context.Context, *FindTextMatchesRequest) (*FindTextMatchesResponse, error)
 	// StepPurge advances one shard's part of a purge, at its leader.
 	StepPurge(context.Context, *StepPurgeRequest) (*StepPurgeResponse, error)
 	// StartChecksum, at a leader, makes every replica hash its data at one log index.
@@ -239,6 +284,15 @@ func (UnimplementedDataServer) Count(context.Context, *CountRequest) (*CountResp
 }
 func (UnimplementedDataServer) Facets(context.Context, *FacetsRequest) (*FacetsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Facets not implemented")
+}
+func (UnimplementedDataServer) SearchText(context.Context, *SearchTextRequest) (*SearchTextResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SearchText not implemented")
+}
+func (UnimplementedDataServer) ListCompletions(context.Context, *ListCompletionsRequest) (*ListCompletionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListCompletions not implemented")
+}
+func (UnimplementedDataServer) FindTextMatches(context.Context, *FindTextMatchesRequest) (*FindTextMatchesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindTextMatches not implemented")
 }
 func (UnimplementedDataServer) StepPurge(context.Context, *StepPurgeRequest) (*StepPurgeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method StepPurge not implemented")
@@ -384,6 +438,60 @@ func _Data_Facets_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Data_SearchText_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SearchTextRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).SearchText(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_SearchText_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).SearchText(ctx, req.(*SearchTextRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Data_ListCompletions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListCompletionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).ListCompletions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_ListCompletions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).ListCompletions(ctx, req.(*ListCompletionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Data_FindTextMatches_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindTextMatchesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).FindTextMatches(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_FindTextMatches_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).FindTextMatches(ctx, req.(*FindTextMatchesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Data_StepPurge_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(StepPurgeRequest)
 	if err := dec(in); err != nil {
@@ -504,6 +612,18 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Facets",
 			Handler:    _Data_Facets_Handler,
+		},
+		{
+			MethodName: "SearchText",
+			Handler:    _Data_SearchText_Handler,
+		},
+		{
+			MethodName: "ListCompletions",
+			Handler:    _Data_ListCompletions_Handler,
+		},
+		{
+			MethodName: "FindTextMatches",
+			Handler:    _Data_FindTextMatches_Handler,
 		},
 		{
 			MethodName: "StepPurge",
