@@ -23,7 +23,7 @@ func ListComponents(schema *record.Schema) (definitions []component.Definition) 
 	for embedding := range schema.AllEmbeddings {
 		definitions = append(definitions, newEmbeddingDefinition(embedding))
 	}
-	return definitions
+	return appendTextDefinitions(definitions, schema)
 }
 
 func newEmbeddingDefinition(embedding record.EmbeddingSpec) component.Definition {

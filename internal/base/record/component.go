@@ -15,6 +15,7 @@ func NewComponentID(serialNumber uint32, kind PartKind) ComponentID {
 func (s *Schema) CompleteComponent(id ComponentID) {
 	s.BuildingComponents = slices.DeleteFunc(slices.Clone(s.BuildingComponents),
 		func(other ComponentID) bool { return other == id })
+	s.completeTextIndex(id)
 }
 
 // IsBuilding reports whether the nodes are filling the index of a field or a component.

@@ -41,6 +41,9 @@ type Field struct {
 	Type FieldType `json:"type"`
 	// LogicalType is empty if the field is declared with the name of Type.
 	LogicalType LogicalType `json:"logical_type,omitempty"`
+	// Weight and MeanLength are the parameters of BM25F for a Text field. 0 stands for the default.
+	Weight     float64 `json:"weight,omitempty"`
+	MeanLength float64 `json:"mean_length,omitempty"`
 }
 
 // GetTypeName returns the type with which the field is declared.
@@ -65,6 +68,7 @@ type Schema struct {
 	Dropped  FieldSet `json:"dropped,omitempty"`
 	// BuildingComponents holds the indexes of parts that the nodes are filling, and that no read uses yet.
 	BuildingComponents []ComponentID `json:"building_components,omitempty"`
+	Text               TextSettings  `json:"text,omitzero"`
 	// Version rises with each change.
 	Version uint64 `json:"version,omitempty"`
 }
@@ -97,6 +101,7 @@ func NewSchema(dimensions int, metric vector.Metric, fieldTypes map[string]strin
 			return nil, err
 		}
 	}
+	schema.InitializeTextIndex()
 	return schema, nil
 }
 

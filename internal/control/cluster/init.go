@@ -56,6 +56,7 @@ func parseInitRequest(request *lagboundv1.InitRequest) (*initOptions, error) {
 		}
 		schema.Dropped |= record.NewFieldSet(field.ID)
 	}
+	schema.InitializeTextIndex()
 	replicaCount := cmp.Or(request.GetReplicas(), defaultReplicaCount)
 	nodeCount := cmp.Or(request.GetExpectNodes(), replicaCount)
 	lagBoundMs := cmp.Or(request.GetLagBoundMs(), uint64(defaultLagBound.Milliseconds()))

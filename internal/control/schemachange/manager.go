@@ -17,6 +17,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -72,34 +73,42 @@ func (m *Manager) updateSchema(ctx context.Context, change func(context.Context,
 // AddIndex declares a field, or takes one whose index was dropped, and starts
 // its backfill. It does nothing if the field has an index of that type.
 func (m *Manager) AddIndex(ctx context.Context, name, typeName string) error {
+	if typeName == string(record.Text) {
+		return m.AddTextIndex(ctx, name, textschema.FieldOptions{})
+	}
 	return m.updateSchema(ctx, func(ctx context.Context, state *metadata.State) error {
 		schema := state.Schema
-		field, isDeclared := schema.FindField(name)
-		switch {
-		case !isDeclared:
-			if err := schema.AddField(name, typeName); err != nil {
-				return apierror.New(apierror.InvalidArgument, "%.300s", err)
-			}
-			field = schema.Fields[len(schema.Fields)-1]
-		case field.GetTypeName() != typeName:
-			return apierror.New(apierror.InvalidArgument, "type is %.16q, but field %q is declared as %s, which cannot change", typeName, name, field.GetTypeName())
-		case !schema.Dropped.Contains(field.ID):
-			return nil
+		_, wasDeclared := schema.FindField(name)
+		field, err := declareField(schema, name, typeName)
+		if err != nil || wasDeclared && !schema.Dropped.Contains(field.ID) {
+			return err
 		}
 		if err := state.CheckActive(version.RecordFormat); err != nil && field.LogicalType != "" {
 			return err
 		}
-		if field.LogicalType == record.Text {
-			schema.Dropped &^= record.NewFieldSet(field.ID)
-			return nil // It has no column to fill.
-		}
 		// Each estimate counts on the memory that earlier indexes leave.
 		if schema.IsBuilding() {
-			return apierror.NewOverloaded(time.Second, "another index is being built, and the limit is one at a time")
+			return newBuildLimitError()
 		}
 		schema.Building, schema.Dropped = record.NewFieldSet(field.ID), schema.Dropped&^record.NewFieldSet(field.ID)
 		return m.checkMemory(ctx, state, field)
 	})
+}
+
+// declareField returns the field called name, which it adds to schema if necessary.
+func declareField(schema *record.Schema, name, typeName string) (record.Field, error) {
+	field, isDeclared := schema.FindField(name)
+	if !isDeclared {
+		if err := schema.AddField(name, typeName); err != nil {
+			return field, apierror.New(apierror.InvalidArgument, "%.300s", err)
+		}
+		return schema.Fields[len(schema.Fields)-1], nil
+	}
+	if field.GetTypeName() != typeName {
+		return field, apierror.New(apierror.InvalidArgument,
+			"type is %.16q, but field %q is declared as %s, which cannot change", typeName, name, field.GetTypeName())
+	}
+	return field, nil
 }
 
 // checkMemory asks the nodes whether field fits. One that does not answer is
@@ -151,6 +160,7 @@ func (m *Manager) DropIndex(ctx context.Context, name string) error {
 		}
 		state.Schema.Dropped |= record.NewFieldSet(field.ID)
 		state.Schema.Building &^= record.NewFieldSet(field.ID)
+		state.Schema.PlanTextIndex()
 		return nil
 	})
 }

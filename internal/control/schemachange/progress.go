@@ -154,6 +154,8 @@ func (m *Manager) DescribeIndexes(ctx context.Context, state *metadata.State) (i
 			status.State, status.Progress = lagboundv1.IndexState_INDEX_STATE_DROPPED, 0
 		} else if schema.Building.Contains(field.ID) {
 			status.State, status.Progress = lagboundv1.IndexState_INDEX_STATE_BUILDING, collected.computeProgress(field.ID)
+		} else if next := schema.Text.NextIndex; next != nil && field.LogicalType == record.Text {
+			status.State, status.Progress = lagboundv1.IndexState_INDEX_STATE_BUILDING, collected.computeComponentProgress(next.ID)
 		}
 		indexes = append(indexes, status)
 	}
@@ -165,10 +167,20 @@ func (m *Manager) DescribeIndexes(ctx context.Context, state *metadata.State) (i
 	return indexes, warnings
 }
 
-// computeProgress returns the mean over the nodes.
-func (r reports) computeProgress(id record.FieldID) (progress float64) {
+func (r reports) computeProgress(id record.FieldID) float64 {
+	return r.computeMeanProgress(func(report *peerpb.GetProgressResponse) bool {
+		return record.FieldSet(report.CompleteFields | report.UnsavedFields).Contains(id)
+	})
+}
+
+func (r reports) computeComponentProgress(id record.ComponentID) float64 {
+	return r.computeMeanProgress(func(report *peerpb.GetProgressResponse) bool { return hasComponent(report, id) })
+}
+
+// computeMeanProgress returns the mean over the nodes.
+func (r reports) computeMeanProgress(isComplete func(*peerpb.GetProgressResponse) bool) (progress float64) {
 	for _, report := range r {
-		if record.FieldSet(report.CompleteFields | report.UnsavedFields).Contains(id) {
+		if isComplete(report) {
 			progress++
 		} else {
 			progress += report.Fraction

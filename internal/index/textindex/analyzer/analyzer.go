@@ -22,6 +22,8 @@ const (
 	versionSuffix = "@1"
 	// noLanguage names the analyzer that does not stem.
 	noLanguage = "none"
+	// NameWithoutLanguage is the name of that analyzer.
+	NameWithoutLanguage = noLanguage + versionSuffix
 )
 
 // Analyzer is an immutable set of rules. It is safe for concurrent use, and its tokenizers share one stem cache.
@@ -38,7 +40,7 @@ func ListLanguages() []string { return slices.Sorted(maps.Keys(stemFunctions)) }
 // stemming. The schema stores this name.
 func GetLatestName(language string) (string, error) {
 	if language == "" {
-		return noLanguage + versionSuffix, nil
+		return NameWithoutLanguage, nil
 	}
 	if stemFunctions[language] == nil {
 		return "", fmt.Errorf("language %q is not supported: use one of %s, or omit it for no stemming",
@@ -80,4 +82,4 @@ func (a *Analyzer) stemWord(word, buffer []byte) []byte {
 }
 
 // RemoveStemming returns the analyzer whose terms are the words of a.
-func (a *Analyzer) RemoveStemming() *Analyzer { return &Analyzer{name: noLanguage + versionSuffix} }
+func (a *Analyzer) RemoveStemming() *Analyzer { return &Analyzer{name: NameWithoutLanguage} }

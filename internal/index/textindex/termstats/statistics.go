@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"sync"
 
 	"github.com/blevesearch/vellum"
 
@@ -49,6 +50,15 @@ func Build(documentCount int, terms, words Frequencies) (*Statistics, error) {
 	digest := sha256.Sum256(encoding)
 	return Decode(append(encoding, digest[:]...))
 }
+
+// GetEmpty returns the statistics of no documents, under which all terms have the same weight.
+var GetEmpty = sync.OnceValue(func() *Statistics {
+	statistics, err := Build(0, func(func([]byte, int) bool) {}, nil)
+	if err != nil {
+		panic(err)
+	}
+	return statistics
+})
 
 // buildFST keeps the first strings among those that tie at the limit.
 func buildFST(frequencies Frequencies, maxEntries int) ([]byte, error) {

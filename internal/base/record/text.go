@@ -1,0 +1,74 @@
+package record
+
+import "slices"
+
+// TextSettings holds what applies to all text fields. A change replaces its slices and pointers, which copies of the
+// schema share.
+type TextSettings struct {
+	// Language is the declared language, and Analyzer the name of its rules. Both are empty without stemming.
+	Language string `json:"language,omitempty"`
+	Analyzer string `json:"analyzer,omitempty"`
+	// Synonyms lists groups of phrases that stand for each other in a query.
+	Synonyms [][]string `json:"synonyms,omitempty"`
+	// Index answers reads. NextIndex is being built, and then replaces it. Either may be nil.
+	Index     *TextIndex `json:"index,omitempty"`
+	NextIndex *TextIndex `json:"next_index,omitempty"`
+	// IndexCount is the number of text indexes that the schema has ever had.
+	IndexCount uint32 `json:"index_count,omitempty"`
+}
+
+// TextIndex has the parameters with which an index of the text fields is built. It is immutable.
+type TextIndex struct {
+	ID ComponentID `json:"id"`
+	// Analyzer is TextSettings.Analyzer.
+	Analyzer string  `json:"analyzer,omitempty"`
+	Fields   []Field `json:"fields"`
+}
+
+func (t *TextIndex) hasParametersOf(other *TextIndex) bool {
+	return t != nil && t.Analyzer == other.Analyzer && slices.Equal(t.Fields, other.Fields)
+}
+
+// ListTextIndexes returns those of Index and NextIndex that exist.
+func (s *Schema) ListTextIndexes() []*TextIndex {
+	return slices.DeleteFunc([]*TextIndex{s.Text.Index, s.Text.NextIndex}, func(t *TextIndex) bool { return t == nil })
+}
+
+// PlanTextIndex must follow each change of the text fields, of their membership in Dropped, or of the analyzer.
+// It sets NextIndex, unless Index already has the declared parameters.
+func (s *Schema) PlanTextIndex() {
+	declared := &TextIndex{Analyzer: s.Text.Analyzer}
+	for _, field := range s.Fields {
+		if field.LogicalType == Text && !s.Dropped.Contains(field.ID) {
+			declared.Fields = append(declared.Fields, field)
+		}
+	}
+	if s.Text.NextIndex.hasParametersOf(declared) {
+		return
+	}
+	if abandoned := s.Text.NextIndex; abandoned != nil {
+		s.Text.NextIndex = nil
+		s.CompleteComponent(abandoned.ID)
+	}
+	if len(declared.Fields) == 0 {
+		s.Text.Index = nil
+	} else if !s.Text.Index.hasParametersOf(declared) {
+		declared.ID = NewComponentID(s.Text.IndexCount, TextFields)
+		s.Text.NextIndex, s.Text.IndexCount = declared, s.Text.IndexCount+1
+		s.BuildingComponents = append(slices.Clone(s.BuildingComponents), declared.ID)
+	}
+}
+
+// InitializeTextIndex is PlanTextIndex for the schema of a new cluster, which has no record to index.
+func (s *Schema) InitializeTextIndex() {
+	if s.PlanTextIndex(); s.Text.NextIndex != nil {
+		s.CompleteComponent(s.Text.NextIndex.ID)
+	}
+}
+
+// completeTextIndex makes NextIndex answer reads, if it is the component id.
+func (s *Schema) completeTextIndex(id ComponentID) {
+	if next := s.Text.NextIndex; next != nil && next.ID == id {
+		s.Text.Index, s.Text.NextIndex = next, nil
+	}
+}

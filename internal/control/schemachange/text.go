@@ -1,0 +1,52 @@
+package schemachange
+
+import (
+	"context"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
+)
+
+// AddTextIndex is AddIndex for a text field. options replaces those of a field that exists.
+func (m *Manager) AddTextIndex(ctx context.Context, name string, options textschema.FieldOptions) error {
+	return m.updateText(ctx, func(schema *record.Schema) error {
+		field, err := declareField(schema, name, string(record.Text))
+		if err != nil {
+			return err
+		}
+		schema.Dropped &^= record.NewFieldSet(field.ID)
+		return textschema.SetFieldOptions(&schema.Fields[field.ID], options)
+	})
+}
+
+// SetTextSettings replaces the language and the synonyms. The synonyms apply at once, and the language once the
+// nodes have built an index with it.
+func (m *Manager) SetTextSettings(ctx context.Context, language string, synonyms [][]string) error {
+	return m.updateText(ctx, func(schema *record.Schema) error { return textschema.SetSettings(schema, language, synonyms) })
+}
+
+// updateText starts the build that change calls for, which replaces any unfinished build of the text index.
+func (m *Manager) updateText(ctx context.Context, change func(*record.Schema) error) error {
+	return m.updateSchema(ctx, func(_ context.Context, state *metadata.State) error {
+		if err := state.CheckActive(version.RecordFormat); err != nil {
+			return err
+		}
+		schema := state.Schema
+		isBuildingOther := schema.IsBuilding() && schema.Text.NextIndex == nil
+		if err := change(schema); err != nil {
+			return apierror.From(err, apierror.InvalidArgument)
+		}
+		if schema.PlanTextIndex(); isBuildingOther && schema.Text.NextIndex != nil {
+			return newBuildLimitError()
+		}
+		return nil
+	})
+}
+
+func newBuildLimitError() error {
+	return apierror.NewOverloaded(time.Second, "another index is being built, and the limit is one at a time")
+}
