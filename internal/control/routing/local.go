@@ -110,6 +110,30 @@ func (c *localClient) Facets(
 	return c.server.Facets(ctx, request)
 }
 
+func (c *localClient) SearchText(
+	ctx context.Context, request *peerpb.SearchTextRequest, _ ...grpc.CallOption,
+) (*peerpb.SearchTextResponse, error) {
+	return c.server.SearchText(ctx, request)
+}
+
+func (c *localClient) ListCompletions(
+	ctx context.Context, request *peerpb.ListCompletionsRequest, _ ...grpc.CallOption,
+) (*peerpb.ListCompletionsResponse, error) {
+	return c.server.ListCompletions(ctx, request)
+}
+
+func (c *localClient) FindTextMatches(
+	ctx context.Context, request *peerpb.FindTextMatchesRequest, _ ...grpc.CallOption,
+) (*peerpb.FindTextMatchesResponse, error) {
+	return c.server.FindTextMatches(ctx, request)
+}
+
+func (c *localClient) GetTermStatistics(
+	ctx context.Context, request *peerpb.GetTermStatisticsRequest, _ ...grpc.CallOption,
+) (*peerpb.GetTermStatisticsResponse, error) {
+	return callWithDiskAccess(ctx, c, peerpb.DataServer.GetTermStatistics, request)
+}
+
 func (c *localClient) StepPurge(ctx context.Context, request *peerpb.StepPurgeRequest, _ ...grpc.CallOption) (*peerpb.StepPurgeResponse, error) {
 	return callWithDiskAccess(ctx, c, peerpb.DataServer.StepPurge, request)
 }

@@ -19,20 +19,21 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Data_Write_FullMethodName           = "/lagbound.peer.v1.Data/Write"
-	Data_Read_FullMethodName            = "/lagbound.peer.v1.Data/Read"
-	Data_Search_FullMethodName          = "/lagbound.peer.v1.Data/Search"
-	Data_Query_FullMethodName           = "/lagbound.peer.v1.Data/Query"
-	Data_Count_FullMethodName           = "/lagbound.peer.v1.Data/Count"
-	Data_Facets_FullMethodName          = "/lagbound.peer.v1.Data/Facets"
-	Data_SearchText_FullMethodName      = "/lagbound.peer.v1.Data/SearchText"
-	Data_ListCompletions_FullMethodName = "/lagbound.peer.v1.Data/ListCompletions"
-	Data_FindTextMatches_FullMethodName = "/lagbound.peer.v1.Data/FindTextMatches"
-	Data_StepPurge_FullMethodName       = "/lagbound.peer.v1.Data/StepPurge"
-	Data_StartChecksum_FullMethodName   = "/lagbound.peer.v1.Data/StartChecksum"
-	Data_Verify_FullMethodName          = "/lagbound.peer.v1.Data/Verify"
-	Data_Split_FullMethodName           = "/lagbound.peer.v1.Data/Split"
-	Data_GetReport_FullMethodName       = "/lagbound.peer.v1.Data/GetReport"
+	Data_Write_FullMethodName             = "/lagbound.peer.v1.Data/Write"
+	Data_Read_FullMethodName              = "/lagbound.peer.v1.Data/Read"
+	Data_Search_FullMethodName            = "/lagbound.peer.v1.Data/Search"
+	Data_Query_FullMethodName             = "/lagbound.peer.v1.Data/Query"
+	Data_Count_FullMethodName             = "/lagbound.peer.v1.Data/Count"
+	Data_Facets_FullMethodName            = "/lagbound.peer.v1.Data/Facets"
+	Data_SearchText_FullMethodName        = "/lagbound.peer.v1.Data/SearchText"
+	Data_ListCompletions_FullMethodName   = "/lagbound.peer.v1.Data/ListCompletions"
+	Data_FindTextMatches_FullMethodName   = "/lagbound.peer.v1.Data/FindTextMatches"
+	Data_GetTermStatistics_FullMethodName = "/lagbound.peer.v1.Data/GetTermStatistics"
+	Data_StepPurge_FullMethodName         = "/lagbound.peer.v1.Data/StepPurge"
+	Data_StartChecksum_FullMethodName     = "/lagbound.peer.v1.Data/StartChecksum"
+	Data_Verify_FullMethodName            = "/lagbound.peer.v1.Data/Verify"
+	Data_Split_FullMethodName             = "/lagbound.peer.v1.Data/Split"
+	Data_GetReport_FullMethodName         = "/lagbound.peer.v1.Data/GetReport"
 )
 
 // DataClient is the client API for Data service.
@@ -61,6 +62,8 @@ type DataClient interface {
 	ListCompletions(ctx context.Context, in *ListCompletionsRequest, opts ...grpc.CallOption) (*ListCompletionsResponse, error)
 	// FindTextMatches returns a few matches for each of several text queries, from which suggestions are confirmed.
 	FindTextMatches(ctx context.Context, in *FindTextMatchesRequest, opts ...grpc.CallOption) (*FindTextMatchesResponse, error)
+	// GetTermStatistics counts the documents of each term. It takes seconds for millions of records.
+	GetTermStatistics(ctx context.Context, in *GetTermStatisticsRequest, opts ...grpc.CallOption) (*GetTermStatisticsResponse, error)
 	// StepPurge advances one shard's part of a purge, at its leader.
 	StepPurge(ctx context.Context, in *StepPurgeRequest, opts ...grpc.CallOption) (*StepPurgeResponse, error)
 	// StartChecksum, at a leader, makes every replica hash its data at one log index.
@@ -171,6 +174,16 @@ func (c *dataClient) FindTextMatches(ctx context.Context, in *FindTextMatchesReq
 	return out, nil
 }
 
+func (c *dataClient) GetTermStatistics(ctx context.Context, in *GetTermStatisticsRequest, opts ...grpc.CallOption) (*GetTermStatisticsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetTermStatisticsResponse)
+	err := c.cc.Invoke(ctx, Data_GetTermStatistics_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *dataClient) StepPurge(ctx context.Context, in *StepPurgeRequest, opts ...grpc.CallOption) (*StepPurgeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StepPurgeResponse)
@@ -247,6 +260,8 @@ type DataServer interface {
 	ListCompletions(context.Context, *ListCompletionsRequest) (*ListCompletionsResponse, error)
 	// FindTextMatches returns a few matches for each of several text queries, from which suggestions are confirmed.
 	FindTextMatches(context.Context, *FindTextMatchesRequest) (*FindTextMatchesResponse, error)
+	// GetTermStatistics counts the documents of each term. It takes seconds for millions of records.
+	GetTermStatistics(context.Context, *GetTermStatisticsRequest) (*GetTermStatisticsResponse, error)
 	// StepPurge advances one shard's part of a purge, at its leader.
 	StepPurge(context.Context, *StepPurgeRequest) (*StepPurgeResponse, error)
 	// StartChecksum, at a leader, makes every replica hash its data at one log index.
@@ -293,6 +308,9 @@ func (UnimplementedDataServer) ListCompletions(context.Context, *ListCompletions
 }
 func (UnimplementedDataServer) FindTextMatches(context.Context, *FindTextMatchesRequest) (*FindTextMatchesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindTextMatches not implemented")
+}
+func (UnimplementedDataServer) GetTermStatistics(context.Context, *GetTermStatisticsRequest) (*GetTermStatisticsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetTermStatistics not implemented")
 }
 func (UnimplementedDataServer) StepPurge(context.Context, *StepPurgeRequest) (*StepPurgeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method StepPurge not implemented")
@@ -492,6 +510,24 @@ func _Data_FindTextMatches_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Data_GetTermStatistics_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetTermStatisticsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).GetTermStatistics(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_GetTermStatistics_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).GetTermStatistics(ctx, req.(*GetTermStatisticsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Data_StepPurge_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(StepPurgeRequest)
 	if err := dec(in); err != nil {
@@ -624,6 +660,10 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindTextMatches",
 			Handler:    _Data_FindTextMatches_Handler,
+		},
+		{
+			MethodName: "GetTermStatistics",
+			Handler:    _Data_GetTermStatistics_Handler,
 		},
 		{
 			MethodName: "StepPurge",

@@ -1,4 +1,4 @@
-package textcomponent
+package textcomponent_test
 
 import (
 	"strconv"
@@ -27,7 +27,7 @@ func TestNewTermsAreMeteredAndFitTheMemoryThatLeadersCharge(t *testing.T) {
 			for i := range 100 {
 				text += formatTerm(100*number + i)
 			}
-			part := record.Fields{}.Append(f.text.kind.Fields[0].ID, record.NewKeyword(text))
+			part := record.Fields{}.Append(f.text.GetKind().Fields[0].ID, record.NewKeyword(text))
 			changes = append(changes, index.Change{
 				Key: record.NewKey(strconv.Itoa(number)), Parts: record.Parts{}.Append(textPart, part),
 			})

@@ -96,6 +96,9 @@ type Component struct {
 // GetIndex returns the index, for its terms and statistics, and for the readers that filter other kinds of reads.
 func (c *Component) GetIndex() *textindex.Index { return c.index }
 
+// GetKind returns the component's parameters.
+func (c *Component) GetKind() Kind { return c.kind }
+
 // GrowRows implements component.Component.
 func (c *Component) GrowRows(rowLimit int) error { return c.index.GrowRows(rowLimit) }
 

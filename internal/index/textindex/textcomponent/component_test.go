@@ -1,4 +1,4 @@
-package textcomponent
+package textcomponent_test
 
 import (
 	"fmt"
@@ -14,19 +14,20 @@ import (
 	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
 	"github.com/lagbound/lagbound/internal/index/textindex/bm25"
+	"github.com/lagbound/lagbound/internal/index/textindex/textcomponent"
 	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
 )
 
 const priceField, titleField, unindexedField, descriptionField record.FieldID = 0, 2, 3, 5
 
-func newKind(t *testing.T) Kind {
+func newKind(t *testing.T) textcomponent.Kind {
 	english, err := analyzer.New("en@1")
 	require.NoError(t, err)
 	title, err := bm25.NewField(3, 4)
 	require.NoError(t, err)
 	description, err := bm25.NewField(1, 10)
 	require.NoError(t, err)
-	return Kind{english, []Field{{titleField, title}, {descriptionField, description}}}
+	return textcomponent.Kind{english, []textcomponent.Field{{titleField, title}, {descriptionField, description}}}
 }
 
 func generateWord(random *rand.Rand, maxBits int) string {
@@ -57,21 +58,21 @@ func generateQuery(random *rand.Rand) textquery.Query {
 }
 
 // scoreParts ranks parts as a coordinator would, without the index.
-func scoreParts(kind Kind, query textquery.Query, parts map[record.Key][]byte) (hits []Hit) {
+func scoreParts(kind textcomponent.Kind, query textquery.Query, parts map[record.Key][]byte) (hits []textcomponent.Hit) {
 	batch := bm25.NewBatch(kind.Analyzer, kind.ListParameters())
 	for key, part := range parts {
 		batch.Reset()
 		batch.AddDocument(kind.AppendTexts(nil, part))
 		if score := query.ComputeScore(batch.GetImpact); score > 0 {
-			hits = append(hits, Hit{key, float64(score)})
+			hits = append(hits, textcomponent.Hit{key, float64(score)})
 		}
 	}
-	slices.SortFunc(hits, CompareHits)
+	slices.SortFunc(hits, textcomponent.CompareHits)
 	return hits
 }
 
 // requireAnswers checks two pages, the count and the distinct rows.
-func requireAnswers(t *testing.T, c *Component, request SearchRequest, expected []Hit) {
+func requireAnswers(t *testing.T, c *textcomponent.Component, request textcomponent.SearchRequest, expected []textcomponent.Hit) {
 	hits, err := c.Search(t.Context(), request)
 	require.NoError(t, err)
 	if len(hits) == request.Limit {
@@ -86,18 +87,18 @@ func requireAnswers(t *testing.T, c *Component, request SearchRequest, expected 
 	require.NoError(t, err)
 	require.Len(t, expected, count)
 
-	rows, err := c.environment.Rows.OpenReader(t.Context(), &request.Scope, 0)
+	rows, err := c.GetEnvironment().Rows.OpenReader(t.Context(), &request.Scope, 0)
 	require.NoError(t, err)
 	defer rows.Close()
 	require.NoError(t, rows.BeginDistinct(request.Scope, func() error { return nil }))
 	visitCounts := map[record.Key]int{}
 	require.NoError(t, c.CollectDistinctRows(rows, request.Query, func(matches []uint32) {
 		for _, row := range matches {
-			visitCounts[c.environment.Rows.Columns.GetKey(row)]++
+			visitCounts[c.GetEnvironment().Rows.Columns.GetKey(row)]++
 		}
 	}))
 	require.Len(t, visitCounts, len(expected))
-	require.False(t, slices.ContainsFunc(expected, func(hit Hit) bool { return visitCounts[hit.Key] != 1 }))
+	require.False(t, slices.ContainsFunc(expected, func(hit textcomponent.Hit) bool { return visitCounts[hit.Key] != 1 }))
 }
 
 func TestComponent(t *testing.T) {
@@ -107,8 +108,8 @@ func TestComponent(t *testing.T) {
 		CheckReads: func(t *testing.T, c component.Component, scope rowtable.Scope, parts map[record.Key][]byte) {
 			random := rand.New(rand.NewPCG(uint64(len(parts)), 1))
 			for _, limit := range []int{3, 100} {
-				request := SearchRequest{Request: Request{scope, generateQuery(random)}, Limit: limit}
-				requireAnswers(t, c.(*Component), request, scoreParts(kind, request.Query, parts))
+				request := textcomponent.SearchRequest{Request: textcomponent.Request{scope, generateQuery(random)}, Limit: limit}
+				requireAnswers(t, c.(*textcomponent.Component), request, scoreParts(kind, request.Query, parts))
 			}
 		},
 	})

@@ -1,4 +1,4 @@
-package textcomponent
+package textcomponent_test
 
 import (
 	"math/rand/v2"
@@ -13,6 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/component"
+	"github.com/lagbound/lagbound/internal/index/textindex/textcomponent"
 )
 
 const textID, textPart = 1, 2
@@ -23,7 +24,7 @@ type fixture struct {
 	random *rand.Rand
 	config index.Config
 	index  *index.Index
-	text   *Component
+	text   *textcomponent.Component
 	fields map[record.Key]record.Fields
 	parts  map[record.Key][]byte
 }
@@ -46,7 +47,7 @@ func newFixture(t *testing.T) *fixture {
 		assert.Zero(t, f.config.Budget.Used())
 	})
 	require.NoError(t, f.index.UseComponent(textID, func(c component.Component) error {
-		f.text = c.(*Component)
+		f.text = c.(*textcomponent.Component)
 		return nil
 	}))
 	return f

@@ -1,4 +1,4 @@
-package textcomponent
+package textcomponent_test
 
 import (
 	"strings"
@@ -22,7 +22,7 @@ func TestEditsPayForTheirMergesWithoutASweep(t *testing.T) {
 		for range 20000 / batchSize {
 			first := f.random.IntN(20000 - batchSize)
 			f.putRecords(first, first+batchSize, 0, true)
-			stats := f.text.index.GetStats()
+			stats := f.text.GetIndex().GetStats()
 			require.Less(t, stats.GetGarbagePercent(), textindex.MaxGarbagePercent+1.0)
 			require.Less(t, stats.SegmentCount, 64)
 		}
@@ -32,11 +32,11 @@ func TestEditsPayForTheirMergesWithoutASweep(t *testing.T) {
 func TestPriceEditsAndReplaysChangeNoDocument(t *testing.T) {
 	f := newFixture(t)
 	f.putRecords(0, 100, 0, true)
-	expected := f.text.index.GetStats()
+	expected := f.text.GetIndex().GetStats()
 	f.putRecords(0, 100, 7, false)
 	f.random = newFixture(t).random
 	f.putRecords(0, 100, 0, true)
-	assert.Equal(t, expected, f.text.index.GetStats())
+	assert.Equal(t, expected, f.text.GetIndex().GetStats())
 }
 
 func TestPurgeReturnsMemoryAndFiles(t *testing.T) {
@@ -47,12 +47,12 @@ func TestPurgeReturnsMemoryAndFiles(t *testing.T) {
 		require.NoError(t, err)
 		checkpoint.Commit()
 		require.NoError(t, f.index.RemoveObsoleteFiles(directory))
-		names, err := directory.FS.List(f.text.getDirectory(directory).Path)
+		names, err := directory.FS.List(f.text.GetDirectory(directory).Path)
 		require.NoError(t, err)
 		return len(names)
 	}
 	f.putRecords(0, 1000, 0, true)
-	assert.Equal(t, 1+f.text.index.GetStats().SegmentCount, saveAndCountFiles())
+	assert.Equal(t, 1+f.text.GetIndex().GetStats().SegmentCount, saveAndCountFiles())
 	for key := range f.parts {
 		require.NoError(t, f.index.Apply([]index.Change{{Key: key, Deleted: true}}))
 	}
@@ -67,7 +67,7 @@ func TestDropDuringTheWriteOfAFileReleasesMemoryAfterIt(t *testing.T) {
 	f.putRecords(0, 300, 0, true)
 	var bytesAtDrop int64
 	dropComponent := errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if bytesAtDrop == 0 && strings.Contains(operation.Path, f.text.environment.DirectoryName+"/") {
+		if bytesAtDrop == 0 && strings.Contains(operation.Path, f.text.GetEnvironment().DirectoryName+"/") {
 			require.NoError(t, f.index.SetComponents(index.ListComponents(f.config.Schema)))
 			bytesAtDrop = f.config.Budget.Used()
 		}

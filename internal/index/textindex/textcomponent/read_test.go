@@ -1,4 +1,4 @@
-package textcomponent
+package textcomponent_test
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/internal/index/textindex"
+	"github.com/lagbound/lagbound/internal/index/textindex/textcomponent"
 	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
 )
 
@@ -46,18 +47,18 @@ func TestBoostedReadsAreExactAfterPriceEdits(t *testing.T) {
 		first := f.random.IntN(2900)
 		f.putRecords(first, first+20, 1000*round, round%4 == 0)
 		scope := newScope(record.FullRange.Divide(1 + round%2)[0], []int64{10, 60, 1 << 30}[round%3])
-		request := SearchRequest{
-			Request: Request{scope, generateQuery(f.random)}, Limit: 2, Booster: priceBooster{f.text.environment.Rows.Columns},
+		request := textcomponent.SearchRequest{
+			Request: textcomponent.Request{scope, generateQuery(f.random)}, Limit: 2, Booster: priceBooster{f.text.GetEnvironment().Rows.Columns},
 		}
 		parts := maps.Clone(f.parts)
 		maps.DeleteFunc(parts, func(key record.Key, _ []byte) bool {
 			return !scope.Ranges[0].Contains(key.Hash()) || !scope.Filter.Matches(key, f.fields[key])
 		})
-		expected := scoreParts(f.text.kind, request.Query, parts)
+		expected := scoreParts(f.text.GetKind(), request.Query, parts)
 		for i, hit := range expected {
 			expected[i].Score *= computePriceFactor(f.fields[hit.Key].Get(priceField).Int64)
 		}
-		slices.SortFunc(expected, CompareHits)
+		slices.SortFunc(expected, textcomponent.CompareHits)
 		requireAnswers(t, f.text, request, expected)
 	}
 }
@@ -67,11 +68,11 @@ func TestOnlyASelectiveFilterLeads(t *testing.T) {
 	f.putRecords(0, 5000, 0, true)
 	for priceLimit, expected := range map[int64]bool{30: true, 4000: false} {
 		scope := newScope(record.FullRange, priceLimit)
-		rows, err := f.text.environment.Rows.OpenReader(t.Context(), &scope, 0)
+		rows, err := f.text.GetEnvironment().Rows.OpenReader(t.Context(), &scope, 0)
 		require.NoError(t, err)
 		assert.NoError(t, rows.Begin(scope, func() error { return nil }))
-		assert.NoError(t, f.text.runRead(rows, frequentTermQuery, 20, func(r *read) error {
-			assert.Equal(t, expected, r.filterPlan != nil, "priceLimit=%d", priceLimit)
+		assert.NoError(t, textcomponent.RunRead(f.text, rows, frequentTermQuery, 20, func(r *textcomponent.Read) error {
+			assert.Equal(t, expected, r.IsLedByFilter(), "priceLimit=%d", priceLimit)
 			return nil
 		}))
 		rows.Close()
@@ -79,8 +80,8 @@ func TestOnlyASelectiveFilterLeads(t *testing.T) {
 }
 
 func TestInvalidAndCanceledReadsFail(t *testing.T) {
-	f, request := newFixture(t), Request{newScope(record.FullRange, 10), frequentTermQuery}
-	_, err := f.text.Search(t.Context(), SearchRequest{Request: request})
+	f, request := newFixture(t), textcomponent.Request{newScope(record.FullRange, 10), frequentTermQuery}
+	_, err := f.text.Search(t.Context(), textcomponent.SearchRequest{Request: request})
 	assert.ErrorContains(t, err, "limit")
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
