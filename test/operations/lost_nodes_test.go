@@ -39,6 +39,7 @@ func TestLostNodesStopOnMeetingASuccessor(t *testing.T) {
 		"the survivor never listed them":          {hasOlderDisk: true, areLostUnlisted: true, areLostReplaced: true, returnFirst: true},
 		"K13: they return first":                  {returnFirst: true, survivorJoinHost: "127.0.0.1"},
 		"they have moved too":                     {haveLostMoved: true},
+		"they have moved, and return first":       {haveLostMoved: true, returnFirst: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -128,6 +129,12 @@ func (s lostMajority) returnLostNodes(c *testCluster, survivor *localcluster.Nod
 		}
 	}
 	if s.returnFirst {
+		if s.haveLostMoved {
+			for _, node := range lost {
+				c.waitUntilNotReady(node, "resume --without "+survivor.Name+"`")
+			}
+			requireSuccess(t, "resume", "--without", survivor.Name, "--endpoints", lost[0].GRPCAddress)
+		}
 		c.connectTo(lost...).putRecords("unfenced", 10)
 		startNodes(t, survivor)
 	}

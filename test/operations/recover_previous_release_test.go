@@ -42,6 +42,7 @@ func TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded(t *testin
 		status, _ := sendBoundRequest(t, member, recovered.client.GetClusterID())
 		require.Equal(t, http.StatusServiceUnavailable, status)
 	}
+	require.Len(t, c.connectTo(lost...).readVersions("a", 10), 10)
 	for _, member := range lost {
 		member.Kill()
 		member.Binary = survivor.Binary

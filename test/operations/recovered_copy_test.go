@@ -43,6 +43,9 @@ func TestOriginalsKeepTheirWritesOnMeetingARecoveredCopy(t *testing.T) {
 			waitUntilAddressIsRecorded(c.t, moved, append(recovered.nodes[1:], moved)...)
 			return moved
 		},
+		"after its repair": func(c *testCluster) *localcluster.Node {
+			return c.startReplacements(c.recoverCopy()).nodes[0]
+		},
 		"after its second recovery": func(c *testCluster) *localcluster.Node {
 			copied := c.recoverCopy()
 			killNodes(c.startReplacements(copied).nodes[1:]...)
