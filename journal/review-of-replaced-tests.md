@@ -1,0 +1,37 @@
+# Model review of the fault tests replaced after 0.5.0
+
+A model that wrote none of the changes compared the tests of c303037 and 80e56048. It also read the table in [confirmed starts](confirmed-starts.md),
+and the simulation changes that came with it. The verdicts come from reading, without mutation tests.
+
+| tests | verdict |
+|---|---|
+| Checker, recovery failpoints, upgrade schedules, slow nodes | As strict or stricter. |
+| `kill-all` before finalization, `TestNodeThatMissedTheUpgradeReturns` | Weaker by design: they need `resume`. The changelog says so. |
+| Lost nodes and recovered copies | Three omitted cases are restored. Originals that meet a recovered copy now stop, by design. No successor has a survivor without a leader, and the table of moves never has both sides name each other in `--join`. |
+| `TestOutdatedOriginals*` | Its successor in [the version gate](version-gate.md) runs no recovery. `TestLostNodesOfThePreviousRelease*` does, and now reads their records. |
+| Simulation | Progress is weaker by design. The workload changed too: `failNodesInTurn` now kills its first node in half of the cases, where it always cut the power. |
+| `TestOneSlowClockDoesNotBackdateTheCheck` | Weaker: the successor covers only skews above 60 s. [Expiry's entry](expiry-time-source.md) reports that L133 at 15 s still keeps 1 of 100 records. |
+| Other listed tests with mocked clocks | As strict for safety, within 60 s. |
+| `TestUnconfirmedScheduleFromFastClocksResumesWhenSetAgain`, `TestNoMinorityOfClocksAndOutagesAdvancesTheTime` | Changed without being listed. Both follow the design: no suspension, and no time without agreement. |
+
+## Reproductions
+
+42 of 50 scripts for lost data and wrong answers passed in one run on 80e56048. None showed its bug. L2 and L17 were not run. Eight failed in their setup:
+
+| id | cause |
+|---|---|
+| L20, L21 | They expect a former log message. Both pass with the new one. |
+| L4 | It moves nodes without `--moved-from`. |
+| L14 | It rolls from 0.3.0, which is refused. |
+| L26 | It expects lost nodes to set their data aside without `reset`. |
+| L3, L7, L13 | Their setup was already known to fail. Their promises were not checked in another way. |
+
+## Field types
+
+Three nodes took 1,400 sequential HTTP writes of boundary values of `float64`, `bool`, `timestamp` and `text`, half of them while one node was killed.
+They refused exactly the 123 puts that needed `clear_embedding`. Reads, filters, orders and range facets matched a model, and `verify` passed,
+also after the restart, after round trips through JSON Lines, CSV and Parquet, and after a restore.
+
+## Not read
+
+The removed unit tests outside `control/purge` and their successors, `test/knownbugs`, and most added tests, including `restarts_test.go` and `outdated_disks.go`.
