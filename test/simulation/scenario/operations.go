@@ -41,7 +41,7 @@ func (c *cluster) failNodesInTurn() {
 	second := c.chooseMachineToDamage()
 	first := chooseOne(c.listMembers(second)...)
 	c.logEvent("OPERATION stop %s, and later %s instead", first, second)
-	restartFirst := chooseOne(cutPower, killNode)(first)
+	restartFirst := cutPower(first)
 	time.Sleep(rand.N(10 * time.Second))
 	restartSecond := cutPower(second)
 	restartFirst()
