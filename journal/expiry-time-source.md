@@ -23,8 +23,8 @@ R108's are mostly above the former time, and L98's are below it.
 ## Costs and limits
 
 - One wrong clock and one stopped node of three now stop expiry. 0.5.0 purged at the lower time.
-- The time has an uncertainty of up to a minute. A load of values from the last minute before a check may count as having expired after it.
-  L133's original script, with 15 s of skew, is inside that bound, and still keeps 1 of 100 records. With 70 s it keeps all 100. The deleted records have expired by every clock.
+- The time has an uncertainty of up to a minute. The first version dated a check by the lower time, so L133's script, with 15 s of skew, still kept 1 of 100 records.
+  A check now has [the higher time, and a count of the values between the two](bugs/L133-slow-clock-backdates-later-checks.md).
 - While a majority of the clocks is slow, a writer with a correct clock is ahead of the cluster, and its creation times can confirm a new field.
 
 ## Tests

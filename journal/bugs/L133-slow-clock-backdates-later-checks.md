@@ -11,6 +11,10 @@ A first check does the same within `maxClockSpreadSeconds`: with a clock 4 s beh
 **Why 0.5.0 left it open.** An attempt stored the higher time. The script then kept all records, but one fast clock suspended a confirmed schedule:
 `TestOneFastClockDoesNotSuspendAConfirmedField` failed. Both faults give the same two readings.
 
-**Fix.** With [one time source](../expiry-time-source.md), no check passes while the clocks differ by over a minute. That minute remains as the uncertainty of a check's time.
+**Fix.** With [one time source](../expiry-time-source.md), no check passes while the clocks differ by over a minute. That alone left the bug at any smaller skew.
+A check now stores the higher time, and the number of values between the two times, which its purge keeps. The next check allows for that many, so one fast clock
+suspends nothing for records that were written in time. Only values that arrive after a check, and lie between its two times, remain ambiguous. They now count as passed:
+a suspension loses nothing, and ends once newer values outnumber them. The cost is one more count for each purge while the two times differ.
 
-**Test.** `TestNoCheckPassesWhileClocksDisagree`.
+**Tests.** `TestNoCheckPassesWhileClocksDisagree`, and `TestValuesLoadedAfterACheckCountAsPassedByItsLatestClock` for skews of 4 to 60 s.
+Without the stored number, `TestClocksWithinAMinuteConfirmAField` fails.

@@ -37,6 +37,30 @@ func TestNoCheckPassesWhileClocksDisagree(t *testing.T) {
 	require.ErrorContains(t, err, "UNAVAILABLE")
 }
 
+// L133, with clocks that agree. The same readings come from one slow clock and from one fast clock.
+func TestValuesLoadedAfterACheckCountAsPassedByItsLatestClock(t *testing.T) {
+	const start = 1_800_000_000
+	for _, skew := range []int64{4, 15, maxClockSpreadSeconds} {
+		for _, interval := range []int64{1, 100} {
+			manager, c := newClockCluster(start, start, start)
+			c.values = []int64{2 * start}
+			_, err := manager.SetExpiry(t.Context(), metadata.Expiry{Field: "price", IntervalSeconds: interval})
+			require.NoError(t, err)
+			delete(c.reports, 3)
+			c.reports[2].UnixSeconds -= skew
+			require.NoError(t, c.advanceClocks(t, manager, 200))
+			require.Len(t, c.state.Purges, 1)
+
+			c.values = append(c.values, start+200-skew/2, start+200-skew/2)
+			for range 2 * maxClockSpreadSeconds {
+				require.NoError(t, c.advanceClocks(t, manager, 1))
+			}
+			require.Len(t, c.values, 3, "skew %d, interval %d", skew, interval)
+			require.NotEmpty(t, c.state.Expiry.SuspensionReason)
+		}
+	}
+}
+
 // R109.
 func TestScheduleIsRefusedWhileClocksDisagree(t *testing.T) {
 	const start = 1_800_000_000

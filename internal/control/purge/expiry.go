@@ -104,7 +104,8 @@ func replaceExpiry(state *metadata.State, expiry metadata.Expiry, now clusterTim
 	}
 	if isSameField && expiry.CheckedAt == 0 {
 		expiry.AllowExpiredMajority = expiry.AllowExpiredMajority || previous.AllowExpiredMajority
-		expiry.CheckedAt, expiry.Restored = previous.CheckedAt, previous.Restored
+		expiry.CheckedAt, expiry.RetainedCount = previous.CheckedAt, previous.RetainedCount
+		expiry.Restored = previous.Restored
 	}
 	// Setting the same schedule again must not skip a purge that is due.
 	expiry.LastPurgeID, expiry.NextRunAt = previous.LastPurgeID, previous.NextRunAt

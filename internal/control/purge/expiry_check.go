@@ -24,20 +24,24 @@ type expiryCheck struct {
 	isConfirmed bool
 	// purgeAbove is the exclusive lower bound of the values that the purge may delete.
 	purgeAbove int64
+	// retainedCount becomes metadata.Expiry.RetainedCount.
+	retainedCount uint64
 }
 
+// saveResult dates the check by now.upper, so that a value counts as passed if any clock that agrees had reached it.
 func (c expiryCheck) saveResult(expiry *metadata.Expiry, now clusterTime) {
 	expiry.SuspensionReason = c.refusal
 	if c.isConfirmed {
-		expiry.CheckedAt, expiry.Restored = max(expiry.CheckedAt, now.lower), false
+		expiry.CheckedAt, expiry.RetainedCount, expiry.Restored = max(expiry.CheckedAt, now.upper), c.retainedCount, false
 	}
 }
 
 // checkValues refuses a field that has more values in (0, cutoff] than above cutoff+marginSeconds.
-// Such a field is likely a price or a creation time. wasConfirmed means that it has passed a check on some value.
+// Such a field is likely a price or a creation time. previous is the result of the last check that passed.
 func checkValues(
-	ctx context.Context, count CountFunc, field record.Field, cutoff, marginSeconds int64, wasConfirmed bool,
+	ctx context.Context, count CountFunc, field record.Field, cutoff, marginSeconds int64, previous expiryCheck,
 ) (expiryCheck, error) {
+	wasConfirmed := previous.isConfirmed
 	passedCount, err := count(ctx, newIntervalFilter(field, 0, cutoff))
 	if err != nil {
 		return expiryCheck{}, err
@@ -52,7 +56,7 @@ func checkValues(
 	case passedCount == 0:
 		// Values up to cutoff that are written during the purge wait for the next check.
 		return expiryCheck{purgeAbove: cutoff, isConfirmed: wasConfirmed || laterCount > 0}, nil
-	case passedCount <= laterCount:
+	case passedCount <= laterCount+previous.retainedCount:
 		return expiryCheck{isConfirmed: true}, nil
 	}
 	return expiryCheck{refusal: fmt.Sprintf(
@@ -72,7 +76,7 @@ func (m *Manager) checkUnconfirmedField(
 	cutoff, marginSeconds := computeCutoff(expiry, now), int64(0)
 	for {
 		start := time.Now()
-		check, err := checkValues(ctx, count, field, cutoff, marginSeconds, false)
+		check, err := checkValues(ctx, count, field, cutoff, marginSeconds, expiryCheck{})
 		if check.refusal != "" && cutoff > now.upper {
 			check.refusal += "; the clocks have stepped back from that time: " +
 				"correct them, or clear the schedule first if they are correct"
@@ -114,15 +118,25 @@ func (m *Manager) checkDuePurge(ctx context.Context, state *metadata.State, now 
 		return expiryCheck{}, nil
 	}
 	field, _ := state.Schema.FindField(expiry.Field)
-	checkedAt := expiry.CheckedAt
+	checkedAt, previous := expiry.CheckedAt, expiryCheck{isConfirmed: true, retainedCount: expiry.RetainedCount}
 	if checkedAt == 0 {
 		return m.checkUnconfirmedField(ctx, m.countWithStoreFallback, field, &expiry, now)
 	}
 	if checkedAt > now.upper && expiry.SuspensionReason == "" {
 		// The clocks have stepped back, so the previous due time stands for the last check.
-		checkedAt = max(expiry.NextRunAt-expiry.IntervalSeconds, 0)
+		checkedAt, previous.retainedCount = max(expiry.NextRunAt-expiry.IntervalSeconds, 0), 0
 	}
-	return checkValues(ctx, m.countWithStoreFallback, field, checkedAt, 0, true)
+	// This count comes first, so that the next check covers every value that is written after this one.
+	var retainedCount uint64
+	if now.upper > now.lower {
+		var err error
+		if retainedCount, err = m.countWithStoreFallback(ctx, newIntervalFilter(field, now.lower, now.upper)); err != nil {
+			return expiryCheck{}, err
+		}
+	}
+	check, err := checkValues(ctx, m.countWithStoreFallback, field, checkedAt, 0, previous)
+	check.retainedCount = retainedCount
+	return check, err
 }
 
 // checkNewField returns a refusal as an error. It leaves two cases to checkDuePurge: any field during a restore,

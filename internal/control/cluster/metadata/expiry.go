@@ -26,6 +26,9 @@ type Expiry struct {
 	// CheckedAt is the highest Unix time of a check that found values and passed, or 0.
 	// If slow clocks could lower it, values that had passed by then would count as newly expired.
 	CheckedAt int64 `json:"checked_at,omitempty"`
+	// RetainedCount is the number of values up to CheckedAt that its purge kept, because the slower clocks had not
+	// reached them. Release 0.5.0 drops it, which can only suspend the schedule.
+	RetainedCount uint64 `json:"retained_count,omitempty"`
 	// Restored means that no such check has followed the last restore.
 	Restored bool `json:"restored,omitempty"`
 	// SuspensionReason is why the last due time started no purge, or empty.
@@ -34,7 +37,8 @@ type Expiry struct {
 
 // MarkRestored discards the checks and the permission that applied to the records before a restore.
 func (e *Expiry) MarkRestored() {
-	e.Restored, e.AllowExpiredMajority, e.CheckedAt, e.SuspensionReason = e.Field != "", false, 0, ""
+	e.Restored, e.AllowExpiredMajority, e.SuspensionReason = e.Field != "", false, ""
+	e.CheckedAt, e.RetainedCount = 0, 0
 }
 
 // ScheduleAfter sets NextRunAt to the first due time after now.
