@@ -18,6 +18,8 @@ has only one reading, and needs no flag. Lagbound's own export is recognized by 
 
 Of 5,000 rows from PostgreSQL 15 with random backslashes, quotes and control characters, `--dialect postgres` imported all exactly. Without it, 3,896 were rejected.
 
-**Limit.** A database's cell that is wholly in quotes, such as `"new"`, is also ordinary CSV. Without the flag it loses them.
+**Second fix.** A database's cell that is wholly in quotes, such as `"new"`, is also ordinary CSV, and lost them without the flag. It is now rejected if both readings are valid:
+its line has one part for each column, and the column holds text. A number, an embedding, a JSON array or object, and a cell with a tab are valid only as CSV, as is a file with a quoted header.
+Doubled quotes inside a cell make CSV likely but not certain, so they are no exception. The cost is `--dialect csv` for a spreadsheet's tab-separated file with a quoted keyword.
 
-**Test.** `TestEscapesInTSVNeedADialect`, `TestUnambiguousTSVCellsNeedNoDialect` and `TestPostgresCellsAreExact`.
+**Test.** `TestQuotedTSVCellsNeedADialect`, `TestEscapesInTSVNeedADialect`, `TestUnambiguousTSVCellsNeedNoDialect` and `TestPostgresCellsAreExact`.

@@ -1,6 +1,7 @@
 package rowformat
 
 import (
+	"encoding/json"
 	"fmt"
 	"regexp"
 	"slices"
@@ -9,7 +10,7 @@ import (
 )
 
 // Dialect says how a delimited file writes the special characters of a cell.
-// The zero value is CSVDialect, except that it rejects tab-separated cells that may have escapes.
+// The zero value is CSVDialect, except that it rejects a tab-separated cell that the dialects read differently.
 type Dialect string
 
 const (
@@ -97,6 +98,27 @@ func (r *csvReader) mayHaveEscapes(text string) bool {
 	return slices.ContainsFunc(strings.Split(trimMark(r.lines.sourceLine), "\t"), func(part string) bool {
 		return strings.TrimSpace(part) == text
 	})
+}
+
+// mayHaveLiteralQuotes reports whether the cell at index of the last row, whose value in CSVDialect is text,
+// is also a valid value with its quotes, and no dialect is known.
+func (r *csvReader) mayHaveLiteralQuotes(index int, text string) bool {
+	if r.lines.dialect != "" || r.rows.Comma != '\t' {
+		return false
+	}
+	// PostgreSQL escapes each tab and line break of a value, and writes every column.
+	parts := strings.Split(r.lines.sourceLine, "\t")
+	if len(parts) != len(r.columns) || !isQuoted(parts[index]) {
+		return false
+	}
+	switch role := r.columns[index].role; role {
+	case listRole:
+		return !strings.HasPrefix(text, "[")
+	case payloadRole:
+		return json.Valid([]byte(parts[index]))
+	default:
+		return role.isText() || role == payloadMemberRole
+	}
 }
 
 // setPostgresCell takes text exactly as the database wrote it, so no check for a spreadsheet's changes applies.

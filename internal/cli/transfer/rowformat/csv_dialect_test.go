@@ -43,7 +43,7 @@ func TestEscapesInTSVNeedADialect(t *testing.T) {
 func TestUnambiguousTSVCellsNeedNoDialect(t *testing.T) {
 	for text, expected := range map[string]string{
 		`10" tablet`: `10" tablet`, `["41","light blue"]`: `["41","light blue"]`, `AC\DC`: `AC\DC`,
-		`"say ""a\nb"""`: `say "a\nb"`, "\"a\n5\"\" b\"": "a\n5\" b",
+		"\"a\\n\tb\"": "a\\n\tb", "\"a\n5\"\" b\"": "a\n5\" b",
 	} {
 		actual, err := readSeller(t, "", text)
 		require.NoError(t, err, text)
@@ -51,6 +51,34 @@ func TestUnambiguousTSVCellsNeedNoDialect(t *testing.T) {
 	}
 	_, err := readSeller(t, "", `"new" shop`)
 	require.ErrorContains(t, err, "--dialect postgres")
+}
+
+// W200.
+func TestQuotedTSVCellsNeedADialect(t *testing.T) {
+	for text, unquoted := range map[string]string{`"new"`: "new", `"a, b"`: "a, b", `"say ""a"""`: `say "a"`} {
+		_, err := readSeller(t, "", text)
+		require.ErrorContains(t, err, "--dialect postgres", text)
+		for dialect, expected := range map[Dialect]string{PostgresDialect: text, CSVDialect: unquoted} {
+			actual, err := readSeller(t, dialect, text)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		}
+	}
+	for data, isAmbiguous := range map[string]bool{
+		"id\tseller\n\"a\"\tnew\n":                          true,
+		"id\tseller\na\t\"\"\n":                             true,
+		"id\tpayload\na\t\"1\"\n":                           true,
+		"\"id\"\t\"seller\"\n\"a\"\t\"new\"\n":              false,
+		"id\tprice\tpayload\na\t\"1\"\t\"{\"\"b\"\":1}\"\n": false,
+		"id,seller\na,\"new\"\n":                            false,
+	} {
+		_, err := readRecords(CSV, data, newOptions(t, record.DefaultFieldTypes))
+		if isAmbiguous {
+			require.ErrorContains(t, err, "--dialect csv", data)
+		} else {
+			require.NoError(t, err, data)
+		}
+	}
 }
 
 func TestPostgresCellsAreExact(t *testing.T) {

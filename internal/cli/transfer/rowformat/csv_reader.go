@@ -52,8 +52,9 @@ func NewCSVReader(input io.Reader, options ReadOptions) (Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	if hasMark && strings.HasSuffix(line, "\tembedding\tpayload") {
-		r.lines.dialect = cmp.Or(options.Dialect, CSVDialect) // It is the header of a CSVWriter.
+	// A CSVWriter writes the first kind of header, and no database writes the second.
+	if hasMark && strings.HasSuffix(line, "\tembedding\tpayload") || slices.ContainsFunc(strings.Split(line, "\t"), isQuoted) {
+		r.lines.dialect = cmp.Or(options.Dialect, CSVDialect)
 	}
 	r.lines.headerLine, r.lastLine = r.lines.lineCount, r.lines.lineCount
 	for _, delimiter := range csvDelimiters {
@@ -240,6 +241,9 @@ func (r *csvReader) decodeCells(cells []string) Row {
 				"name it, or drop it with --ignore-columns '#%[1]d'", index+1, text))
 		case r.lines.dialect == PostgresDialect:
 			builder.setPostgresCell(r.columns[index], cells[index])
+		case r.mayHaveLiteralQuotes(index, text):
+			builder.setError(fmt.Errorf("%s is %#.64q in quotes, which may be part of the value: pass --dialect postgres "+
+				"for a database's text format, or --dialect csv to remove them", r.columns[index].name, text))
 		case text == "" || r.columns[index].role == ignoredRole:
 		case r.mayHaveEscapes(text):
 			builder.setError(fmt.Errorf("%s is %#.64q, whose backslash may start an escape: pass --dialect postgres "+
