@@ -7,7 +7,6 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/base/callstart"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
@@ -22,7 +21,7 @@ const (
 )
 
 var errUnverifiedResults = apierror.New(apierror.Unavailable,
-	"the write may repeat one whose result this node's data from release 0.3.0 lacks; for 11 minutes after the node's "+
+	"the write may repeat one whose result the cluster's data from release 0.3.0 lacks; for 11 minutes after the node's "+
 		"start, a write with an idempotency key needs a Lagbound-Call-Start that follows that start",
 ).WithReason(lagboundv1.ErrorReason_ERROR_REASON_UNVERIFIED_RESULTS)
 
@@ -50,8 +49,7 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 	if dispatcher.idempotencyKey, err = request.ParseIdempotencyKey(idempotencyKey); err != nil {
 		return nil, err
 	}
-	if idempotencyKey != "" && c.hasUnverifiedResults != nil && c.hasUnverifiedResults() &&
-		!callstart.IsAfterProcessStart(ctx) {
+	if idempotencyKey != "" && c.mayLackResult != nil && c.mayLackResult(ctx) {
 		return nil, errUnverifiedResults
 	}
 	ctx, stop, err := c.router.GuardIsolation(ctx)

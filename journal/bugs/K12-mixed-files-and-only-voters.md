@@ -34,7 +34,9 @@ so no check of it can tell them apart. Refusing every unknown key for 10 minutes
 
 A node now refuses only the keyed writes that may be retries: those whose `Lagbound-Call-Start` is absent or precedes its process. That lasts until one process
 has run for 11 minutes, and a marker in the store carries it across restarts. `TestOnlyDataWithoutStampsRefusesUndatedWritesWithAKey` fails without it.
-The check is the coordinator's, so it misses a retry at a node that was added during those minutes. It also misses a program that passes an earlier key to a new call.
+The check is the coordinator's, so at first it missed a retry at a node that was added during those minutes. An empty node now takes the marker from any member that it discovers,
+before it asks to join, and the same test covers that. A check at the shard's leader would have needed the call's age in each peer request, and the marker in each snapshot.
+Refusing joins would have delayed a repair. The check still misses a program that passes an earlier key to a new call.
 
 ## Not reproduced
 

@@ -30,12 +30,12 @@ type testNode struct {
 }
 
 // startNode starts a node whose data directory is directory/n1. It gets new ports, which for existing data is a move.
-func startNode(t *testing.T, directory string) *testNode {
-	clusterConfig := localcluster.Config{Binary: os.Args[0], Directory: directory, NodeCount: 1}
+func startNode(t *testing.T, directory string, arguments ...string) *testNode {
+	clusterConfig := localcluster.Config{Binary: os.Args[0], Directory: directory, NodeCount: 1, Arguments: arguments}
 	state, err := node.ReadClusterState(filepath.Join(directory, "n1"))
 	require.NoError(t, err)
 	if state != nil {
-		clusterConfig.Arguments = []string{"--moved-from", state.Nodes[0].PeerAddress}
+		clusterConfig.Arguments = append(arguments, "--moved-from", state.Nodes[0].PeerAddress)
 	}
 	cluster, err := localcluster.Start(clusterConfig)
 	require.NoError(t, err)

@@ -19,26 +19,40 @@ func TestOnlyDataWithoutStampsRefusesUndatedWritesWithAKey(t *testing.T) {
 			t.Parallel()
 			directory, _ := unpackFixture(t, "testdata/"+release+".zip")
 			node := startNode(t, directory)
-			for i, key := range []string{"first start", "restart"} {
-				if i > 0 {
-					require.NoError(t, node.Start())
-				}
-				node.requireReady()
-				node.putRecord(t) // The Go client dates its calls.
-				connection, err := grpc.NewClient(node.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
-				require.NoError(t, err)
-				plainClient := lagboundv1.NewLagboundClient(connection)
-				_, err = plainClient.Put(t.Context(), &lagboundv1.PutRequest{Id: "plain"})
-				require.NoError(t, err)
-				_, err = plainClient.Put(t.Context(), &lagboundv1.PutRequest{Id: "plain", IdempotencyKey: key})
-				require.Equal(t, isRefused, err != nil, "%s: %v", key, err)
-				if isRefused {
-					reason := apierror.From(err, apierror.OutcomeUnknown).Reason
-					require.Equal(t, lagboundv1.ErrorReason_ERROR_REASON_UNVERIFIED_RESULTS, reason)
-				}
-				require.NoError(t, connection.Close())
-				require.NoError(t, node.cluster.Stop(t.Context()))
-			}
+			node.requireReady()
+			node.requireKeyedWrite("first start", isRefused)
+			node.restartProcess()
+			node.requireKeyedWrite("restart", isRefused)
+
+			added := startNode(t, t.TempDir(), "--name", "n2", "--join", node.PeerAddress)
+			added.requireReady()
+			added.requireKeyedWrite("added node", isRefused)
+			added.restartProcess()
+			added.requireKeyedWrite("restart of the added node", isRefused)
 		})
+	}
+}
+
+func (n *testNode) restartProcess() {
+	require.NoError(n.t, n.cluster.Stop(n.t.Context()))
+	require.NoError(n.t, n.Start())
+	n.requireReady()
+}
+
+// requireKeyedWrite sends an undated write with key. A dated write, and one without a key, must succeed.
+func (n *testNode) requireKeyedWrite(key string, isRefused bool) {
+	t := n.t
+	n.putRecord(t) // The Go client dates its calls.
+	connection, err := grpc.NewClient(n.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+	plainClient := lagboundv1.NewLagboundClient(connection)
+	_, err = plainClient.Put(t.Context(), &lagboundv1.PutRequest{Id: "plain"})
+	require.NoError(t, err)
+	_, err = plainClient.Put(t.Context(), &lagboundv1.PutRequest{Id: "plain", IdempotencyKey: key})
+	require.Equal(t, isRefused, err != nil, "%s: %v", key, err)
+	if isRefused {
+		reason := apierror.From(err, apierror.OutcomeUnknown).Reason
+		require.Equal(t, lagboundv1.ErrorReason_ERROR_REASON_UNVERIFIED_RESULTS, reason)
 	}
 }

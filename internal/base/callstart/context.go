@@ -12,8 +12,11 @@ func WithHeader(ctx context.Context, values []string) context.Context {
 	return context.WithValue(ctx, headerKey{}, values)
 }
 
-// IsAfterProcessStart reports whether the header in ctx proves that its call began after this process did.
-func IsAfterProcessStart(ctx context.Context) bool {
+// ReadClock returns the milliseconds since the start of this process.
+func ReadClock() int64 { return processClock.readMilliseconds() }
+
+// IsAfter reports whether the header in ctx proves that its call began at or after milliseconds, a result of ReadClock.
+func IsAfter(ctx context.Context, milliseconds int64) bool {
 	values, _ := ctx.Value(headerKey{}).([]string)
-	return processClock.hasStartBetween(values, 0, processClock.readMilliseconds())
+	return processClock.hasStartBetween(values, milliseconds, ReadClock())
 }

@@ -85,6 +85,8 @@ type Config struct {
 	RequireCurrentRelease func() error
 	// OnSuccessor is called at each contact with an incarnation that has given this node up. It must not wait for Close.
 	OnSuccessor func(incarnationID uint64)
+	// SavedResults may be nil.
+	SavedResults discovery.SavedResults
 	// ReplaceAfter is how long a node stays down before its replicas are
 	// re-created. 0 means 15 minutes.
 	ReplaceAfter time.Duration
@@ -151,7 +153,7 @@ func Open(config Config) (*Manager, error) {
 	m.discoverer = discovery.New(m.lifetime, m, discovery.Config{
 		Self: config.Self, Join: config.Join, RetiredState: config.RetiredState, LookupHost: config.LookupHost,
 		Transport: config.Transport, Logger: config.Logger, PollInterval: config.PollInterval,
-		OnSuccessor: config.OnSuccessor, Fail: m.fail,
+		OnSuccessor: config.OnSuccessor, SavedResults: config.SavedResults, Fail: m.fail,
 	})
 	m.recoverer = recovery.New(m, recovery.Config{
 		Self: config.Self, Transport: config.Transport, Discoverer: m.discoverer, Logger: config.Logger,

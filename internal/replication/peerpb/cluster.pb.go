@@ -196,9 +196,11 @@ type DiscoverResponse struct {
 	// 0 if the node is in no cluster.
 	IncarnationId uint64 `protobuf:"fixed64,5,opt,name=incarnation_id,json=incarnationId,proto3" json:"incarnation_id,omitempty"`
 	// The incarnations that recoveries have replaced with incarnation_id.
-	Predecessors  []uint64 `protobuf:"fixed64,20,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Predecessors []uint64 `protobuf:"fixed64,20,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
+	// The cluster may lack saved results of release 0.3.0, so a node that joins it must refuse possible retries too.
+	HasUnverifiedResults bool `protobuf:"varint,21,opt,name=has_unverified_results,json=hasUnverifiedResults,proto3" json:"has_unverified_results,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *DiscoverResponse) Reset() {
@@ -271,6 +273,13 @@ func (x *DiscoverResponse) GetPredecessors() []uint64 {
 		return x.Predecessors
 	}
 	return nil
+}
+
+func (x *DiscoverResponse) GetHasUnverifiedResults() bool {
+	if x != nil {
+		return x.HasUnverifiedResults
+	}
+	return false
 }
 
 type IdentifyRequest struct {
@@ -1133,7 +1142,7 @@ const file_lagbound_peer_v1_cluster_proto_rawDesc = "" +
 	"\x0fDiscoverRequest\x124\n" +
 	"\x04node\x18\x01 \x01(\v2 .lagbound.peer.v1.NodeDescriptorR\x04node\x12#\n" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12%\n" +
-	"\x0eincarnation_id\x18\x04 \x01(\x06R\rincarnationIdJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xfb\x01\n" +
+	"\x0eincarnation_id\x18\x04 \x01(\x06R\rincarnationIdJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xb1\x02\n" +
 	"\x10DiscoverResponse\x124\n" +
 	"\x04node\x18\x01 \x01(\v2 .lagbound.peer.v1.NodeDescriptorR\x04node\x12\x1d\n" +
 	"\n" +
@@ -1141,7 +1150,8 @@ const file_lagbound_peer_v1_cluster_proto_rawDesc = "" +
 	"\x0epeer_addresses\x18\x03 \x03(\tR\rpeerAddresses\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12%\n" +
 	"\x0eincarnation_id\x18\x05 \x01(\x06R\rincarnationId\x12\"\n" +
-	"\fpredecessors\x18\x14 \x03(\x06R\fpredecessorsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"-\n" +
+	"\fpredecessors\x18\x14 \x03(\x06R\fpredecessors\x124\n" +
+	"\x16has_unverified_results\x18\x15 \x01(\bR\x14hasUnverifiedResultsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"-\n" +
 	"\x0fIdentifyRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\".\n" +
 	"\x10IdentifyResponse\x12\x1a\n" +

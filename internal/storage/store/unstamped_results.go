@@ -23,14 +23,23 @@ func (s *Store) detectUnverifiedResults(checkpointStamp lineage.Stamp) error {
 	if err != nil {
 		return err
 	}
-	path := s.getPath(unverifiedResultsName)
 	// After a checkpoint without any shard, replayLog restores every result.
 	if checkpointStamp == (lineage.Stamp{}) && upperBound == (lineage.Stamp{}) && len(s.current.states.listIDs()) > 0 {
-		err = safefile.WriteBytes(s.config.FS, path, unverifiedResultsFormat, nil)
-	} else if _, err = s.config.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return s.MarkUnverifiedResults()
+	}
+	if _, err = s.config.FS.Stat(s.getPath(unverifiedResultsName)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	s.hasUnverifiedResults.Store(true)
+	return err
+}
+
+// MarkUnverifiedResults durably sets HasUnverifiedResults.
+func (s *Store) MarkUnverifiedResults() error {
+	err := safefile.WriteBytes(s.config.FS, s.getPath(unverifiedResultsName), unverifiedResultsFormat, nil)
+	if err == nil {
+		s.hasUnverifiedResults.Store(true)
+	}
 	return err
 }
 

@@ -33,6 +33,13 @@ type Member interface {
 	AdoptBytes(ctx context.Context, data []byte) error
 }
 
+// SavedResults is the node's knowledge of whether its cluster may lack saved results of idempotency keys.
+type SavedResults interface {
+	HasUnverifiedResults() bool
+	// MarkUnverifiedResults is durable.
+	MarkUnverifiedResults() error
+}
+
 // Config configures a Discoverer. cluster.Config describes the fields that it shares.
 type Config struct {
 	Self         metadata.Node
@@ -43,6 +50,7 @@ type Config struct {
 	Logger       *slog.Logger
 	PollInterval time.Duration
 	OnSuccessor  func(incarnationID uint64)
+	SavedResults SavedResults
 	// Fail stops the node, and returns its argument.
 	Fail func(error) error
 }

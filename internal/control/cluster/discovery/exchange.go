@@ -35,6 +35,7 @@ func (d *Discoverer) ServeDiscover(_ context.Context, request *peerpb.DiscoverRe
 	if current := d.member.GetEncodedState(); current != nil {
 		incarnation := d.member.GetIdentity().Incarnation
 		response.ClusterId, response.IncarnationId, response.Predecessors = current.ClusterID, incarnation.ID, incarnation.Predecessors
+		response.HasUnverifiedResults = d.config.SavedResults != nil && d.config.SavedResults.HasUnverifiedResults()
 		if request.Node == nil || request.StateVersion != 0 && request.StateVersion < current.Version {
 			response.State = current.Data
 		}
@@ -103,6 +104,8 @@ func (d *Discoverer) discoverNode(ctx context.Context, address string) (*peerpb.
 	switch {
 	case state == nil && response.ClusterId == 0:
 		d.addresses.addAddresses(response.PeerAddresses...)
+	case state == nil && response.HasUnverifiedResults && d.config.SavedResults != nil:
+		err = d.config.SavedResults.MarkUnverifiedResults()
 	// This node may have entered another incarnation during the call.
 	case state != nil && response.IncarnationId == d.member.GetIdentity().Incarnation.ID:
 		d.addresses.addAddresses(response.PeerAddresses...)
