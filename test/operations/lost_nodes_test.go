@@ -24,11 +24,15 @@ type lostMajority struct {
 	returnFirst bool
 	// survivorJoinHost, if set, adds the lost nodes to the survivor's --join. Otherwise theirs gains the survivor.
 	survivorJoinHost string
+	// isJoinMutual adds the survivor to their --join although survivorJoinHost is set.
+	isJoinMutual bool
+	// keepsAddress does not move the survivor.
+	keepsAddress bool
 }
 
 func TestLostNodesStopOnMeetingASuccessor(t *testing.T) {
 	t.Parallel()
-	for name, scenario := range map[string]lostMajority{
+	scenarios := map[string]lostMajority{
 		"L59: only their join names the survivor": {},
 		"only the survivor's join names them":     {survivorJoinHost: "127.0.0.1"},
 		"W43: they were paused":                   {areLostPaused: true, survivorJoinHost: "localhost"},
@@ -40,7 +44,18 @@ func TestLostNodesStopOnMeetingASuccessor(t *testing.T) {
 		"K13: they return first":                  {returnFirst: true, survivorJoinHost: "127.0.0.1"},
 		"they have moved too":                     {haveLostMoved: true},
 		"they have moved, and return first":       {haveLostMoved: true, returnFirst: true},
+	}
+	for name, scenario := range map[string]lostMajority{
+		"the survivor moves":                   {},
+		"they move":                            {haveLostMoved: true, keepsAddress: true},
+		"both move":                            {haveLostMoved: true},
+		"the survivor moves, and returns last": {returnFirst: true},
+		"they move, and return first":          {haveLostMoved: true, keepsAddress: true, returnFirst: true},
 	} {
+		scenario.survivorJoinHost, scenario.isJoinMutual = "127.0.0.1", true
+		scenarios["both joins name each other: "+name] = scenario
+	}
+	for name, scenario := range scenarios {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startClusterWithRecords(t)
@@ -83,7 +98,7 @@ func (s lostMajority) recoverFirstNode(c *testCluster) *testCluster {
 		}
 	}
 	survivor.Kill()
-	if survivor.DataDirectory = directory; !s.movesAfterRecovery {
+	if survivor.DataDirectory = directory; !s.movesAfterRecovery && !s.keepsAddress {
 		survivor = newMovedNode(t, survivor)
 	}
 	startNodes(t, survivor)
@@ -112,9 +127,10 @@ func (s lostMajority) returnLostNodes(c *testCluster, survivor *localcluster.Nod
 		if s.haveLostMoved {
 			lost[i] = newMovedNode(t, lost[i])
 		}
-		if s.survivorJoinHost == "" {
+		if s.survivorJoinHost == "" || s.isJoinMutual {
 			lost[i].Join = listPeerAddresses(survivor, lost[0])
-		} else {
+		}
+		if s.survivorJoinHost != "" {
 			survivor.Join = append(survivor.Join, strings.Replace(lost[i].PeerAddress, "127.0.0.1", s.survivorJoinHost, 1))
 		}
 	}
@@ -139,6 +155,29 @@ func (s lostMajority) returnLostNodes(c *testCluster, survivor *localcluster.Nod
 		startNodes(t, survivor)
 	}
 	return lost
+}
+
+// W66: a sole survivor that has moved is unconfirmed, so it has no leader until its next recovery.
+func TestLostNodesStopForAMovedSurvivorWithoutALeader(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithRecords(t)
+	first, lost := c.nodes[0], c.nodes[1:]
+	killNodes(lost...)
+	c.recoverWithout(first, lost...)
+	first.Kill()
+	startNodes(t, lost...)
+	c.connectTo(lost...).putRecords("unfenced", 10)
+
+	survivor := newMovedNode(t, first)
+	restartWithJoin(t, survivor, lost...)
+	c.requireStopped(lost...)
+	c.waitUntilNotReady(survivor, "is the only voter")
+	c.requireNoReadOrWrite(survivor)
+
+	c.recoverWithout(survivor)
+	resetAndJoin(t, survivor, lost...)
+	c.connectTo(survivor).requireHealthy(10)
+	requireResetStore(t, lost...)
 }
 
 // K13: this is why the procedure starts with powering the machines off.
