@@ -25,7 +25,10 @@ These figures are computed, not measured. An epoch adds up to 13 bytes to a log 
   they extend no other leadership's. Two histories that both have such a leader are told apart only by branches, as in 0.5.0.
 - **Equal sequences hid a rollback.** The coordinator reads a shard only if its last sequence differs from the cursor's. It now compares the epoch too.
 - **A rollback can undo the upgrade.** A replica of 0.5.0 ignores the epoch in a request, so the coordinator expires a cursor with an epoch if the answer has none.
-- **A recovery's gap of at least 2^40 no longer bounds what a survivor has missed.** After more than 256 missed leaderships, a new version can be below a lost one. It is still random.
+- **A recovery's gap of at least 2^40 no longer bounds what a survivor has missed.** After more than 256 missed leaderships, a new version can be below a lost one. It is still random,
+  so it equals a given lost one with a probability of 2^-40 (`TestRecoveryAfterManyMissedLeadershipsRepeatsNoVersion`). No gap restores the order: the survivor's disk is the same after one missed leadership
+  and after two million, which use all versions. A gap of 2^44 would only move the limit to 4,096 leaderships, and shrink after about 240 recoveries. Release 0.5.0 had no order either
+  between two recoveries of one disk, or after a rollback. The fault model states the limit.
 
 ## Branches
 

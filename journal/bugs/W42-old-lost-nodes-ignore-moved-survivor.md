@@ -1,4 +1,4 @@
-# W42: lost nodes of an earlier release keep serving after `recover` at a new address
+# W42: lost nodes of an earlier release keep serving after `recover` at a new address (open for 0.5.0)
 
 **Found by** a model tester of the fix of [W38](W38-paused-lost-nodes-ignore-survivor.md). A cluster of only 0.4.0 does not have it.
 
@@ -34,9 +34,13 @@ The survivor cannot tell it from an original that ran through the recovery of a 
 **Attempt in commit fb080b87.** A later `--join` counted if the survivor's directory was not copied. That fixed the remainder, unless only 0.3.0 had used the directory,
 which cannot be told from a copy by `cp -r`. [That rule](../lost-nodes-and-copies.md) caused five new bugs, and was undone.
 
-**Closed in 0.6.0.** Releases 0.3.0 and 0.4.0 [can no longer run beside the current one](../version-gate.md), so the case cannot arise, and its script is gone.
+**In 0.6.0.** Releases 0.3.0 and 0.4.0 [can no longer run beside the current one](../version-gate.md).
 `TestOldReleaseNeverRunsBesideTheCurrentOne` checks that with both binaries, and fails on 0.5.0. A lost majority that keeps running hears of no recovery, on any release, so the procedure begins by powering it off.
 
-**Fix by [declared identity](../declared-identity.md).** A lost node that is upgraded before it starts stops like any other. One that stays on an earlier release cannot be made to stop, and falls under the limit in the fault model. It changes nothing in the recovered cluster, whose clients do not use it.
+**Fix by [declared identity](../declared-identity.md).** A lost node that is upgraded before it starts stops like any other. One that stays on an earlier release changes nothing in the recovered cluster, whose clients do not use it.
+
+**Open.** It keeps serving other clients, as `w42_old_lost_nodes_keep_serving.py` shows. Every message that stops a member of 0.5.0 also sets its data aside, or removes it for good.
+Sending one would bring back [L75](L75-recovered-copy-invites-originals.md), where a recovery of a copy retired its originals, and so would trade a stale answer for a loss.
+The case needs a lost majority during the one upgrade from 0.5.0.
 
 **Test.** `TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded`.

@@ -7,8 +7,8 @@ import "github.com/lagbound/lagbound/internal/base/record"
 const recoveryGap = 1 << 40
 
 // Recovery follows the last entry of a shard that continues without its majority. It skips
-// the versions and sequences that lost writes may have had, so that no version is
-// given out twice and every earlier change feed cursor expires.
+// the sequences that lost writes may have had, so that every earlier change feed cursor expires.
+// Missed epochs may have skipped more versions than it does, so it is the gap's random part that keeps them from recurring.
 type Recovery struct{}
 
 // GetWeight implements Command.

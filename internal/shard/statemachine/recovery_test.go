@@ -1,6 +1,7 @@
 package statemachine_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,4 +20,23 @@ func TestCollectFieldTypesOmitsClearedFields(t *testing.T) {
 	types := map[uint32]uint32{}
 	require.NoError(t, statemachine.CollectFieldTypes(entry, types))
 	require.Equal(t, map[uint32]uint32{0: uint32(record.Int64), 5: uint32(record.Keyword)}, types)
+}
+
+// The gaps of the missed leaderships add up to more than that of the recovery.
+func TestRecoveryAfterManyMissedLeadershipsRepeatsNoVersion(t *testing.T) {
+	const leadershipCount, writeCount = 1500, 20
+	random := rand.New(rand.NewPCG(1, 2))
+	lost, lostVersions := newTestShard(t), map[uint64]bool{}
+	for epochID := range uint64(leadershipCount) {
+		lost.beginLeadership(epochID+1, random.Uint64N(1<<32))
+		lostVersions[lost.putRecord()] = true
+	}
+	survivor := newTestShard(t)
+	survivor.beginLeadership(leadershipCount+1, random.Uint64N(1<<32))
+	survivor.apply(&statemachine.Recovery{})
+	for range writeCount {
+		version := survivor.putRecord()
+		require.Less(t, version, lost.state.Version)
+		require.False(t, lostVersions[version], "version %d", version)
+	}
 }
