@@ -22,6 +22,20 @@ func (c *Client) SetText(ctx context.Context, request *lagboundv1.SetTextRequest
 	return call(ctx, c, callPolicy{kind: mutationCall}, lagboundv1.LagboundClient.SetText, request)
 }
 
+// AddEmbedding declares a named embedding, and returns once it can be written and searched.
+func (c *Client) AddEmbedding(
+	ctx context.Context, request *lagboundv1.AddEmbeddingRequest,
+) (*lagboundv1.AddEmbeddingResponse, error) {
+	return call(ctx, c, callPolicy{kind: mutationCall}, lagboundv1.LagboundClient.AddEmbedding, request)
+}
+
+// DropEmbedding removes an embedding from the schema and from all records, and frees its memory and disk space.
+func (c *Client) DropEmbedding(
+	ctx context.Context, request *lagboundv1.DropEmbeddingRequest,
+) (*lagboundv1.DropEmbeddingResponse, error) {
+	return call(ctx, c, callPolicy{kind: mutationCall}, lagboundv1.LagboundClient.DropEmbedding, request)
+}
+
 // SetExpiry schedules purges of the records whose int64 field, in Unix seconds, has passed.
 func (c *Client) SetExpiry(ctx context.Context, request *lagboundv1.SetExpiryRequest) (*lagboundv1.SetExpiryResponse, error) {
 	return call(ctx, c, callPolicy{kind: mutationCall}, lagboundv1.LagboundClient.SetExpiry, request)

@@ -8,12 +8,12 @@ import (
 
 // NewUpdateOperation returns the operation that writes back a record that was read
 // and then modified. It replaces the fields and the payload. It keeps the stored
-// embedding if modified has none, and a payload that ReadChanges omitted.
+// embeddings that modified lacks, and a payload that ReadChanges omitted.
 // It fails with VersionConflict or NotFound if the record has changed since the read.
 func NewUpdateOperation(modified *lagboundv1.Record) *lagboundv1.Operation {
 	patch := &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: modified.GetId(), IfVersion: new(modified.GetVersion()),
-		Fields: modified.GetFields(), ReplaceFields: true, Embedding: modified.GetEmbedding(),
+		Fields: modified.GetFields(), ReplaceFields: true, Embedding: modified.GetEmbedding(), Embeddings: modified.GetEmbeddings(),
 		Payload: modified.GetPayload(), ClearPayload: modified.GetPayload() == "" && !modified.GetPayloadOmitted(),
 	}
 	return patch.KeepUnreadParts()

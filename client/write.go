@@ -259,7 +259,7 @@ func (c *Client) writeOne(ctx context.Context, operation *lagboundv1.Operation, 
 func (c *Client) Put(ctx context.Context, request *lagboundv1.PutRequest) (*lagboundv1.PutResponse, error) {
 	result, err := c.writeOne(ctx, &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: request.Id, IfVersion: request.IfVersion,
-		Fields: request.Fields, Embedding: request.Embedding, Payload: request.Payload,
+		Fields: request.Fields, Embedding: request.Embedding, Embeddings: request.Embeddings, Payload: request.Payload,
 		ClearEmbedding: request.ClearEmbedding,
 	}, request.IdempotencyKey)
 	if err != nil {
@@ -273,7 +273,7 @@ func (c *Client) Put(ctx context.Context, request *lagboundv1.PutRequest) (*lagb
 func (c *Client) Patch(ctx context.Context, request *lagboundv1.PatchRequest) (*lagboundv1.PatchResponse, error) {
 	return c.writePatch(ctx, &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: request.Id, IfVersion: request.IfVersion,
-		Fields: request.Fields, Embedding: request.Embedding, Payload: request.Payload,
+		Fields: request.Fields, Embedding: request.Embedding, Embeddings: request.Embeddings, Payload: request.Payload,
 		ClearEmbedding: request.ClearEmbedding, ClearPayload: request.ClearPayload,
 		Upsert: request.Upsert, ReplaceFields: request.ReplaceFields,
 	}, request.IdempotencyKey)

@@ -17,8 +17,9 @@ const defaultReplicaCount = 3
 
 // initFlags describe a new cluster. The cluster chooses the defaults.
 type initFlags struct {
-	Dimensions  *uint32        `group:"New cluster" placeholder:"N" help:"Length of every embedding (default 64)."`
+	Dimensions  *uint32        `group:"New cluster" placeholder:"N" help:"Length of the default embedding (default 64)."`
 	Metric      *string        `group:"New cluster" enum:"cosine,l2,dot" placeholder:"NAME" help:"Distance: cosine (default), l2 or dot."`
+	ElementType *string        `group:"New cluster" enum:"float32,float16" placeholder:"NAME" help:"How its values are stored: float32 (default), or float16 in half the space."`
 	Schema      string         `group:"New cluster" placeholder:"FILE" help:"JSON file such as {\"fields\": {\"brand\": \"keyword\", \"sizes\": \"keyword_list\", \"price\": \"int64\"}} (default: seller, category, price, expires_at)."`
 	Shards      *uint32        `group:"New cluster" placeholder:"N" help:"Number of shards (default: one per node)."`
 	Replicas    *uint32        `group:"New cluster" placeholder:"N" help:"Replicas of each shard (default 3)."`
@@ -39,6 +40,9 @@ func (f *initFlags) buildRequest(streams *streams) (*lagboundv1.InitRequest, err
 	}
 	if f.Metric != nil {
 		request.Schema.Metric = *f.Metric
+	}
+	if f.ElementType != nil {
+		request.Schema.ElementType = *f.ElementType
 	}
 	if f.LagBound != nil {
 		if *f.LagBound < time.Millisecond {

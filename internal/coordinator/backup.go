@@ -22,11 +22,11 @@ const (
 
 // checkRecordFormat refuses a backup by a client that does not know all the types of schema.
 func checkRecordFormat(message *lagboundv1.ReadBackupRequest, schema *record.Schema) error {
-	if message.RecordFormat >= lagboundv1.RecordFormat || !schema.HasLogicalTypes() {
+	if message.RecordFormat >= lagboundv1.RecordFormat || !schema.HasLogicalTypes() && schema.HasOnlyFixedEmbedding() {
 		return nil
 	}
 	return apierror.New(apierror.InvalidArgument, "record_format is %d, expected %d, because the schema has field types "+
-		"that a client before release 0.6.0 may drop from a backup; upgrade the client",
+		"or embeddings that a client before release 0.6.0 may drop from a backup; upgrade the client",
 		message.RecordFormat, lagboundv1.RecordFormat).WithReason(lagboundv1.ErrorReason_ERROR_REASON_RECORD_FORMAT_REQUIRED)
 }
 

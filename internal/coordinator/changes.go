@@ -229,6 +229,9 @@ func (r *changeReader) scanShard(ctx context.Context, table *routing.Table, posi
 		Range: peerpb.NewRange(position.Range), WithEmbedding: r.request.WithEmbedding, WithPayload: r.request.WithPayload,
 		Limit: uint32((r.limit - len(r.changes) + shareCount - 1) / shareCount), MaxBytes: uint32((changePageBytes-r.byteCount)/shareCount + 1),
 	}
+	if embedding, isDeclared := table.State.Schema.FindEmbedding(record.DefaultEmbeddingName); isDeclared {
+		message.DefaultEmbeddingPart = uint32(embedding.PartID)
+	}
 	if r.request.Cursor != "" {
 		message.AfterSequence, message.AfterEpoch = &position.Sequence, position.Epoch
 	}
@@ -254,6 +257,9 @@ func (r *changeReader) addPage(position *request.ChangePosition, page *peerpb.Sc
 		r.changes = append(r.changes, &lagboundv1.Change{
 			Record: message, Deleted: logged.Deleted, EmbeddingChanged: logged.EmbeddingChanged, Superseded: logged.Superseded,
 		})
+		if err := request.DescribeChangedEmbeddings(r.changes[len(r.changes)-1], state.Schema, logged, r.request.WithEmbedding); err != nil {
+			return err
+		}
 		r.byteCount += len(logged.Id) + len(logged.Fields) + len(logged.Embedding) + len(logged.Payload) +
 			len(logged.Parts) + base.MeasureMessageOverhead()
 		position.Sequence, position.Epoch = logged.Sequence, logged.Epoch

@@ -48,7 +48,7 @@ func isIndexFull(failure routing.Failure) bool {
 func (c *Coordinator) countInStore(ctx context.Context, filter record.Filter, keyRange record.Range) (uint64, error) {
 	var count uint64
 	countRecord := func(base record.Record, _ record.Embedding) error {
-		if filter.Matches(record.NewKey(string(base.ID)), base.Fields) {
+		if filter.Matches(record.NewKey(string(base.ID)), &base) {
 			count++
 		}
 		return nil

@@ -282,7 +282,7 @@ func (s *fakeServer) StepPurge(ctx context.Context, message *peerpb.StepPurgeReq
 		progress, stepCount := shard.purges[message.PurgeId], 0
 		progress.done = progress.done || message.Cancel
 		for key, row := range s.data.rows {
-			if !progress.done && stepCount < 5 && shard.keyRange.Contains(key.Hash()) && filter.Matches(key, row.base.Fields) {
+			if !progress.done && stepCount < 5 && shard.keyRange.Contains(key.Hash()) && filter.MatchesFields(key, row.base.Fields) {
 				delete(s.data.rows, key)
 				stepCount++
 			}

@@ -59,7 +59,7 @@ func (s *fakeServer) scanIndex(scope *peerpb.Scope, visit func(record.Key, fakeR
 		index = s.data.frozenIndex
 	}
 	for key, row := range index {
-		if routing.ContainsKey(served, key) && filter.Matches(key, row.base.Fields) {
+		if routing.ContainsKey(served, key) && filter.MatchesFields(key, row.base.Fields) {
 			visit(key, row)
 		}
 	}

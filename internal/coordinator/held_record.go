@@ -24,7 +24,7 @@ type heldRecord struct {
 	stored *peerpb.StoredRecord
 	// placeholder stands for a record in the request's spill.File.
 	placeholder *lagboundv1.Record
-	// listBytes is the overhead of the lists in stored, and fieldBytes the remaining overhead of its fields.
+	// listBytes is the overhead of the lists and embeddings in stored, and fieldBytes the remaining overhead of its fields.
 	listBytes, fieldBytes int32
 }
 
@@ -35,7 +35,7 @@ func (h heldRecord) measure() int {
 // holdRecord charges stored, which decodes to base, to the request. A record that cannot be
 // spilled stays in memory, so a full disk fails only the responses that exceed the budget.
 func (s *session) holdRecord(ctx context.Context, base record.Record, stored *peerpb.StoredRecord) (heldRecord, error) {
-	held := heldRecord{stored: stored, listBytes: int32(base.Fields.MeasureListOverhead())}
+	held := heldRecord{stored: stored, listBytes: int32(base.Fields.MeasureListOverhead() + base.Parts.MeasureEmbeddingOverhead())}
 	if request.AcceptsEncodedRecords(ctx) {
 		held.fieldBytes = int32(base.MeasureNames(s.schema))
 	} else {

@@ -56,7 +56,7 @@ func (r queryRanking) compareRanks(a, b rank) int { return r.Order.Compare(a.Pos
 func (r queryRanking) rankRecord(key record.Key, base record.Record, _ *peerpb.StoredRecord) (rank, bool) {
 	position := r.Order.GetPosition(key, base.Fields)
 	isAfterCursor := r.Cursor == nil || r.Order.Compare(position, r.Cursor.Position) > 0
-	return rank{Position: position}, isAfterCursor && r.Filter.Matches(key, base.Fields)
+	return rank{Position: position}, isAfterCursor && r.Filter.Matches(key, &base)
 }
 
 // isResultFinal keeps a record that moved beyond the frontier from ending a page:

@@ -196,11 +196,14 @@ func raiseRestoredVersions(state *metadata.State, shardVersion uint64) {
 	}
 }
 
-// checkRestoredSchema accepts a cluster that has further fields.
+// checkRestoredSchema accepts a cluster that has further fields or embeddings.
 func checkRestoredSchema(existing *record.Schema, restored *lagboundv1.Schema) error {
-	if existing.Dimensions != int(restored.GetDimensions()) || existing.Metric.String() != restored.GetMetric() {
-		return apierror.New(apierror.InvalidArgument, "the backup has %d dimensions and the metric %.16q, but the cluster has %d and %q",
-			restored.GetDimensions(), restored.GetMetric(), existing.Dimensions, existing.Metric)
+	embeddings, err := metadata.ParseEmbeddings(restored)
+	if err != nil {
+		return apierror.New(apierror.InvalidArgument, "schema: %v", err)
+	}
+	if err := metadata.CheckEmbeddings(existing, embeddings, "the backup"); err != nil {
+		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(restored.GetFields())) {
 		if field, found := existing.FindField(name); !found || field.GetTypeName() != restored.Fields[name] {

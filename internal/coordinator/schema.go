@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/purge"
 )
@@ -32,6 +33,38 @@ func (c *Coordinator) DropIndex(ctx context.Context, message *lagboundv1.DropInd
 		return nil, err
 	}
 	return &lagboundv1.DropIndexResponse{}, nil
+}
+
+// AddEmbedding declares a named embedding, and returns once it can be written and searched.
+func (c *Coordinator) AddEmbedding(
+	ctx context.Context, message *lagboundv1.AddEmbeddingRequest,
+) (*lagboundv1.AddEmbeddingResponse, error) {
+	ctx, err := c.newAdminContext(ctx, "embedding/"+message.Name, message)
+	if err != nil {
+		return nil, err
+	}
+	embedding, err := metadata.ParseEmbedding(message.Name, message.Dimensions, message.Metric, message.ElementType)
+	if err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "%.300s", err)
+	}
+	if err := c.schemaChanges.AddEmbedding(ctx, embedding); err != nil {
+		return nil, err
+	}
+	return &lagboundv1.AddEmbeddingResponse{}, nil
+}
+
+// DropEmbedding removes an embedding from the schema, and starts its removal from the records.
+func (c *Coordinator) DropEmbedding(
+	ctx context.Context, message *lagboundv1.DropEmbeddingRequest,
+) (*lagboundv1.DropEmbeddingResponse, error) {
+	ctx, err := c.newAdminContext(ctx, "embedding/"+message.Name, message)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.schemaChanges.DropEmbedding(ctx, message.Name); err != nil {
+		return nil, err
+	}
+	return &lagboundv1.DropEmbeddingResponse{}, nil
 }
 
 // SetExpiry replaces the expiry schedule.

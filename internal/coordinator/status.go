@@ -94,7 +94,8 @@ func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequ
 }
 
 func describeSchema(schema *record.Schema) *lagboundv1.Schema {
-	message := &lagboundv1.Schema{Dimensions: uint32(schema.Dimensions), Metric: schema.Metric.String(), Fields: map[string]string{}}
+	message := &lagboundv1.Schema{Fields: map[string]string{}}
+	metadata.DescribeEmbeddings(message, schema)
 	for _, field := range schema.Fields {
 		message.Fields[field.Name] = field.GetTypeName()
 	}

@@ -132,7 +132,7 @@ func (c *Coordinator) Write(ctx context.Context, message *lagboundv1.WriteReques
 func (c *Coordinator) Put(ctx context.Context, message *lagboundv1.PutRequest) (*lagboundv1.PutResponse, error) {
 	result, err := c.applyOperation(ctx, &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: message.Id, IfVersion: message.IfVersion,
-		Fields: message.Fields, Embedding: message.Embedding, Payload: message.Payload,
+		Fields: message.Fields, Embedding: message.Embedding, Embeddings: message.Embeddings, Payload: message.Payload,
 		ClearEmbedding: message.ClearEmbedding,
 	}, message.IdempotencyKey)
 	if err != nil {
@@ -145,7 +145,7 @@ func (c *Coordinator) Put(ctx context.Context, message *lagboundv1.PutRequest) (
 func (c *Coordinator) Patch(ctx context.Context, message *lagboundv1.PatchRequest) (*lagboundv1.PatchResponse, error) {
 	result, err := c.applyOperation(ctx, &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: message.Id, IfVersion: message.IfVersion,
-		Fields: message.Fields, Embedding: message.Embedding, Payload: message.Payload,
+		Fields: message.Fields, Embedding: message.Embedding, Embeddings: message.Embeddings, Payload: message.Payload,
 		ClearEmbedding: message.ClearEmbedding, ClearPayload: message.ClearPayload,
 		Upsert: message.Upsert, ReplaceFields: message.ReplaceFields,
 	}, message.IdempotencyKey)

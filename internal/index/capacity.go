@@ -78,27 +78,37 @@ func computeMaxRows(definitions []component.Definition, budgetBytes int64) int {
 	return min(int(budgetBytes/capacity.MinRowBytes+1), max(minMaxRows, maxSlots*3/2), fieldindex.RowLimit)
 }
 
-// EstimateRecordCapacityWith returns the Stats.RecordCapacity that the index would have with another embedding,
-// and the memory that the embedding would take once every present row has it.
-func (x *Index) EstimateRecordCapacityWith(embedding record.EmbeddingSpec) (recordCapacity int, size int64, err error) {
+// EmbeddingEstimate describes an index with another embedding.
+type EmbeddingEstimate struct {
+	// RequiredBytes is its memory once every present row has it, and AvailableBytes what the others leave.
+	RequiredBytes, AvailableBytes int64
+	RowCount, RecordCapacity      int
+}
+
+// EstimateEmbedding returns what the addition of embedding would take and leave.
+func (x *Index) EstimateEmbedding(embedding record.EmbeddingSpec) (estimate EmbeddingEstimate, err error) {
 	// The empty component is charged to a budget of its own, so that the estimate succeeds in a full index.
 	opened, err := newEmbeddingDefinition(embedding).Kind.Open(component.Environment{
 		Rows: x.rows, Budget: memory.NewBudget("estimated embedding", x.config.Budget.Limit()), MaxRows: x.maxRows,
 	})
 	if err != nil {
-		return 0, 0, err
+		return estimate, err
 	}
 	defer opened.Close()
 	err = x.rows.RunShortRead(func() error {
 		opened.(component.TagHolder).SetTagColumns(fieldindex.ListTagColumns(x.table.GetFields()))
 		model := x.getMemoryModel()
-		size = model.ComputeUnassignedBytes(capacity.RequiredCaches)
+		unassignedBytes := model.ComputeUnassignedBytes(capacity.RequiredCaches)
 		model.Footprints = append(model.Footprints, opened.GetFootprint())
-		size -= model.ComputeUnassignedBytes(capacity.RequiredCaches)
-		recordCapacity = model.ComputeLimits(0).RecordCapacity
+		limits := model.ComputeLimits(0)
+		estimate = EmbeddingEstimate{
+			RequiredBytes:  unassignedBytes - model.ComputeUnassignedBytes(capacity.RequiredCaches),
+			AvailableBytes: max(0, unassignedBytes-limits.KeywordReserveBytes),
+			RowCount:       model.RowCount, RecordCapacity: limits.RecordCapacity,
+		}
 		return nil
 	})
-	return recordCapacity, size, err
+	return estimate, err
 }
 
 // EstimateFieldBytes returns the memory that another field would take at the

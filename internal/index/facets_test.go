@@ -134,7 +134,7 @@ func TestFacetsStayExactWhileKeywordIDsChange(t *testing.T) {
 			}
 		}
 		matches := slices.DeleteFunc(rows[transientCount:], func(row Change) bool {
-			return !scope.Filter.Matches(row.Key, row.Fields)
+			return !scope.Filter.MatchesFields(row.Key, row.Fields)
 		})
 		require.Equal(t, computeFacetCounts(facet, matches), stable, name)
 	}
@@ -159,7 +159,7 @@ func TestListFacetsAreEqualWithAndWithoutBitmaps(t *testing.T) {
 			result, err := x.CountFacets(t.Context(), scope, []Facet{facet})
 			require.NoError(t, err)
 			matches := slices.DeleteFunc(slices.Clone(rows), func(row Change) bool {
-				return !scope.Filter.Matches(row.Key, row.Fields)
+				return !scope.Filter.MatchesFields(row.Key, row.Fields)
 			})
 			require.Equal(t, computeFacetCounts(facet, matches), result.Facets[0])
 		}

@@ -17,7 +17,7 @@ func (m *model) readDuringChanges(
 ) map[record.Key]bool {
 	isMatch := func(key record.Key) bool {
 		row, exists := m.rows[key]
-		return exists && filter.Matches(key, row.Fields) && (len(row.Embedding) > 0 || !needsEmbedding)
+		return exists && filter.MatchesFields(key, row.Fields) && (len(row.Embedding) > 0 || !needsEmbedding)
 	}
 	matches := map[record.Key]bool{}
 	for key := range m.rows {

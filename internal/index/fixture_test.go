@@ -202,7 +202,7 @@ func (m *model) getMatches(scope Scope) []Change {
 	return slices.DeleteFunc(slices.Collect(maps.Values(m.rows)), func(row Change) bool {
 		return !slices.ContainsFunc(scope.Ranges, func(r record.Range) bool {
 			return r.Contains(row.Key.Hash())
-		}) || !scope.Filter.Matches(row.Key, row.Fields)
+		}) || !scope.Filter.MatchesFields(row.Key, row.Fields)
 	})
 }
 

@@ -117,6 +117,7 @@ func newBareIndex(config Config) (*Index, error) {
 	}
 	x := &Index{config: config, maxRows: maxRows, rows: rows, table: rows.Columns}
 	x.members.Store(new([]*member))
+	x.table.SetPartColumns(x.findPartColumn)
 	return x, nil
 }
 

@@ -75,7 +75,7 @@ func (x *Index) Query(ctx context.Context, request QueryRequest) ([]record.Posit
 
 func (q *query) offerUnindexed(request *QueryRequest) {
 	for key, fields := range request.Unindexed {
-		if !request.Filter.Matches(key, fields) {
+		if !request.Filter.MatchesFields(key, fields) {
 			continue
 		}
 		position := request.Order.GetPosition(key, fields)

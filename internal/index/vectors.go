@@ -6,6 +6,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/component"
+	"github.com/lagbound/lagbound/internal/index/fieldindex"
 	"github.com/lagbound/lagbound/internal/index/vectorindex"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
@@ -30,6 +31,24 @@ func (x *Index) UseVectors(id component.ID, read func(*vectorindex.Index) error)
 	})
 }
 
+// embeddingColumn implements fieldindex.PartColumn.
+type embeddingColumn struct {
+	*vectorindex.Index
+	member *member
+}
+
+func (c embeddingColumn) IsDropped() bool { return c.member.isDropped.Load() }
+
+// findPartColumn returns nil unless the embedding id has a complete index.
+func (x *Index) findPartColumn(id record.PartID) fieldindex.PartColumn {
+	for _, m := range x.listCurrentMembers() {
+		if vectors, ok := m.Component.(*vectorindex.Index); ok && m.PartID == id && !m.isPending.Load() {
+			return embeddingColumn{Index: vectors, member: m}
+		}
+	}
+	return nil
+}
+
 // Search is vectorindex.Index.Search for the default embedding.
 func (x *Index) Search(ctx context.Context, request SearchRequest) (candidates []Candidate, err error) {
 	err = x.UseVectors(DefaultEmbeddingID, func(vectors *vectorindex.Index) (err error) {
@@ -37,15 +56,6 @@ func (x *Index) Search(ctx context.Context, request SearchRequest) (candidates [
 		return err
 	})
 	return candidates, err
-}
-
-// EstimateErrorMargin is vectorindex.Index.EstimateErrorMargin for the default embedding.
-func (x *Index) EstimateErrorMargin(embedding []float32, candidates []Candidate) (margin float32, err error) {
-	err = x.UseVectors(DefaultEmbeddingID, func(vectors *vectorindex.Index) (err error) {
-		margin, err = vectors.EstimateErrorMargin(embedding, candidates)
-		return err
-	})
-	return margin, err
 }
 
 // VisitHints is vectorindex.Index.VisitHints for the part that FindHintedPart returns for each of changes.

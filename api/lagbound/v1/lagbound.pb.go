@@ -852,6 +852,51 @@ func (x *KeywordList) GetKeywords() []string {
 	return nil
 }
 
+// Embedding is the value of a named embedding. Without values it stands for a removal, like null in JSON.
+type Embedding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Values        []float32              `protobuf:"fixed32,1,rep,packed,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Embedding) Reset() {
+	*x = Embedding{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Embedding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Embedding) ProtoMessage() {}
+
+func (x *Embedding) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Embedding.ProtoReflect.Descriptor instead.
+func (*Embedding) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Embedding) GetValues() []float32 {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 type Record struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -865,14 +910,16 @@ type Record struct {
 	// Set by the Go client on a record of the change feed whose payload was not read.
 	PayloadOmitted bool `protobuf:"varint,7,opt,name=payload_omitted,json=payloadOmitted,proto3" json:"payload_omitted,omitempty"`
 	// Set in the results of a search with text. The highest comes first.
-	Score         *float64 `protobuf:"fixed64,30,opt,name=score,proto3,oneof" json:"score,omitempty"`
+	Score *float64 `protobuf:"fixed64,30,opt,name=score,proto3,oneof" json:"score,omitempty"`
+	// By name. It never has "default", which is in embedding.
+	Embeddings    map[string]*Embedding `protobuf:"bytes,70,rep,name=embeddings,proto3" json:"embeddings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[3]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +931,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[3]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +944,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{3}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Record) GetId() string {
@@ -956,6 +1003,13 @@ func (x *Record) GetScore() float64 {
 	return 0
 }
 
+func (x *Record) GetEmbeddings() map[string]*Embedding {
+	if x != nil {
+		return x.Embeddings
+	}
+	return nil
+}
+
 type PutRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -968,13 +1022,15 @@ type PutRequest struct {
 	IdempotencyKey string  `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Removes the stored embedding. Without it, a put that has no embedding is INVALID_ARGUMENT if the record has one.
 	ClearEmbedding bool `protobuf:"varint,7,opt,name=clear_embedding,json=clearEmbedding,proto3" json:"clear_embedding,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By name. The put keeps the named embeddings that it omits, and if one here has values, also an omitted embedding.
+	Embeddings    map[string]*Embedding `protobuf:"bytes,70,rep,name=embeddings,proto3" json:"embeddings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[4]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1042,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[4]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1055,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{4}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PutRequest) GetId() string {
@@ -1051,6 +1107,13 @@ func (x *PutRequest) GetClearEmbedding() bool {
 	return false
 }
 
+func (x *PutRequest) GetEmbeddings() map[string]*Embedding {
+	if x != nil {
+		return x.Embeddings
+	}
+	return nil
+}
+
 type PutResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1060,7 +1123,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[5]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1135,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[5]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1148,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{5}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PutResponse) GetVersion() uint64 {
@@ -1108,14 +1171,15 @@ type PatchRequest struct {
 	// Creates the record if it is absent, instead of failing with NOT_FOUND.
 	Upsert bool `protobuf:"varint,9,opt,name=upsert,proto3" json:"upsert,omitempty"`
 	// Clears every field that fields does not name.
-	ReplaceFields bool `protobuf:"varint,10,opt,name=replace_fields,json=replaceFields,proto3" json:"replace_fields,omitempty"`
+	ReplaceFields bool                  `protobuf:"varint,10,opt,name=replace_fields,json=replaceFields,proto3" json:"replace_fields,omitempty"`
+	Embeddings    map[string]*Embedding `protobuf:"bytes,70,rep,name=embeddings,proto3" json:"embeddings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PatchRequest) Reset() {
 	*x = PatchRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[6]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1191,7 @@ func (x *PatchRequest) String() string {
 func (*PatchRequest) ProtoMessage() {}
 
 func (x *PatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[6]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1204,7 @@ func (x *PatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchRequest.ProtoReflect.Descriptor instead.
 func (*PatchRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{6}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PatchRequest) GetId() string {
@@ -1213,6 +1277,13 @@ func (x *PatchRequest) GetReplaceFields() bool {
 	return false
 }
 
+func (x *PatchRequest) GetEmbeddings() map[string]*Embedding {
+	if x != nil {
+		return x.Embeddings
+	}
+	return nil
+}
+
 type PatchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1222,7 +1293,7 @@ type PatchResponse struct {
 
 func (x *PatchResponse) Reset() {
 	*x = PatchResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[7]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1305,7 @@ func (x *PatchResponse) String() string {
 func (*PatchResponse) ProtoMessage() {}
 
 func (x *PatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[7]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1318,7 @@ func (x *PatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchResponse.ProtoReflect.Descriptor instead.
 func (*PatchResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{7}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PatchResponse) GetVersion() uint64 {
@@ -1268,7 +1339,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[8]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1351,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[8]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1364,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{8}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeleteRequest) GetId() string {
@@ -1327,7 +1398,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[9]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1410,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[9]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1423,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{9}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteResponse) GetVersion() uint64 {
@@ -1378,7 +1449,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[10]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1461,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[10]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1474,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{10}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetRequest) GetId() string {
@@ -1422,7 +1493,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[11]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1505,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[11]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1518,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{11}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetResponse) GetRecord() *Record {
@@ -1471,13 +1542,14 @@ type Operation struct {
 	ClearPayload   bool                   `protobuf:"varint,8,opt,name=clear_payload,json=clearPayload,proto3" json:"clear_payload,omitempty"`
 	Upsert         bool                   `protobuf:"varint,9,opt,name=upsert,proto3" json:"upsert,omitempty"`
 	ReplaceFields  bool                   `protobuf:"varint,10,opt,name=replace_fields,json=replaceFields,proto3" json:"replace_fields,omitempty"`
+	Embeddings     map[string]*Embedding  `protobuf:"bytes,70,rep,name=embeddings,proto3" json:"embeddings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[12]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1561,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[12]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1574,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{12}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Operation) GetOp() OperationKind {
@@ -1575,6 +1647,13 @@ func (x *Operation) GetReplaceFields() bool {
 	return false
 }
 
+func (x *Operation) GetEmbeddings() map[string]*Embedding {
+	if x != nil {
+		return x.Embeddings
+	}
+	return nil
+}
+
 type WriteRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Operations []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
@@ -1591,7 +1670,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[13]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1682,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[13]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1695,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{13}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteRequest) GetOperations() []*Operation {
@@ -1652,7 +1731,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[14]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1743,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[14]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1756,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{14}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OperationResult) GetVersion() uint64 {
@@ -1710,7 +1789,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[15]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1801,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[15]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1814,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{15}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriteResponse) GetResults() []*OperationResult {
@@ -1755,7 +1834,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[16]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1846,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[16]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1859,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{16}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadRequest) GetIds() []string {
@@ -1807,7 +1886,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[17]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1898,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[17]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1911,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{17}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadResult) GetRecord() *Record {
@@ -1851,7 +1930,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[18]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1942,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[18]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1955,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{18}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadResponse) GetRecords() []*ReadResult {
@@ -1895,7 +1974,7 @@ type ValueList struct {
 
 func (x *ValueList) Reset() {
 	*x = ValueList{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[19]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +1986,7 @@ func (x *ValueList) String() string {
 func (*ValueList) ProtoMessage() {}
 
 func (x *ValueList) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[19]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +1999,7 @@ func (x *ValueList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueList.ProtoReflect.Descriptor instead.
 func (*ValueList) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{19}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ValueList) GetValues() []*Value {
@@ -1949,14 +2028,16 @@ type Condition struct {
 	// At least one of these 1 to 16 filters holds. It is the only part of the condition named "$or".
 	AnyOf []*Filter `protobuf:"bytes,10,rep,name=any_of,json=anyOf,proto3" json:"any_of,omitempty"`
 	// The record's text fields match this. It is the only part of the condition named "$text".
-	Text          *TextQuery `protobuf:"bytes,30,opt,name=text,proto3" json:"text,omitempty"`
+	Text *TextQuery `protobuf:"bytes,30,opt,name=text,proto3" json:"text,omitempty"`
+	// The embedding that the condition named "$embedding" refers to. Its only other part is exists.
+	Name          string `protobuf:"bytes,70,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[20]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2049,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[20]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2062,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{20}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Condition) GetEq() *Value {
@@ -2061,6 +2142,13 @@ func (x *Condition) GetText() *TextQuery {
 	return nil
 }
 
+func (x *Condition) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // TextQuery looks in all text fields together.
 type TextQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2077,7 +2165,7 @@ type TextQuery struct {
 
 func (x *TextQuery) Reset() {
 	*x = TextQuery{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2177,7 @@ func (x *TextQuery) String() string {
 func (*TextQuery) ProtoMessage() {}
 
 func (x *TextQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2190,7 @@ func (x *TextQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextQuery.ProtoReflect.Descriptor instead.
 func (*TextQuery) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{21}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TextQuery) GetQuery() string {
@@ -2143,7 +2231,7 @@ type Filter struct {
 
 func (x *Filter) Reset() {
 	*x = Filter{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2243,7 @@ func (x *Filter) String() string {
 func (*Filter) ProtoMessage() {}
 
 func (x *Filter) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2256,7 @@ func (x *Filter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filter.ProtoReflect.Descriptor instead.
 func (*Filter) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{22}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Filter) GetConditions() map[string]*Condition {
@@ -2188,7 +2276,7 @@ type OrderBy struct {
 
 func (x *OrderBy) Reset() {
 	*x = OrderBy{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2288,7 @@ func (x *OrderBy) String() string {
 func (*OrderBy) ProtoMessage() {}
 
 func (x *OrderBy) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2301,7 @@ func (x *OrderBy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderBy.ProtoReflect.Descriptor instead.
 func (*OrderBy) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{23}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OrderBy) GetField() string {
@@ -2246,7 +2334,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2346,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2359,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{24}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *QueryRequest) GetFilter() map[string]*Condition {
@@ -2334,7 +2422,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2434,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2447,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{25}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HashRange) GetFirstHash() uint64 {
@@ -2395,7 +2483,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2495,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2508,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{26}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *QueryResponse) GetRecords() []*Record {
@@ -2490,7 +2578,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2590,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2603,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{27}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CountRequest) GetFilter() map[string]*Condition {
@@ -2557,7 +2645,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2657,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2670,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{28}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CountResponse) GetCount() uint64 {
@@ -2649,7 +2737,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2749,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2762,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{29}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Facet) GetLimit() uint32 {
@@ -2711,7 +2799,7 @@ type FacetsRequest struct {
 
 func (x *FacetsRequest) Reset() {
 	*x = FacetsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2811,7 @@ func (x *FacetsRequest) String() string {
 func (*FacetsRequest) ProtoMessage() {}
 
 func (x *FacetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2824,7 @@ func (x *FacetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetsRequest.ProtoReflect.Descriptor instead.
 func (*FacetsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{30}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FacetsRequest) GetFilter() map[string]*Condition {
@@ -2785,7 +2873,7 @@ type FacetBucket struct {
 
 func (x *FacetBucket) Reset() {
 	*x = FacetBucket{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2885,7 @@ func (x *FacetBucket) String() string {
 func (*FacetBucket) ProtoMessage() {}
 
 func (x *FacetBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2898,7 @@ func (x *FacetBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetBucket.ProtoReflect.Descriptor instead.
 func (*FacetBucket) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{31}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FacetBucket) GetValue() string {
@@ -2872,7 +2960,7 @@ type FacetBuckets struct {
 
 func (x *FacetBuckets) Reset() {
 	*x = FacetBuckets{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +2972,7 @@ func (x *FacetBuckets) String() string {
 func (*FacetBuckets) ProtoMessage() {}
 
 func (x *FacetBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +2985,7 @@ func (x *FacetBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetBuckets.ProtoReflect.Descriptor instead.
 func (*FacetBuckets) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{32}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FacetBuckets) GetBuckets() []*FacetBucket {
@@ -2929,7 +3017,7 @@ type FacetsResponse struct {
 
 func (x *FacetsResponse) Reset() {
 	*x = FacetsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3029,7 @@ func (x *FacetsResponse) String() string {
 func (*FacetsResponse) ProtoMessage() {}
 
 func (x *FacetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3042,7 @@ func (x *FacetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetsResponse.ProtoReflect.Descriptor instead.
 func (*FacetsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{33}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FacetsResponse) GetCount() uint64 {
@@ -3033,7 +3121,7 @@ type GroupBy struct {
 
 func (x *GroupBy) Reset() {
 	*x = GroupBy{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3133,7 @@ func (x *GroupBy) String() string {
 func (*GroupBy) ProtoMessage() {}
 
 func (x *GroupBy) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3146,7 @@ func (x *GroupBy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupBy.ProtoReflect.Descriptor instead.
 func (*GroupBy) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{34}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GroupBy) GetField() string {
@@ -3094,14 +3182,16 @@ type SearchRequest struct {
 	Cursor  string   `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	GroupBy *GroupBy `protobuf:"bytes,11,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
 	// Ranks by BM25F. With embedding or like_id, the two rankings are fused by reciprocal rank.
-	Text          *TextQuery `protobuf:"bytes,30,opt,name=text,proto3" json:"text,omitempty"`
+	Text *TextQuery `protobuf:"bytes,30,opt,name=text,proto3" json:"text,omitempty"`
+	// The name of the embedding to search. Defaults to "default".
+	Using         string `protobuf:"bytes,70,opt,name=using,proto3" json:"using,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3203,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3216,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{35}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SearchRequest) GetEmbedding() []float32 {
@@ -3213,6 +3303,13 @@ func (x *SearchRequest) GetText() *TextQuery {
 	return nil
 }
 
+func (x *SearchRequest) GetUsing() string {
+	if x != nil {
+		return x.Using
+	}
+	return ""
+}
+
 type SearchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -3235,7 +3332,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3344,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3357,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{36}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SearchResponse) GetRecords() []*Record {
@@ -3331,7 +3428,7 @@ type SuggestRequest struct {
 
 func (x *SuggestRequest) Reset() {
 	*x = SuggestRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3343,7 +3440,7 @@ func (x *SuggestRequest) String() string {
 func (*SuggestRequest) ProtoMessage() {}
 
 func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3356,7 +3453,7 @@ func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestRequest.ProtoReflect.Descriptor instead.
 func (*SuggestRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{37}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SuggestRequest) GetPrefix() string {
@@ -3383,7 +3480,7 @@ type SuggestResponse struct {
 
 func (x *SuggestResponse) Reset() {
 	*x = SuggestResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3492,7 @@ func (x *SuggestResponse) String() string {
 func (*SuggestResponse) ProtoMessage() {}
 
 func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3505,7 @@ func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestResponse.ProtoReflect.Descriptor instead.
 func (*SuggestResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SuggestResponse) GetSuggestions() []string {
@@ -3434,7 +3531,7 @@ type CreatePurgeRequest struct {
 
 func (x *CreatePurgeRequest) Reset() {
 	*x = CreatePurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3543,7 @@ func (x *CreatePurgeRequest) String() string {
 func (*CreatePurgeRequest) ProtoMessage() {}
 
 func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3556,7 @@ func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeRequest.ProtoReflect.Descriptor instead.
 func (*CreatePurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CreatePurgeRequest) GetFilter() map[string]*Condition {
@@ -3501,7 +3598,7 @@ type CreatePurgeResponse struct {
 
 func (x *CreatePurgeResponse) Reset() {
 	*x = CreatePurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3513,7 +3610,7 @@ func (x *CreatePurgeResponse) String() string {
 func (*CreatePurgeResponse) ProtoMessage() {}
 
 func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3526,7 +3623,7 @@ func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeResponse.ProtoReflect.Descriptor instead.
 func (*CreatePurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CreatePurgeResponse) GetPurgeId() string {
@@ -3552,7 +3649,7 @@ type GetPurgeRequest struct {
 
 func (x *GetPurgeRequest) Reset() {
 	*x = GetPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3564,7 +3661,7 @@ func (x *GetPurgeRequest) String() string {
 func (*GetPurgeRequest) ProtoMessage() {}
 
 func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3577,7 +3674,7 @@ func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeRequest.ProtoReflect.Descriptor instead.
 func (*GetPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetPurgeRequest) GetPurgeId() string {
@@ -3601,7 +3698,7 @@ type GetPurgeResponse struct {
 
 func (x *GetPurgeResponse) Reset() {
 	*x = GetPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3613,7 +3710,7 @@ func (x *GetPurgeResponse) String() string {
 func (*GetPurgeResponse) ProtoMessage() {}
 
 func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3626,7 +3723,7 @@ func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeResponse.ProtoReflect.Descriptor instead.
 func (*GetPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetPurgeResponse) GetState() PurgeState {
@@ -3666,7 +3763,7 @@ type CancelPurgeRequest struct {
 
 func (x *CancelPurgeRequest) Reset() {
 	*x = CancelPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3775,7 @@ func (x *CancelPurgeRequest) String() string {
 func (*CancelPurgeRequest) ProtoMessage() {}
 
 func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3788,7 @@ func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeRequest.ProtoReflect.Descriptor instead.
 func (*CancelPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CancelPurgeRequest) GetPurgeId() string {
@@ -3714,7 +3811,7 @@ type CancelPurgeResponse struct {
 
 func (x *CancelPurgeResponse) Reset() {
 	*x = CancelPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3726,7 +3823,7 @@ func (x *CancelPurgeResponse) String() string {
 func (*CancelPurgeResponse) ProtoMessage() {}
 
 func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3739,7 +3836,7 @@ func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeResponse.ProtoReflect.Descriptor instead.
 func (*CancelPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CancelPurgeResponse) GetState() PurgeState {
@@ -3778,7 +3875,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3790,7 +3887,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3803,7 +3900,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
 }
 
 // record_count counts records. The other counts are summed over replicas.
@@ -3822,7 +3919,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3834,7 +3931,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3847,7 +3944,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *VerifyResponse) GetConsistent() bool {
@@ -3933,7 +4030,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3945,7 +4042,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3958,7 +4055,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4091,7 +4188,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4103,7 +4200,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4116,7 +4213,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -4152,7 +4249,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4164,7 +4261,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4177,7 +4274,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ShardStatus) GetId() uint64 {
@@ -4208,6 +4305,68 @@ func (x *ShardStatus) GetRecordCount() uint64 {
 	return 0
 }
 
+type EmbeddingParameters struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Dimensions uint32                 `protobuf:"varint,1,opt,name=dimensions,proto3" json:"dimensions,omitempty"`
+	// "cosine", which is the default, "l2" or "dot".
+	Metric string `protobuf:"bytes,2,opt,name=metric,proto3" json:"metric,omitempty"`
+	// "float32", which is the default, or "float16".
+	ElementType   string `protobuf:"bytes,3,opt,name=element_type,json=elementType,proto3" json:"element_type,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EmbeddingParameters) Reset() {
+	*x = EmbeddingParameters{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EmbeddingParameters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EmbeddingParameters) ProtoMessage() {}
+
+func (x *EmbeddingParameters) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EmbeddingParameters.ProtoReflect.Descriptor instead.
+func (*EmbeddingParameters) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *EmbeddingParameters) GetDimensions() uint32 {
+	if x != nil {
+		return x.Dimensions
+	}
+	return 0
+}
+
+func (x *EmbeddingParameters) GetMetric() string {
+	if x != nil {
+		return x.Metric
+	}
+	return ""
+}
+
+func (x *EmbeddingParameters) GetElementType() string {
+	if x != nil {
+		return x.ElementType
+	}
+	return ""
+}
+
 type Schema struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Dimensions uint32                 `protobuf:"varint,1,opt,name=dimensions,proto3" json:"dimensions,omitempty"`
@@ -4218,14 +4377,20 @@ type Schema struct {
 	// Unset for no language and no synonyms.
 	Text *TextSettings `protobuf:"bytes,30,opt,name=text,proto3" json:"text,omitempty"`
 	// By field name. Only text fields have options.
-	FieldOptions  map[string]*FieldOptions `protobuf:"bytes,31,rep,name=field_options,json=fieldOptions,proto3" json:"field_options,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FieldOptions map[string]*FieldOptions `protobuf:"bytes,31,rep,name=field_options,json=fieldOptions,proto3" json:"field_options,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// "float32" or "float16". Like dimensions and metric, it describes the embedding named "default".
+	ElementType string `protobuf:"bytes,70,opt,name=element_type,json=elementType,proto3" json:"element_type,omitempty"`
+	// The other embeddings, by name.
+	Embeddings map[string]*EmbeddingParameters `protobuf:"bytes,71,rep,name=embeddings,proto3" json:"embeddings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// There is no embedding named "default", so dimensions, metric and element_type are unset.
+	NoDefaultEmbedding bool `protobuf:"varint,72,opt,name=no_default_embedding,json=noDefaultEmbedding,proto3" json:"no_default_embedding,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Schema) Reset() {
 	*x = Schema{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4237,7 +4402,7 @@ func (x *Schema) String() string {
 func (*Schema) ProtoMessage() {}
 
 func (x *Schema) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4250,7 +4415,7 @@ func (x *Schema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schema.ProtoReflect.Descriptor instead.
 func (*Schema) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Schema) GetDimensions() uint32 {
@@ -4288,6 +4453,27 @@ func (x *Schema) GetFieldOptions() map[string]*FieldOptions {
 	return nil
 }
 
+func (x *Schema) GetElementType() string {
+	if x != nil {
+		return x.ElementType
+	}
+	return ""
+}
+
+func (x *Schema) GetEmbeddings() map[string]*EmbeddingParameters {
+	if x != nil {
+		return x.Embeddings
+	}
+	return nil
+}
+
+func (x *Schema) GetNoDefaultEmbedding() bool {
+	if x != nil {
+		return x.NoDefaultEmbedding
+	}
+	return false
+}
+
 // FieldOptions holds the keys of a field's declaration other than its type.
 type FieldOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4301,7 +4487,7 @@ type FieldOptions struct {
 
 func (x *FieldOptions) Reset() {
 	*x = FieldOptions{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4313,7 +4499,7 @@ func (x *FieldOptions) String() string {
 func (*FieldOptions) ProtoMessage() {}
 
 func (x *FieldOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4326,7 +4512,7 @@ func (x *FieldOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldOptions.ProtoReflect.Descriptor instead.
 func (*FieldOptions) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *FieldOptions) GetWeight() float64 {
@@ -4355,7 +4541,7 @@ type TextSettings struct {
 
 func (x *TextSettings) Reset() {
 	*x = TextSettings{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +4553,7 @@ func (x *TextSettings) String() string {
 func (*TextSettings) ProtoMessage() {}
 
 func (x *TextSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +4566,7 @@ func (x *TextSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextSettings.ProtoReflect.Descriptor instead.
 func (*TextSettings) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *TextSettings) GetLanguage() string {
@@ -4406,7 +4592,7 @@ type SynonymGroup struct {
 
 func (x *SynonymGroup) Reset() {
 	*x = SynonymGroup{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4418,7 +4604,7 @@ func (x *SynonymGroup) String() string {
 func (*SynonymGroup) ProtoMessage() {}
 
 func (x *SynonymGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4431,7 +4617,7 @@ func (x *SynonymGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SynonymGroup.ProtoReflect.Descriptor instead.
 func (*SynonymGroup) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SynonymGroup) GetPhrases() []string {
@@ -4455,7 +4641,7 @@ type PurgeStatus struct {
 
 func (x *PurgeStatus) Reset() {
 	*x = PurgeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4467,7 +4653,7 @@ func (x *PurgeStatus) String() string {
 func (*PurgeStatus) ProtoMessage() {}
 
 func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4480,7 +4666,7 @@ func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeStatus.ProtoReflect.Descriptor instead.
 func (*PurgeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PurgeStatus) GetPurgeId() string {
@@ -4529,7 +4715,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4541,7 +4727,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4554,7 +4740,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *StatusRequest) GetLinearizable() bool {
@@ -4600,7 +4786,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4612,7 +4798,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4625,7 +4811,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StatusResponse) GetRecordCount() uint64 {
@@ -4748,7 +4934,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4760,7 +4946,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4773,7 +4959,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
 }
 
 // Route covers the ids whose SHA-256 digest starts with a big-endian uint64
@@ -4789,7 +4975,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4801,7 +4987,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4814,7 +5000,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -4845,7 +5031,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4857,7 +5043,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4870,7 +5056,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -4915,7 +5101,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4927,7 +5113,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4940,7 +5126,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *InitRequest) GetSchema() *Schema {
@@ -5002,7 +5188,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5014,7 +5200,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5027,7 +5213,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *InitResponse) GetCreated() bool {
@@ -5047,7 +5233,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5059,7 +5245,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5072,7 +5258,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ResumeRequest) GetWithout() []string {
@@ -5094,7 +5280,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5106,7 +5292,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5119,7 +5305,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ResumeResponse) GetResumedNodes() []string {
@@ -5145,7 +5331,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5157,7 +5343,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5170,7 +5356,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *DecommissionRequest) GetName() string {
@@ -5188,7 +5374,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5200,7 +5386,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5213,7 +5399,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -5224,7 +5410,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5236,7 +5422,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5249,7 +5435,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -5262,7 +5448,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5274,7 +5460,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5287,7 +5473,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() string {
@@ -5313,7 +5499,7 @@ type PendingUpgrade struct {
 
 func (x *PendingUpgrade) Reset() {
 	*x = PendingUpgrade{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5325,7 +5511,7 @@ func (x *PendingUpgrade) String() string {
 func (*PendingUpgrade) ProtoMessage() {}
 
 func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5338,7 +5524,7 @@ func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingUpgrade.ProtoReflect.Descriptor instead.
 func (*PendingUpgrade) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *PendingUpgrade) GetRelease() string {
@@ -5381,7 +5567,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5393,7 +5579,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5406,7 +5592,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -5439,7 +5625,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5451,7 +5637,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5464,7 +5650,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *RecoverResponse) GetRecovered() bool {
@@ -5509,7 +5695,7 @@ type RecoveredShard struct {
 
 func (x *RecoveredShard) Reset() {
 	*x = RecoveredShard{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5521,7 +5707,7 @@ func (x *RecoveredShard) String() string {
 func (*RecoveredShard) ProtoMessage() {}
 
 func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5534,7 +5720,7 @@ func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredShard.ProtoReflect.Descriptor instead.
 func (*RecoveredShard) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RecoveredShard) GetId() uint64 {
@@ -5575,7 +5761,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5587,7 +5773,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5600,7 +5786,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ForkRequest) GetWithout() []string {
@@ -5618,7 +5804,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5630,7 +5816,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5643,7 +5829,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
 }
 
 type ReadChangesRequest struct {
@@ -5662,7 +5848,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5674,7 +5860,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5687,7 +5873,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ReadChangesRequest) GetCursor() string {
@@ -5731,18 +5917,21 @@ type Change struct {
 	// has the embedding if that changed, and with with_payload the payload.
 	Record  *Record `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	Deleted bool    `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	// The change set or cleared the embedding, as every put does.
+	// The change set or cleared an embedding. With with_embedding, the record then has each named one that
+	// changed, and the default embedding unless it has none.
 	EmbeddingChanged bool `protobuf:"varint,3,opt,name=embedding_changed,json=embeddingChanged,proto3" json:"embedding_changed,omitempty"`
 	// The record lacks the requested payload, or its text fields, which are unknown
 	// because a later change to the id follows in the feed.
-	Superseded    bool `protobuf:"varint,4,opt,name=superseded,proto3" json:"superseded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Superseded bool `protobuf:"varint,4,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// The names of the embeddings that the change set or cleared. It may be empty if "default" is the only embedding.
+	ChangedEmbeddings []string `protobuf:"bytes,70,rep,name=changed_embeddings,json=changedEmbeddings,proto3" json:"changed_embeddings,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5754,7 +5943,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5767,7 +5956,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Change) GetRecord() *Record {
@@ -5798,6 +5987,13 @@ func (x *Change) GetSuperseded() bool {
 	return false
 }
 
+func (x *Change) GetChangedEmbeddings() []string {
+	if x != nil {
+		return x.ChangedEmbeddings
+	}
+	return nil
+}
+
 // A response without changes means that the cursor is past every change that was
 // acknowledged before the request.
 type ReadChangesResponse struct {
@@ -5816,7 +6012,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5828,7 +6024,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5841,7 +6037,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*Change {
@@ -5895,7 +6091,7 @@ type ReadBackupRequest struct {
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5907,7 +6103,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5920,7 +6116,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ReadBackupRequest) GetFirstHash() uint64 {
@@ -5960,7 +6156,7 @@ type ReadBackupResponse struct {
 
 func (x *ReadBackupResponse) Reset() {
 	*x = ReadBackupResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5972,7 +6168,7 @@ func (x *ReadBackupResponse) String() string {
 func (*ReadBackupResponse) ProtoMessage() {}
 
 func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5985,7 +6181,7 @@ func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ReadBackupResponse) GetRecords() []*Record {
@@ -6029,7 +6225,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6041,7 +6237,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6054,7 +6250,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *BeginRestoreRequest) GetBackupId() string {
@@ -6090,7 +6286,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6102,7 +6298,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6115,7 +6311,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *BeginRestoreResponse) GetDone() bool {
@@ -6143,7 +6339,7 @@ type RestoreRecordsRequest struct {
 
 func (x *RestoreRecordsRequest) Reset() {
 	*x = RestoreRecordsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6155,7 +6351,7 @@ func (x *RestoreRecordsRequest) String() string {
 func (*RestoreRecordsRequest) ProtoMessage() {}
 
 func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6168,7 +6364,7 @@ func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *RestoreRecordsRequest) GetBackupId() string {
@@ -6193,7 +6389,7 @@ type RestoreRecordsResponse struct {
 
 func (x *RestoreRecordsResponse) Reset() {
 	*x = RestoreRecordsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6205,7 +6401,7 @@ func (x *RestoreRecordsResponse) String() string {
 func (*RestoreRecordsResponse) ProtoMessage() {}
 
 func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6218,7 +6414,7 @@ func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
 }
 
 type FinishRestoreRequest struct {
@@ -6232,7 +6428,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6244,7 +6440,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6257,7 +6453,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *FinishRestoreRequest) GetBackupId() string {
@@ -6283,7 +6479,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6295,7 +6491,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6308,7 +6504,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *FinishRestoreResponse) GetRecordCount() uint64 {
@@ -6330,7 +6526,7 @@ type AbortRestoreRequest struct {
 
 func (x *AbortRestoreRequest) Reset() {
 	*x = AbortRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6342,7 +6538,7 @@ func (x *AbortRestoreRequest) String() string {
 func (*AbortRestoreRequest) ProtoMessage() {}
 
 func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6355,7 +6551,7 @@ func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AbortRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *AbortRestoreRequest) GetBackupId() string {
@@ -6382,7 +6578,7 @@ type AbortRestoreResponse struct {
 
 func (x *AbortRestoreResponse) Reset() {
 	*x = AbortRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6394,7 +6590,7 @@ func (x *AbortRestoreResponse) String() string {
 func (*AbortRestoreResponse) ProtoMessage() {}
 
 func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6407,7 +6603,7 @@ func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AbortRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *AbortRestoreResponse) GetAborted() bool {
@@ -6433,7 +6629,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6445,7 +6641,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6458,7 +6654,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *IndexStatus) GetField() string {
@@ -6510,7 +6706,7 @@ type AddIndexRequest struct {
 
 func (x *AddIndexRequest) Reset() {
 	*x = AddIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6522,7 +6718,7 @@ func (x *AddIndexRequest) String() string {
 func (*AddIndexRequest) ProtoMessage() {}
 
 func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6535,7 +6731,7 @@ func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
 func (*AddIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *AddIndexRequest) GetField() string {
@@ -6574,7 +6770,7 @@ type AddIndexResponse struct {
 
 func (x *AddIndexResponse) Reset() {
 	*x = AddIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6586,7 +6782,7 @@ func (x *AddIndexResponse) String() string {
 func (*AddIndexResponse) ProtoMessage() {}
 
 func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6599,7 +6795,7 @@ func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
 func (*AddIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{91}
 }
 
 type DropIndexRequest struct {
@@ -6611,7 +6807,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6623,7 +6819,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6636,7 +6832,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *DropIndexRequest) GetField() string {
@@ -6654,7 +6850,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6666,7 +6862,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6679,7 +6875,192 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{91}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{93}
+}
+
+// The other fields are those of EmbeddingParameters.
+type AddEmbeddingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Dimensions    uint32                 `protobuf:"varint,2,opt,name=dimensions,proto3" json:"dimensions,omitempty"`
+	Metric        string                 `protobuf:"bytes,3,opt,name=metric,proto3" json:"metric,omitempty"`
+	ElementType   string                 `protobuf:"bytes,4,opt,name=element_type,json=elementType,proto3" json:"element_type,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddEmbeddingRequest) Reset() {
+	*x = AddEmbeddingRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddEmbeddingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddEmbeddingRequest) ProtoMessage() {}
+
+func (x *AddEmbeddingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddEmbeddingRequest.ProtoReflect.Descriptor instead.
+func (*AddEmbeddingRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{94}
+}
+
+func (x *AddEmbeddingRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AddEmbeddingRequest) GetDimensions() uint32 {
+	if x != nil {
+		return x.Dimensions
+	}
+	return 0
+}
+
+func (x *AddEmbeddingRequest) GetMetric() string {
+	if x != nil {
+		return x.Metric
+	}
+	return ""
+}
+
+func (x *AddEmbeddingRequest) GetElementType() string {
+	if x != nil {
+		return x.ElementType
+	}
+	return ""
+}
+
+type AddEmbeddingResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddEmbeddingResponse) Reset() {
+	*x = AddEmbeddingResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddEmbeddingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddEmbeddingResponse) ProtoMessage() {}
+
+func (x *AddEmbeddingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddEmbeddingResponse.ProtoReflect.Descriptor instead.
+func (*AddEmbeddingResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{95}
+}
+
+type DropEmbeddingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropEmbeddingRequest) Reset() {
+	*x = DropEmbeddingRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropEmbeddingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropEmbeddingRequest) ProtoMessage() {}
+
+func (x *DropEmbeddingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropEmbeddingRequest.ProtoReflect.Descriptor instead.
+func (*DropEmbeddingRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{96}
+}
+
+func (x *DropEmbeddingRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type DropEmbeddingResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropEmbeddingResponse) Reset() {
+	*x = DropEmbeddingResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropEmbeddingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropEmbeddingResponse) ProtoMessage() {}
+
+func (x *DropEmbeddingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropEmbeddingResponse.ProtoReflect.Descriptor instead.
+func (*DropEmbeddingResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{97}
 }
 
 // Synonyms apply at once. A new language is built online, and the old index answers until it is ready.
@@ -6692,7 +7073,7 @@ type SetTextRequest struct {
 
 func (x *SetTextRequest) Reset() {
 	*x = SetTextRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6704,7 +7085,7 @@ func (x *SetTextRequest) String() string {
 func (*SetTextRequest) ProtoMessage() {}
 
 func (x *SetTextRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6717,7 +7098,7 @@ func (x *SetTextRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTextRequest.ProtoReflect.Descriptor instead.
 func (*SetTextRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{92}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *SetTextRequest) GetText() *TextSettings {
@@ -6735,7 +7116,7 @@ type SetTextResponse struct {
 
 func (x *SetTextResponse) Reset() {
 	*x = SetTextResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6747,7 +7128,7 @@ func (x *SetTextResponse) String() string {
 func (*SetTextResponse) ProtoMessage() {}
 
 func (x *SetTextResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6760,7 +7141,7 @@ func (x *SetTextResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTextResponse.ProtoReflect.Descriptor instead.
 func (*SetTextResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{93}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{99}
 }
 
 // Each purge deletes the records whose field is from 1 to the current Unix time.
@@ -6783,7 +7164,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6795,7 +7176,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6808,7 +7189,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{94}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *SetExpiryRequest) GetField() string {
@@ -6863,7 +7244,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6875,7 +7256,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6888,7 +7269,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{95}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Expiry) GetField() string {
@@ -6942,7 +7323,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6954,7 +7335,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6967,7 +7348,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{96}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *SetExpiryResponse) GetExpiry() *Expiry {
@@ -6985,7 +7366,7 @@ type ClearExpiryRequest struct {
 
 func (x *ClearExpiryRequest) Reset() {
 	*x = ClearExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6997,7 +7378,7 @@ func (x *ClearExpiryRequest) String() string {
 func (*ClearExpiryRequest) ProtoMessage() {}
 
 func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7010,7 +7391,7 @@ func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{97}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{103}
 }
 
 type ClearExpiryResponse struct {
@@ -7021,7 +7402,7 @@ type ClearExpiryResponse struct {
 
 func (x *ClearExpiryResponse) Reset() {
 	*x = ClearExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7033,7 +7414,7 @@ func (x *ClearExpiryResponse) String() string {
 func (*ClearExpiryResponse) ProtoMessage() {}
 
 func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7046,7 +7427,7 @@ func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{98}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{104}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -7072,7 +7453,9 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"jsonNumberB\x06\n" +
 	"\x04kind\")\n" +
 	"\vKeywordList\x12\x1a\n" +
-	"\bkeywords\x18\x01 \x03(\tR\bkeywords\"\xee\x02\n" +
+	"\bkeywords\x18\x01 \x03(\tR\bkeywords\"#\n" +
+	"\tEmbedding\x12\x16\n" +
+	"\x06values\x18\x01 \x03(\x02R\x06values\"\x8a\x04\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
@@ -7081,12 +7464,18 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\apayload\x18\x05 \x01(\tR\apayload\x12\x1f\n" +
 	"\bdistance\x18\x06 \x01(\x02H\x00R\bdistance\x88\x01\x01\x12'\n" +
 	"\x0fpayload_omitted\x18\a \x01(\bR\x0epayloadOmitted\x12\x19\n" +
-	"\x05score\x18\x1e \x01(\x01H\x01R\x05score\x88\x01\x01\x1aM\n" +
+	"\x05score\x18\x1e \x01(\x01H\x01R\x05score\x88\x01\x01\x12C\n" +
+	"\n" +
+	"embeddings\x18F \x03(\v2#.lagbound.v1.Record.EmbeddingsEntryR\n" +
+	"embeddings\x1aM\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01B\v\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01\x1aU\n" +
+	"\x0fEmbeddingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.EmbeddingR\x05value:\x028\x01B\v\n" +
 	"\t_distanceB\b\n" +
-	"\x06_score\"\xe5\x02\n" +
+	"\x06_score\"\x85\x04\n" +
 	"\n" +
 	"PutRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12;\n" +
@@ -7096,13 +7485,19 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\n" +
 	"if_version\x18\x05 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12'\n" +
 	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12'\n" +
-	"\x0fclear_embedding\x18\a \x01(\bR\x0eclearEmbedding\x1aM\n" +
+	"\x0fclear_embedding\x18\a \x01(\bR\x0eclearEmbedding\x12G\n" +
+	"\n" +
+	"embeddings\x18F \x03(\v2'.lagbound.v1.PutRequest.EmbeddingsEntryR\n" +
+	"embeddings\x1aM\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01B\r\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01\x1aU\n" +
+	"\x0fEmbeddingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.EmbeddingR\x05value:\x028\x01B\r\n" +
 	"\v_if_version\"'\n" +
 	"\vPutResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xcd\x03\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xef\x04\n" +
 	"\fPatchRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12=\n" +
 	"\x06fields\x18\x02 \x03(\v2%.lagbound.v1.PatchRequest.FieldsEntryR\x06fields\x12\x1c\n" +
@@ -7115,10 +7510,16 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\rclear_payload\x18\b \x01(\bR\fclearPayload\x12\x16\n" +
 	"\x06upsert\x18\t \x01(\bR\x06upsert\x12%\n" +
 	"\x0ereplace_fields\x18\n" +
-	" \x01(\bR\rreplaceFields\x1aM\n" +
+	" \x01(\bR\rreplaceFields\x12I\n" +
+	"\n" +
+	"embeddings\x18F \x03(\v2).lagbound.v1.PatchRequest.EmbeddingsEntryR\n" +
+	"embeddings\x1aM\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01B\r\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01\x1aU\n" +
+	"\x0fEmbeddingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.EmbeddingR\x05value:\x028\x01B\r\n" +
 	"\v_if_version\")\n" +
 	"\rPatchResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"{\n" +
@@ -7135,7 +7536,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\":\n" +
 	"\vGetResponse\x12+\n" +
-	"\x06record\x18\x01 \x01(\v2\x13.lagbound.v1.RecordR\x06record\"\xca\x03\n" +
+	"\x06record\x18\x01 \x01(\v2\x13.lagbound.v1.RecordR\x06record\"\xe9\x04\n" +
 	"\tOperation\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.lagbound.v1.OperationKindR\x02op\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12:\n" +
@@ -7148,10 +7549,16 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\rclear_payload\x18\b \x01(\bR\fclearPayload\x12\x16\n" +
 	"\x06upsert\x18\t \x01(\bR\x06upsert\x12%\n" +
 	"\x0ereplace_fields\x18\n" +
-	" \x01(\bR\rreplaceFields\x1aM\n" +
+	" \x01(\bR\rreplaceFields\x12F\n" +
+	"\n" +
+	"embeddings\x18F \x03(\v2&.lagbound.v1.Operation.EmbeddingsEntryR\n" +
+	"embeddings\x1aM\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01B\r\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01\x1aU\n" +
+	"\x0fEmbeddingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.EmbeddingR\x05value:\x028\x01B\r\n" +
 	"\v_if_version\"\x89\x01\n" +
 	"\fWriteRequest\x126\n" +
 	"\n" +
@@ -7174,7 +7581,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\fReadResponse\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.lagbound.v1.ReadResultR\arecords\"7\n" +
 	"\tValueList\x12*\n" +
-	"\x06values\x18\x01 \x03(\v2\x12.lagbound.v1.ValueR\x06values\"\xc4\x03\n" +
+	"\x06values\x18\x01 \x03(\v2\x12.lagbound.v1.ValueR\x06values\"\xd8\x03\n" +
 	"\tCondition\x12\"\n" +
 	"\x02eq\x18\x01 \x01(\v2\x12.lagbound.v1.ValueR\x02eq\x12&\n" +
 	"\x02in\x18\x02 \x01(\v2\x16.lagbound.v1.ValueListR\x02in\x12-\n" +
@@ -7187,7 +7594,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06exists\x18\t \x01(\bH\x00R\x06exists\x88\x01\x01\x12*\n" +
 	"\x06any_of\x18\n" +
 	" \x03(\v2\x13.lagbound.v1.FilterR\x05anyOf\x12*\n" +
-	"\x04text\x18\x1e \x01(\v2\x16.lagbound.v1.TextQueryR\x04textB\t\n" +
+	"\x04text\x18\x1e \x01(\v2\x16.lagbound.v1.TextQueryR\x04text\x12\x12\n" +
+	"\x04name\x18F \x01(\tR\x04nameB\t\n" +
 	"\a_exists\"\x8c\x01\n" +
 	"\tTextQuery\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12,\n" +
@@ -7308,7 +7716,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\aGroupBy\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01B\b\n" +
-	"\x06_limit\"\xa1\x04\n" +
+	"\x06_limit\"\xb7\x04\n" +
 	"\rSearchRequest\x12\x1c\n" +
 	"\tembedding\x18\x01 \x03(\x02R\tembedding\x12\x17\n" +
 	"\alike_id\x18\x02 \x01(\tR\x06likeId\x12\x11\n" +
@@ -7322,7 +7730,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06cursor\x18\n" +
 	" \x01(\tR\x06cursor\x12/\n" +
 	"\bgroup_by\x18\v \x01(\v2\x14.lagbound.v1.GroupByR\agroupBy\x12*\n" +
-	"\x04text\x18\x1e \x01(\v2\x16.lagbound.v1.TextQueryR\x04text\x1aQ\n" +
+	"\x04text\x18\x1e \x01(\v2\x16.lagbound.v1.TextQueryR\x04text\x12\x14\n" +
+	"\x05using\x18F \x01(\tR\x05using\x1aQ\n" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01B\x04\n" +
@@ -7426,7 +7835,13 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x126\n" +
 	"\breplicas\x18\x03 \x03(\v2\x1a.lagbound.v1.ReplicaStatusR\breplicas\x12!\n" +
-	"\frecord_count\x18\x04 \x01(\x04R\vrecordCount\"\x8b\x03\n" +
+	"\frecord_count\x18\x04 \x01(\x04R\vrecordCount\"p\n" +
+	"\x13EmbeddingParameters\x12\x1e\n" +
+	"\n" +
+	"dimensions\x18\x01 \x01(\rR\n" +
+	"dimensions\x12\x16\n" +
+	"\x06metric\x18\x02 \x01(\tR\x06metric\x12!\n" +
+	"\felement_type\x18\x03 \x01(\tR\velementType\"\x86\x05\n" +
 	"\x06Schema\x12\x1e\n" +
 	"\n" +
 	"dimensions\x18\x01 \x01(\rR\n" +
@@ -7434,13 +7849,21 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06metric\x18\x02 \x01(\tR\x06metric\x127\n" +
 	"\x06fields\x18\x03 \x03(\v2\x1f.lagbound.v1.Schema.FieldsEntryR\x06fields\x12-\n" +
 	"\x04text\x18\x1e \x01(\v2\x19.lagbound.v1.TextSettingsR\x04text\x12J\n" +
-	"\rfield_options\x18\x1f \x03(\v2%.lagbound.v1.Schema.FieldOptionsEntryR\ffieldOptions\x1a9\n" +
+	"\rfield_options\x18\x1f \x03(\v2%.lagbound.v1.Schema.FieldOptionsEntryR\ffieldOptions\x12!\n" +
+	"\felement_type\x18F \x01(\tR\velementType\x12C\n" +
+	"\n" +
+	"embeddings\x18G \x03(\v2#.lagbound.v1.Schema.EmbeddingsEntryR\n" +
+	"embeddings\x120\n" +
+	"\x14no_default_embedding\x18H \x01(\bR\x12noDefaultEmbedding\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aZ\n" +
 	"\x11FieldOptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.lagbound.v1.FieldOptionsR\x05value:\x028\x01\"l\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.lagbound.v1.FieldOptionsR\x05value:\x028\x01\x1a_\n" +
+	"\x0fEmbeddingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
+	"\x05value\x18\x02 \x01(\v2 .lagbound.v1.EmbeddingParametersR\x05value:\x028\x01\"l\n" +
 	"\fFieldOptions\x12\x1b\n" +
 	"\x06weight\x18\x01 \x01(\x01H\x00R\x06weight\x88\x01\x01\x12$\n" +
 	"\vmean_length\x18\x02 \x01(\x01H\x01R\n" +
@@ -7542,14 +7965,15 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12%\n" +
 	"\x0ewith_embedding\x18\x04 \x01(\bR\rwithEmbedding\x12!\n" +
 	"\fwith_payload\x18\x05 \x01(\bR\vwithPayloadB\b\n" +
-	"\x06_limit\"\x9c\x01\n" +
+	"\x06_limit\"\xcb\x01\n" +
 	"\x06Change\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.lagbound.v1.RecordR\x06record\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12+\n" +
 	"\x11embedding_changed\x18\x03 \x01(\bR\x10embeddingChanged\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x04 \x01(\bR\n" +
-	"superseded\"\x80\x02\n" +
+	"superseded\x12-\n" +
+	"\x12changed_embeddings\x18F \x03(\tR\x11changedEmbeddings\"\x80\x02\n" +
 	"\x13ReadChangesResponse\x12-\n" +
 	"\achanges\x18\x01 \x03(\v2\x13.lagbound.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12%\n" +
@@ -7610,7 +8034,18 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x10AddIndexResponse\"(\n" +
 	"\x10DropIndexRequest\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\"\x13\n" +
-	"\x11DropIndexResponse\"?\n" +
+	"\x11DropIndexResponse\"\x84\x01\n" +
+	"\x13AddEmbeddingRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
+	"\n" +
+	"dimensions\x18\x02 \x01(\rR\n" +
+	"dimensions\x12\x16\n" +
+	"\x06metric\x18\x03 \x01(\tR\x06metric\x12!\n" +
+	"\felement_type\x18\x04 \x01(\tR\velementType\"\x16\n" +
+	"\x14AddEmbeddingResponse\"*\n" +
+	"\x14DropEmbeddingRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x17\n" +
+	"\x15DropEmbeddingResponse\"?\n" +
 	"\x0eSetTextRequest\x12-\n" +
 	"\x04text\x18\x01 \x01(\v2\x19.lagbound.v1.TextSettingsR\x04text\"\x11\n" +
 	"\x0fSetTextResponse\"\xc2\x01\n" +
@@ -7690,7 +8125,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x17INDEX_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11INDEX_STATE_READY\x10\x01\x12\x18\n" +
 	"\x14INDEX_STATE_BUILDING\x10\x02\x12\x17\n" +
-	"\x13INDEX_STATE_DROPPED\x10\x032\xb6\x13\n" +
+	"\x13INDEX_STATE_DROPPED\x10\x032\xe3\x14\n" +
 	"\bLagbound\x128\n" +
 	"\x03Put\x12\x17.lagbound.v1.PutRequest\x1a\x18.lagbound.v1.PutResponse\x12>\n" +
 	"\x05Patch\x12\x19.lagbound.v1.PatchRequest\x1a\x1a.lagbound.v1.PatchResponse\x12A\n" +
@@ -7724,7 +8159,9 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\fAbortRestore\x12 .lagbound.v1.AbortRestoreRequest\x1a!.lagbound.v1.AbortRestoreResponse\x12G\n" +
 	"\bAddIndex\x12\x1c.lagbound.v1.AddIndexRequest\x1a\x1d.lagbound.v1.AddIndexResponse\x12J\n" +
 	"\tDropIndex\x12\x1d.lagbound.v1.DropIndexRequest\x1a\x1e.lagbound.v1.DropIndexResponse\x12D\n" +
-	"\aSetText\x12\x1b.lagbound.v1.SetTextRequest\x1a\x1c.lagbound.v1.SetTextResponse\x12J\n" +
+	"\aSetText\x12\x1b.lagbound.v1.SetTextRequest\x1a\x1c.lagbound.v1.SetTextResponse\x12S\n" +
+	"\fAddEmbedding\x12 .lagbound.v1.AddEmbeddingRequest\x1a!.lagbound.v1.AddEmbeddingResponse\x12V\n" +
+	"\rDropEmbedding\x12!.lagbound.v1.DropEmbeddingRequest\x1a\".lagbound.v1.DropEmbeddingResponse\x12J\n" +
 	"\tSetExpiry\x12\x1d.lagbound.v1.SetExpiryRequest\x1a\x1e.lagbound.v1.SetExpiryResponse\x12P\n" +
 	"\vClearExpiry\x12\x1f.lagbound.v1.ClearExpiryRequest\x1a .lagbound.v1.ClearExpiryResponseB9Z7github.com/lagbound/lagbound/api/lagbound/v1;lagboundv1b\x06proto3"
 
@@ -7741,7 +8178,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 119)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 130)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                  // 0: lagbound.v1.ErrorCode
 	(ErrorReason)(0),                // 1: lagbound.v1.ErrorReason
@@ -7755,306 +8192,331 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(*Error)(nil),                   // 9: lagbound.v1.Error
 	(*Value)(nil),                   // 10: lagbound.v1.Value
 	(*KeywordList)(nil),             // 11: lagbound.v1.KeywordList
-	(*Record)(nil),                  // 12: lagbound.v1.Record
-	(*PutRequest)(nil),              // 13: lagbound.v1.PutRequest
-	(*PutResponse)(nil),             // 14: lagbound.v1.PutResponse
-	(*PatchRequest)(nil),            // 15: lagbound.v1.PatchRequest
-	(*PatchResponse)(nil),           // 16: lagbound.v1.PatchResponse
-	(*DeleteRequest)(nil),           // 17: lagbound.v1.DeleteRequest
-	(*DeleteResponse)(nil),          // 18: lagbound.v1.DeleteResponse
-	(*GetRequest)(nil),              // 19: lagbound.v1.GetRequest
-	(*GetResponse)(nil),             // 20: lagbound.v1.GetResponse
-	(*Operation)(nil),               // 21: lagbound.v1.Operation
-	(*WriteRequest)(nil),            // 22: lagbound.v1.WriteRequest
-	(*OperationResult)(nil),         // 23: lagbound.v1.OperationResult
-	(*WriteResponse)(nil),           // 24: lagbound.v1.WriteResponse
-	(*ReadRequest)(nil),             // 25: lagbound.v1.ReadRequest
-	(*ReadResult)(nil),              // 26: lagbound.v1.ReadResult
-	(*ReadResponse)(nil),            // 27: lagbound.v1.ReadResponse
-	(*ValueList)(nil),               // 28: lagbound.v1.ValueList
-	(*Condition)(nil),               // 29: lagbound.v1.Condition
-	(*TextQuery)(nil),               // 30: lagbound.v1.TextQuery
-	(*Filter)(nil),                  // 31: lagbound.v1.Filter
-	(*OrderBy)(nil),                 // 32: lagbound.v1.OrderBy
-	(*QueryRequest)(nil),            // 33: lagbound.v1.QueryRequest
-	(*HashRange)(nil),               // 34: lagbound.v1.HashRange
-	(*QueryResponse)(nil),           // 35: lagbound.v1.QueryResponse
-	(*CountRequest)(nil),            // 36: lagbound.v1.CountRequest
-	(*CountResponse)(nil),           // 37: lagbound.v1.CountResponse
-	(*Facet)(nil),                   // 38: lagbound.v1.Facet
-	(*FacetsRequest)(nil),           // 39: lagbound.v1.FacetsRequest
-	(*FacetBucket)(nil),             // 40: lagbound.v1.FacetBucket
-	(*FacetBuckets)(nil),            // 41: lagbound.v1.FacetBuckets
-	(*FacetsResponse)(nil),          // 42: lagbound.v1.FacetsResponse
-	(*GroupBy)(nil),                 // 43: lagbound.v1.GroupBy
-	(*SearchRequest)(nil),           // 44: lagbound.v1.SearchRequest
-	(*SearchResponse)(nil),          // 45: lagbound.v1.SearchResponse
-	(*SuggestRequest)(nil),          // 46: lagbound.v1.SuggestRequest
-	(*SuggestResponse)(nil),         // 47: lagbound.v1.SuggestResponse
-	(*CreatePurgeRequest)(nil),      // 48: lagbound.v1.CreatePurgeRequest
-	(*CreatePurgeResponse)(nil),     // 49: lagbound.v1.CreatePurgeResponse
-	(*GetPurgeRequest)(nil),         // 50: lagbound.v1.GetPurgeRequest
-	(*GetPurgeResponse)(nil),        // 51: lagbound.v1.GetPurgeResponse
-	(*CancelPurgeRequest)(nil),      // 52: lagbound.v1.CancelPurgeRequest
-	(*CancelPurgeResponse)(nil),     // 53: lagbound.v1.CancelPurgeResponse
-	(*VerifyRequest)(nil),           // 54: lagbound.v1.VerifyRequest
-	(*VerifyResponse)(nil),          // 55: lagbound.v1.VerifyResponse
-	(*NodeStatus)(nil),              // 56: lagbound.v1.NodeStatus
-	(*ReplicaStatus)(nil),           // 57: lagbound.v1.ReplicaStatus
-	(*ShardStatus)(nil),             // 58: lagbound.v1.ShardStatus
-	(*Schema)(nil),                  // 59: lagbound.v1.Schema
-	(*FieldOptions)(nil),            // 60: lagbound.v1.FieldOptions
-	(*TextSettings)(nil),            // 61: lagbound.v1.TextSettings
-	(*SynonymGroup)(nil),            // 62: lagbound.v1.SynonymGroup
-	(*PurgeStatus)(nil),             // 63: lagbound.v1.PurgeStatus
-	(*StatusRequest)(nil),           // 64: lagbound.v1.StatusRequest
-	(*StatusResponse)(nil),          // 65: lagbound.v1.StatusResponse
-	(*GetRoutesRequest)(nil),        // 66: lagbound.v1.GetRoutesRequest
-	(*Route)(nil),                   // 67: lagbound.v1.Route
-	(*GetRoutesResponse)(nil),       // 68: lagbound.v1.GetRoutesResponse
-	(*InitRequest)(nil),             // 69: lagbound.v1.InitRequest
-	(*InitResponse)(nil),            // 70: lagbound.v1.InitResponse
-	(*ResumeRequest)(nil),           // 71: lagbound.v1.ResumeRequest
-	(*ResumeResponse)(nil),          // 72: lagbound.v1.ResumeResponse
-	(*DecommissionRequest)(nil),     // 73: lagbound.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),    // 74: lagbound.v1.DecommissionResponse
-	(*FinalizeUpgradeRequest)(nil),  // 75: lagbound.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil), // 76: lagbound.v1.FinalizeUpgradeResponse
-	(*PendingUpgrade)(nil),          // 77: lagbound.v1.PendingUpgrade
-	(*RecoverRequest)(nil),          // 78: lagbound.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 79: lagbound.v1.RecoverResponse
-	(*RecoveredShard)(nil),          // 80: lagbound.v1.RecoveredShard
-	(*ForkRequest)(nil),             // 81: lagbound.v1.ForkRequest
-	(*ForkResponse)(nil),            // 82: lagbound.v1.ForkResponse
-	(*ReadChangesRequest)(nil),      // 83: lagbound.v1.ReadChangesRequest
-	(*Change)(nil),                  // 84: lagbound.v1.Change
-	(*ReadChangesResponse)(nil),     // 85: lagbound.v1.ReadChangesResponse
-	(*ReadBackupRequest)(nil),       // 86: lagbound.v1.ReadBackupRequest
-	(*ReadBackupResponse)(nil),      // 87: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),     // 88: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),    // 89: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),   // 90: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil),  // 91: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),    // 92: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),   // 93: lagbound.v1.FinishRestoreResponse
-	(*AbortRestoreRequest)(nil),     // 94: lagbound.v1.AbortRestoreRequest
-	(*AbortRestoreResponse)(nil),    // 95: lagbound.v1.AbortRestoreResponse
-	(*IndexStatus)(nil),             // 96: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),         // 97: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),        // 98: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),        // 99: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),       // 100: lagbound.v1.DropIndexResponse
-	(*SetTextRequest)(nil),          // 101: lagbound.v1.SetTextRequest
-	(*SetTextResponse)(nil),         // 102: lagbound.v1.SetTextResponse
-	(*SetExpiryRequest)(nil),        // 103: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                  // 104: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),       // 105: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),      // 106: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),     // 107: lagbound.v1.ClearExpiryResponse
-	nil,                             // 108: lagbound.v1.Record.FieldsEntry
-	nil,                             // 109: lagbound.v1.PutRequest.FieldsEntry
-	nil,                             // 110: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                             // 111: lagbound.v1.Operation.FieldsEntry
-	nil,                             // 112: lagbound.v1.Filter.ConditionsEntry
-	nil,                             // 113: lagbound.v1.QueryRequest.FilterEntry
-	nil,                             // 114: lagbound.v1.QueryResponse.CorrectionsEntry
-	nil,                             // 115: lagbound.v1.CountRequest.FilterEntry
-	nil,                             // 116: lagbound.v1.CountResponse.CorrectionsEntry
-	nil,                             // 117: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                             // 118: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                             // 119: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                             // 120: lagbound.v1.FacetsResponse.CorrectionsEntry
-	nil,                             // 121: lagbound.v1.SearchRequest.FilterEntry
-	nil,                             // 122: lagbound.v1.SearchResponse.CorrectionsEntry
-	nil,                             // 123: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                             // 124: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	nil,                             // 125: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                             // 126: lagbound.v1.Schema.FieldsEntry
-	nil,                             // 127: lagbound.v1.Schema.FieldOptionsEntry
+	(*Embedding)(nil),               // 12: lagbound.v1.Embedding
+	(*Record)(nil),                  // 13: lagbound.v1.Record
+	(*PutRequest)(nil),              // 14: lagbound.v1.PutRequest
+	(*PutResponse)(nil),             // 15: lagbound.v1.PutResponse
+	(*PatchRequest)(nil),            // 16: lagbound.v1.PatchRequest
+	(*PatchResponse)(nil),           // 17: lagbound.v1.PatchResponse
+	(*DeleteRequest)(nil),           // 18: lagbound.v1.DeleteRequest
+	(*DeleteResponse)(nil),          // 19: lagbound.v1.DeleteResponse
+	(*GetRequest)(nil),              // 20: lagbound.v1.GetRequest
+	(*GetResponse)(nil),             // 21: lagbound.v1.GetResponse
+	(*Operation)(nil),               // 22: lagbound.v1.Operation
+	(*WriteRequest)(nil),            // 23: lagbound.v1.WriteRequest
+	(*OperationResult)(nil),         // 24: lagbound.v1.OperationResult
+	(*WriteResponse)(nil),           // 25: lagbound.v1.WriteResponse
+	(*ReadRequest)(nil),             // 26: lagbound.v1.ReadRequest
+	(*ReadResult)(nil),              // 27: lagbound.v1.ReadResult
+	(*ReadResponse)(nil),            // 28: lagbound.v1.ReadResponse
+	(*ValueList)(nil),               // 29: lagbound.v1.ValueList
+	(*Condition)(nil),               // 30: lagbound.v1.Condition
+	(*TextQuery)(nil),               // 31: lagbound.v1.TextQuery
+	(*Filter)(nil),                  // 32: lagbound.v1.Filter
+	(*OrderBy)(nil),                 // 33: lagbound.v1.OrderBy
+	(*QueryRequest)(nil),            // 34: lagbound.v1.QueryRequest
+	(*HashRange)(nil),               // 35: lagbound.v1.HashRange
+	(*QueryResponse)(nil),           // 36: lagbound.v1.QueryResponse
+	(*CountRequest)(nil),            // 37: lagbound.v1.CountRequest
+	(*CountResponse)(nil),           // 38: lagbound.v1.CountResponse
+	(*Facet)(nil),                   // 39: lagbound.v1.Facet
+	(*FacetsRequest)(nil),           // 40: lagbound.v1.FacetsRequest
+	(*FacetBucket)(nil),             // 41: lagbound.v1.FacetBucket
+	(*FacetBuckets)(nil),            // 42: lagbound.v1.FacetBuckets
+	(*FacetsResponse)(nil),          // 43: lagbound.v1.FacetsResponse
+	(*GroupBy)(nil),                 // 44: lagbound.v1.GroupBy
+	(*SearchRequest)(nil),           // 45: lagbound.v1.SearchRequest
+	(*SearchResponse)(nil),          // 46: lagbound.v1.SearchResponse
+	(*SuggestRequest)(nil),          // 47: lagbound.v1.SuggestRequest
+	(*SuggestResponse)(nil),         // 48: lagbound.v1.SuggestResponse
+	(*CreatePurgeRequest)(nil),      // 49: lagbound.v1.CreatePurgeRequest
+	(*CreatePurgeResponse)(nil),     // 50: lagbound.v1.CreatePurgeResponse
+	(*GetPurgeRequest)(nil),         // 51: lagbound.v1.GetPurgeRequest
+	(*GetPurgeResponse)(nil),        // 52: lagbound.v1.GetPurgeResponse
+	(*CancelPurgeRequest)(nil),      // 53: lagbound.v1.CancelPurgeRequest
+	(*CancelPurgeResponse)(nil),     // 54: lagbound.v1.CancelPurgeResponse
+	(*VerifyRequest)(nil),           // 55: lagbound.v1.VerifyRequest
+	(*VerifyResponse)(nil),          // 56: lagbound.v1.VerifyResponse
+	(*NodeStatus)(nil),              // 57: lagbound.v1.NodeStatus
+	(*ReplicaStatus)(nil),           // 58: lagbound.v1.ReplicaStatus
+	(*ShardStatus)(nil),             // 59: lagbound.v1.ShardStatus
+	(*EmbeddingParameters)(nil),     // 60: lagbound.v1.EmbeddingParameters
+	(*Schema)(nil),                  // 61: lagbound.v1.Schema
+	(*FieldOptions)(nil),            // 62: lagbound.v1.FieldOptions
+	(*TextSettings)(nil),            // 63: lagbound.v1.TextSettings
+	(*SynonymGroup)(nil),            // 64: lagbound.v1.SynonymGroup
+	(*PurgeStatus)(nil),             // 65: lagbound.v1.PurgeStatus
+	(*StatusRequest)(nil),           // 66: lagbound.v1.StatusRequest
+	(*StatusResponse)(nil),          // 67: lagbound.v1.StatusResponse
+	(*GetRoutesRequest)(nil),        // 68: lagbound.v1.GetRoutesRequest
+	(*Route)(nil),                   // 69: lagbound.v1.Route
+	(*GetRoutesResponse)(nil),       // 70: lagbound.v1.GetRoutesResponse
+	(*InitRequest)(nil),             // 71: lagbound.v1.InitRequest
+	(*InitResponse)(nil),            // 72: lagbound.v1.InitResponse
+	(*ResumeRequest)(nil),           // 73: lagbound.v1.ResumeRequest
+	(*ResumeResponse)(nil),          // 74: lagbound.v1.ResumeResponse
+	(*DecommissionRequest)(nil),     // 75: lagbound.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),    // 76: lagbound.v1.DecommissionResponse
+	(*FinalizeUpgradeRequest)(nil),  // 77: lagbound.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 78: lagbound.v1.FinalizeUpgradeResponse
+	(*PendingUpgrade)(nil),          // 79: lagbound.v1.PendingUpgrade
+	(*RecoverRequest)(nil),          // 80: lagbound.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 81: lagbound.v1.RecoverResponse
+	(*RecoveredShard)(nil),          // 82: lagbound.v1.RecoveredShard
+	(*ForkRequest)(nil),             // 83: lagbound.v1.ForkRequest
+	(*ForkResponse)(nil),            // 84: lagbound.v1.ForkResponse
+	(*ReadChangesRequest)(nil),      // 85: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                  // 86: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),     // 87: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),       // 88: lagbound.v1.ReadBackupRequest
+	(*ReadBackupResponse)(nil),      // 89: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),     // 90: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),    // 91: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),   // 92: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil),  // 93: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),    // 94: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),   // 95: lagbound.v1.FinishRestoreResponse
+	(*AbortRestoreRequest)(nil),     // 96: lagbound.v1.AbortRestoreRequest
+	(*AbortRestoreResponse)(nil),    // 97: lagbound.v1.AbortRestoreResponse
+	(*IndexStatus)(nil),             // 98: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),         // 99: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),        // 100: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),        // 101: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),       // 102: lagbound.v1.DropIndexResponse
+	(*AddEmbeddingRequest)(nil),     // 103: lagbound.v1.AddEmbeddingRequest
+	(*AddEmbeddingResponse)(nil),    // 104: lagbound.v1.AddEmbeddingResponse
+	(*DropEmbeddingRequest)(nil),    // 105: lagbound.v1.DropEmbeddingRequest
+	(*DropEmbeddingResponse)(nil),   // 106: lagbound.v1.DropEmbeddingResponse
+	(*SetTextRequest)(nil),          // 107: lagbound.v1.SetTextRequest
+	(*SetTextResponse)(nil),         // 108: lagbound.v1.SetTextResponse
+	(*SetExpiryRequest)(nil),        // 109: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                  // 110: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),       // 111: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),      // 112: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),     // 113: lagbound.v1.ClearExpiryResponse
+	nil,                             // 114: lagbound.v1.Record.FieldsEntry
+	nil,                             // 115: lagbound.v1.Record.EmbeddingsEntry
+	nil,                             // 116: lagbound.v1.PutRequest.FieldsEntry
+	nil,                             // 117: lagbound.v1.PutRequest.EmbeddingsEntry
+	nil,                             // 118: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                             // 119: lagbound.v1.PatchRequest.EmbeddingsEntry
+	nil,                             // 120: lagbound.v1.Operation.FieldsEntry
+	nil,                             // 121: lagbound.v1.Operation.EmbeddingsEntry
+	nil,                             // 122: lagbound.v1.Filter.ConditionsEntry
+	nil,                             // 123: lagbound.v1.QueryRequest.FilterEntry
+	nil,                             // 124: lagbound.v1.QueryResponse.CorrectionsEntry
+	nil,                             // 125: lagbound.v1.CountRequest.FilterEntry
+	nil,                             // 126: lagbound.v1.CountResponse.CorrectionsEntry
+	nil,                             // 127: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                             // 128: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                             // 129: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                             // 130: lagbound.v1.FacetsResponse.CorrectionsEntry
+	nil,                             // 131: lagbound.v1.SearchRequest.FilterEntry
+	nil,                             // 132: lagbound.v1.SearchResponse.CorrectionsEntry
+	nil,                             // 133: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                             // 134: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	nil,                             // 135: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                             // 136: lagbound.v1.Schema.FieldsEntry
+	nil,                             // 137: lagbound.v1.Schema.FieldOptionsEntry
+	nil,                             // 138: lagbound.v1.Schema.EmbeddingsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
 	1,   // 1: lagbound.v1.Error.reason:type_name -> lagbound.v1.ErrorReason
 	11,  // 2: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
-	108, // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	109, // 4: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	110, // 5: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
-	12,  // 6: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
-	2,   // 7: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	111, // 8: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
-	21,  // 9: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
-	9,   // 10: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
-	23,  // 11: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
-	12,  // 12: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
-	26,  // 13: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
-	10,  // 14: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
-	10,  // 15: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
-	28,  // 16: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
-	28,  // 17: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
-	10,  // 18: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
-	10,  // 19: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
-	10,  // 20: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
-	10,  // 21: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
-	28,  // 22: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
-	31,  // 23: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
-	30,  // 24: lagbound.v1.Condition.text:type_name -> lagbound.v1.TextQuery
-	3,   // 25: lagbound.v1.TextQuery.match:type_name -> lagbound.v1.TextMatch
-	112, // 26: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
-	113, // 27: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
-	32,  // 28: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
-	4,   // 29: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
-	12,  // 30: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
-	34,  // 31: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 32: lagbound.v1.QueryResponse.text_match:type_name -> lagbound.v1.TextMatch
-	114, // 33: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
-	115, // 34: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
-	4,   // 35: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
-	34,  // 36: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 37: lagbound.v1.CountResponse.text_match:type_name -> lagbound.v1.TextMatch
-	116, // 38: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
-	10,  // 39: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
-	117, // 40: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	118, // 41: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
-	4,   // 42: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
-	10,  // 43: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
-	10,  // 44: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
-	10,  // 45: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
-	40,  // 46: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	119, // 47: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
-	34,  // 48: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 49: lagbound.v1.FacetsResponse.text_match:type_name -> lagbound.v1.TextMatch
-	120, // 50: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
-	121, // 51: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
-	4,   // 52: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
-	43,  // 53: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
-	30,  // 54: lagbound.v1.SearchRequest.text:type_name -> lagbound.v1.TextQuery
-	12,  // 55: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	34,  // 56: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 57: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
-	122, // 58: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
-	123, // 59: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	124, // 60: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	5,   // 61: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 62: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	6,   // 63: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	125, // 64: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
-	7,   // 65: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
-	57,  // 66: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	126, // 67: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
-	61,  // 68: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
-	127, // 69: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
-	62,  // 70: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
-	5,   // 71: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
-	56,  // 72: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
-	58,  // 73: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
-	59,  // 74: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	96,  // 75: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	104, // 76: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
-	63,  // 77: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	77,  // 78: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
-	67,  // 79: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	59,  // 80: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	80,  // 81: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	12,  // 82: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	84,  // 83: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	34,  // 84: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	12,  // 85: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	59,  // 86: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	12,  // 87: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	8,   // 88: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	61,  // 89: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
-	104, // 90: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	10,  // 91: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	10,  // 92: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	10,  // 93: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	10,  // 94: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	29,  // 95: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
-	29,  // 96: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 97: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	29,  // 98: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 99: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	29,  // 100: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	38,  // 101: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	41,  // 102: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	11,  // 103: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	29,  // 104: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 105: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	29,  // 106: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	29,  // 107: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
-	60,  // 108: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
-	13,  // 109: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	15,  // 110: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	17,  // 111: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	19,  // 112: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	22,  // 113: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	25,  // 114: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	33,  // 115: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	36,  // 116: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	39,  // 117: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	44,  // 118: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	46,  // 119: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
-	48,  // 120: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	50,  // 121: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	52,  // 122: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	54,  // 123: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	64,  // 124: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	66,  // 125: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	69,  // 126: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	71,  // 127: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
-	73,  // 128: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	75,  // 129: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
-	78,  // 130: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	81,  // 131: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
-	83,  // 132: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	86,  // 133: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	88,  // 134: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	90,  // 135: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	92,  // 136: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	94,  // 137: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	97,  // 138: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	99,  // 139: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	101, // 140: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
-	103, // 141: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	106, // 142: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	14,  // 143: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	16,  // 144: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	18,  // 145: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	20,  // 146: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	24,  // 147: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	27,  // 148: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	35,  // 149: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	37,  // 150: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	42,  // 151: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	45,  // 152: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	47,  // 153: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
-	49,  // 154: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	51,  // 155: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	53,  // 156: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	55,  // 157: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	65,  // 158: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	68,  // 159: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	70,  // 160: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	72,  // 161: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
-	74,  // 162: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	76,  // 163: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
-	79,  // 164: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	82,  // 165: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
-	85,  // 166: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	87,  // 167: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	89,  // 168: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	91,  // 169: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	93,  // 170: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	95,  // 171: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	98,  // 172: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	100, // 173: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	102, // 174: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
-	105, // 175: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	107, // 176: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	143, // [143:177] is the sub-list for method output_type
-	109, // [109:143] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	114, // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	115, // 4: lagbound.v1.Record.embeddings:type_name -> lagbound.v1.Record.EmbeddingsEntry
+	116, // 5: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	117, // 6: lagbound.v1.PutRequest.embeddings:type_name -> lagbound.v1.PutRequest.EmbeddingsEntry
+	118, // 7: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	119, // 8: lagbound.v1.PatchRequest.embeddings:type_name -> lagbound.v1.PatchRequest.EmbeddingsEntry
+	13,  // 9: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
+	2,   // 10: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
+	120, // 11: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	121, // 12: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
+	22,  // 13: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
+	9,   // 14: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
+	24,  // 15: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
+	13,  // 16: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
+	27,  // 17: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
+	10,  // 18: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
+	10,  // 19: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
+	29,  // 20: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
+	29,  // 21: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
+	10,  // 22: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
+	10,  // 23: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
+	10,  // 24: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
+	10,  // 25: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
+	29,  // 26: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
+	32,  // 27: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
+	31,  // 28: lagbound.v1.Condition.text:type_name -> lagbound.v1.TextQuery
+	3,   // 29: lagbound.v1.TextQuery.match:type_name -> lagbound.v1.TextMatch
+	122, // 30: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	123, // 31: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	33,  // 32: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
+	4,   // 33: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
+	13,  // 34: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
+	35,  // 35: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 36: lagbound.v1.QueryResponse.text_match:type_name -> lagbound.v1.TextMatch
+	124, // 37: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
+	125, // 38: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	4,   // 39: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
+	35,  // 40: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 41: lagbound.v1.CountResponse.text_match:type_name -> lagbound.v1.TextMatch
+	126, // 42: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
+	10,  // 43: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
+	127, // 44: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	128, // 45: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	4,   // 46: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
+	10,  // 47: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
+	10,  // 48: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
+	10,  // 49: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
+	41,  // 50: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
+	129, // 51: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	35,  // 52: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 53: lagbound.v1.FacetsResponse.text_match:type_name -> lagbound.v1.TextMatch
+	130, // 54: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
+	131, // 55: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	4,   // 56: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
+	44,  // 57: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
+	31,  // 58: lagbound.v1.SearchRequest.text:type_name -> lagbound.v1.TextQuery
+	13,  // 59: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
+	35,  // 60: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 61: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
+	132, // 62: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
+	133, // 63: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	134, // 64: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	5,   // 65: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 66: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	6,   // 67: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
+	135, // 68: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	7,   // 69: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
+	58,  // 70: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
+	136, // 71: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	63,  // 72: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
+	137, // 73: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
+	138, // 74: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
+	64,  // 75: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
+	5,   // 76: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
+	57,  // 77: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
+	59,  // 78: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
+	61,  // 79: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
+	98,  // 80: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	110, // 81: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	65,  // 82: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
+	79,  // 83: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
+	69,  // 84: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	61,  // 85: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	82,  // 86: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	13,  // 87: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	86,  // 88: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	35,  // 89: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	13,  // 90: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	61,  // 91: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	13,  // 92: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	8,   // 93: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	63,  // 94: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
+	110, // 95: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	10,  // 96: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 97: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 98: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 99: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 100: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 101: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 102: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 103: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	30,  // 104: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	30,  // 105: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 106: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 107: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 108: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 109: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	39,  // 110: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	42,  // 111: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	11,  // 112: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 113: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 114: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 115: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	30,  // 116: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
+	62,  // 117: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
+	60,  // 118: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	14,  // 119: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	16,  // 120: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	18,  // 121: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	20,  // 122: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	23,  // 123: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	26,  // 124: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	34,  // 125: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	37,  // 126: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	40,  // 127: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	45,  // 128: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	47,  // 129: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
+	49,  // 130: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	51,  // 131: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	53,  // 132: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	55,  // 133: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	66,  // 134: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	68,  // 135: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	71,  // 136: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	73,  // 137: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
+	75,  // 138: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	77,  // 139: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
+	80,  // 140: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	83,  // 141: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
+	85,  // 142: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	88,  // 143: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	90,  // 144: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	92,  // 145: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	94,  // 146: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	96,  // 147: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	99,  // 148: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	101, // 149: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	107, // 150: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
+	103, // 151: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
+	105, // 152: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
+	109, // 153: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	112, // 154: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	15,  // 155: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	17,  // 156: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	19,  // 157: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	21,  // 158: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	25,  // 159: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	28,  // 160: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	36,  // 161: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	38,  // 162: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	43,  // 163: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	46,  // 164: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	48,  // 165: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
+	50,  // 166: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	52,  // 167: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	54,  // 168: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	56,  // 169: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	67,  // 170: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	70,  // 171: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	72,  // 172: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	74,  // 173: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
+	76,  // 174: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	78,  // 175: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
+	81,  // 176: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	84,  // 177: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
+	87,  // 178: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	89,  // 179: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	91,  // 180: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	93,  // 181: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	95,  // 182: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	97,  // 183: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	100, // 184: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	102, // 185: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	108, // 186: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
+	104, // 187: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
+	106, // 188: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
+	111, // 189: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	113, // 190: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	155, // [155:191] is the sub-list for method output_type
+	119, // [119:155] is the sub-list for method input_type
+	119, // [119:119] is the sub-list for extension type_name
+	119, // [119:119] is the sub-list for extension extendee
+	0,   // [0:119] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -8072,32 +8534,32 @@ func file_lagbound_v1_lagbound_proto_init() {
 		(*Value_Text)(nil),
 		(*Value_JsonNumber)(nil),
 	}
-	file_lagbound_v1_lagbound_proto_msgTypes[3].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[4].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[6].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[8].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[12].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[20].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[5].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[7].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[9].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[13].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[21].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[24].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[29].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[31].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[34].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[22].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[25].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[30].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[32].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[35].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[37].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[39].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[51].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[71].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[74].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[87].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[88].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[36].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[38].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[40].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[53].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[73].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[76].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[89].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[90].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   119,
+			NumMessages:   130,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -51,6 +51,8 @@ const (
 	Lagbound_AddIndex_FullMethodName        = "/lagbound.v1.Lagbound/AddIndex"
 	Lagbound_DropIndex_FullMethodName       = "/lagbound.v1.Lagbound/DropIndex"
 	Lagbound_SetText_FullMethodName         = "/lagbound.v1.Lagbound/SetText"
+	Lagbound_AddEmbedding_FullMethodName    = "/lagbound.v1.Lagbound/AddEmbedding"
+	Lagbound_DropEmbedding_FullMethodName   = "/lagbound.v1.Lagbound/DropEmbedding"
 	Lagbound_SetExpiry_FullMethodName       = "/lagbound.v1.Lagbound/SetExpiry"
 	Lagbound_ClearExpiry_FullMethodName     = "/lagbound.v1.Lagbound/ClearExpiry"
 )
@@ -128,6 +130,10 @@ type LagboundClient interface {
 	DropIndex(ctx context.Context, in *DropIndexRequest, opts ...grpc.CallOption) (*DropIndexResponse, error)
 	// SetText replaces the schema's text settings.
 	SetText(ctx context.Context, in *SetTextRequest, opts ...grpc.CallOption) (*SetTextResponse, error)
+	// AddEmbedding declares a named embedding, and returns once it can be written and searched.
+	AddEmbedding(ctx context.Context, in *AddEmbeddingRequest, opts ...grpc.CallOption) (*AddEmbeddingResponse, error)
+	// DropEmbedding removes an embedding from the schema and from all records, and frees its memory and disk space.
+	DropEmbedding(ctx context.Context, in *DropEmbeddingRequest, opts ...grpc.CallOption) (*DropEmbeddingResponse, error)
 	// SetExpiry schedules purges of the records whose int64 field has passed.
 	SetExpiry(ctx context.Context, in *SetExpiryRequest, opts ...grpc.CallOption) (*SetExpiryResponse, error)
 	// ClearExpiry removes the expiry schedule.
@@ -462,6 +468,26 @@ func (c *lagboundClient) SetText(ctx context.Context, in *SetTextRequest, opts .
 	return out, nil
 }
 
+func (c *lagboundClient) AddEmbedding(ctx context.Context, in *AddEmbeddingRequest, opts ...grpc.CallOption) (*AddEmbeddingResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AddEmbeddingResponse)
+	err := c.cc.Invoke(ctx, Lagbound_AddEmbedding_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *lagboundClient) DropEmbedding(ctx context.Context, in *DropEmbeddingRequest, opts ...grpc.CallOption) (*DropEmbeddingResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DropEmbeddingResponse)
+	err := c.cc.Invoke(ctx, Lagbound_DropEmbedding_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *lagboundClient) SetExpiry(ctx context.Context, in *SetExpiryRequest, opts ...grpc.CallOption) (*SetExpiryResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetExpiryResponse)
@@ -555,6 +581,10 @@ type LagboundServer interface {
 	DropIndex(context.Context, *DropIndexRequest) (*DropIndexResponse, error)
 	// SetText replaces the schema's text settings.
 	SetText(context.Context, *SetTextRequest) (*SetTextResponse, error)
+	// AddEmbedding declares a named embedding, and returns once it can be written and searched.
+	AddEmbedding(context.Context, *AddEmbeddingRequest) (*AddEmbeddingResponse, error)
+	// DropEmbedding removes an embedding from the schema and from all records, and frees its memory and disk space.
+	DropEmbedding(context.Context, *DropEmbeddingRequest) (*DropEmbeddingResponse, error)
 	// SetExpiry schedules purges of the records whose int64 field has passed.
 	SetExpiry(context.Context, *SetExpiryRequest) (*SetExpiryResponse, error)
 	// ClearExpiry removes the expiry schedule.
@@ -664,6 +694,12 @@ func (UnimplementedLagboundServer) DropIndex(context.Context, *DropIndexRequest)
 }
 func (UnimplementedLagboundServer) SetText(context.Context, *SetTextRequest) (*SetTextResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetText not implemented")
+}
+func (UnimplementedLagboundServer) AddEmbedding(context.Context, *AddEmbeddingRequest) (*AddEmbeddingResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AddEmbedding not implemented")
+}
+func (UnimplementedLagboundServer) DropEmbedding(context.Context, *DropEmbeddingRequest) (*DropEmbeddingResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DropEmbedding not implemented")
 }
 func (UnimplementedLagboundServer) SetExpiry(context.Context, *SetExpiryRequest) (*SetExpiryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetExpiry not implemented")
@@ -1268,6 +1304,42 @@ func _Lagbound_SetText_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Lagbound_AddEmbedding_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AddEmbeddingRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).AddEmbedding(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_AddEmbedding_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).AddEmbedding(ctx, req.(*AddEmbeddingRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Lagbound_DropEmbedding_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DropEmbeddingRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).DropEmbedding(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_DropEmbedding_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).DropEmbedding(ctx, req.(*DropEmbeddingRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Lagbound_SetExpiry_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetExpiryRequest)
 	if err := dec(in); err != nil {
@@ -1438,6 +1510,14 @@ var Lagbound_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetText",
 			Handler:    _Lagbound_SetText_Handler,
+		},
+		{
+			MethodName: "AddEmbedding",
+			Handler:    _Lagbound_AddEmbedding_Handler,
+		},
+		{
+			MethodName: "DropEmbedding",
+			Handler:    _Lagbound_DropEmbedding_Handler,
 		},
 		{
 			MethodName: "SetExpiry",

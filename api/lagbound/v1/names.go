@@ -8,6 +8,8 @@ const (
 	OrKey = "$or"
 	// TextKey holds a condition that has only Text.
 	TextKey = "$text"
+	// EmbeddingKey holds a condition that has only Name and Exists.
+	EmbeddingKey = "$embedding"
 	// ReleaseKey is ignored, also among the fields of a write. The Go client of release 0.5.0 sends it.
 	ReleaseKey = "$requires_release_0.4.0"
 )
@@ -20,7 +22,7 @@ const RecordFormat = 2
 
 // IsReservedKey reports whether name is one of the keys above.
 func IsReservedKey(name string) bool {
-	return name == IDKey || name == OrKey || name == TextKey || name == ReleaseKey
+	return name == IDKey || name == OrKey || name == EmbeddingKey || name == TextKey || name == ReleaseKey
 }
 
 // GetTypeName returns the type, as a Schema names it, of a field that holds v. It is empty for no kind.

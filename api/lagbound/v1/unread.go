@@ -41,7 +41,7 @@ func (o *Operation) KeepUnreadParts() *Operation {
 		patch.Op, patch.ReplaceFields = OperationKind_OPERATION_KIND_PATCH, true
 		// With a positive IfVersion, Upsert tells a node that ClearEmbedding stands for an omitted embedding.
 		patch.Upsert = o.GetIfVersion() == 0 || !o.ClearEmbedding
-		patch.ClearEmbedding = o.ClearEmbedding || len(o.Embedding) == 0
+		patch.ClearEmbedding = o.ClearEmbedding || len(o.Embedding) == 0 && !o.CarriesNamedEmbedding()
 		patch.ClearPayload = o.ClearPayload || o.Payload == ""
 	}
 	if keepsEmbedding {

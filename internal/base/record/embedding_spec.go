@@ -108,14 +108,30 @@ func (s *Schema) AddEmbedding(embedding EmbeddingSpec) (EmbeddingSpec, error) {
 	s.LastEmbeddingSerial++
 	embedding.PartID = NewPartID(s.LastEmbeddingSerial, embedding.PartID.GetKind())
 	s.Embeddings = append(slices.Clip(s.Embeddings), embedding)
+	s.DroppedEmbeddingNames = slices.DeleteFunc(slices.Clone(s.DroppedEmbeddingNames),
+		func(name string) bool { return name == embedding.Name })
 	return embedding, nil
 }
 
-// DropEmbedding undeclares the embedding whose values are the part id.
-func (s *Schema) DropEmbedding(id PartID) {
-	if id == EmbeddingPart {
+// SetInitialEmbeddings gives a new cluster's empty schema results of NewEmbeddingSpec, with the default one first.
+func (s *Schema) SetInitialEmbeddings(embeddings []EmbeddingSpec) error {
+	for _, embedding := range embeddings {
+		if embedding.Name == DefaultEmbeddingName && embedding.PartID == EmbeddingPart {
+			s.Dimensions, s.Metric = embedding.Dimensions, embedding.Metric
+		} else if _, err := s.AddEmbedding(embedding); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DropEmbedding undeclares one of AllEmbeddings.
+func (s *Schema) DropEmbedding(embedding EmbeddingSpec) {
+	const maxNameCount = 32
+	if embedding.PartID == EmbeddingPart {
 		s.Dimensions, s.Metric = 0, 0
 	}
-	s.Embeddings = slices.DeleteFunc(slices.Clone(s.Embeddings), func(e EmbeddingSpec) bool { return e.PartID == id })
-	s.DropCount++
+	s.Embeddings = slices.DeleteFunc(slices.Clone(s.Embeddings), func(other EmbeddingSpec) bool { return other == embedding })
+	names := append(slices.Clip(s.DroppedEmbeddingNames), embedding.Name)
+	s.DropCount, s.DroppedEmbeddingNames = s.DropCount+1, names[max(0, len(names)-maxNameCount):]
 }

@@ -11,6 +11,7 @@ const (
 	hasPartsFlag = 1 << (iota + 1)
 	hasSourceVersionFlag
 	hasTextVersionFlag
+	hasProtectedPartFlag
 	extensionFlagLimit
 )
 
@@ -27,11 +28,13 @@ type Extensions struct {
 	SourceVersion uint64
 	// TextVersion is the version of a Record at which its TextPart was set. Later changes have not logged that text.
 	TextVersion uint64
+	// ProtectedPart is the embedding to which Operation.ProtectEmbedding refers.
+	ProtectedPart PartID
 }
 
 func (e *Extensions) getFlags() uint64 {
 	return uint64(getFlag(len(e.Parts) > 0, hasPartsFlag) | getFlag(e.SourceVersion != 0, hasSourceVersionFlag) |
-		getFlag(e.TextVersion != 0, hasTextVersionFlag))
+		getFlag(e.TextVersion != 0, hasTextVersionFlag) | getFlag(e.ProtectedPart != EmbeddingPart, hasProtectedPartFlag))
 }
 
 func (e *Extensions) appendMembers(buffer []byte) []byte {
@@ -43,6 +46,9 @@ func (e *Extensions) appendMembers(buffer []byte) []byte {
 	}
 	if e.TextVersion != 0 {
 		buffer = binary.AppendUvarint(buffer, e.TextVersion)
+	}
+	if e.ProtectedPart != EmbeddingPart {
+		buffer = binary.AppendUvarint(buffer, uint64(e.ProtectedPart))
 	}
 	return buffer
 }
@@ -60,5 +66,8 @@ func (e *Extensions) readMembers(decoder *wire.Decoder, flags uint64) {
 	}
 	if flags&hasTextVersionFlag != 0 {
 		e.TextVersion = decoder.ReadUvarint()
+	}
+	if flags&hasProtectedPartFlag != 0 {
+		e.ProtectedPart = PartID(decoder.ReadUvarint())
 	}
 }

@@ -10,6 +10,32 @@ const (
 	OrField
 )
 
+// EmbeddingField marks a result of NewEmbeddingCondition.
+const EmbeddingField FieldID = MaxFieldCount + 8
+
+// NewEmbeddingCondition returns the condition that a record has the part id, or unless exists, lacks it.
+func NewEmbeddingCondition(id PartID, exists bool) Condition {
+	return Condition{Field: EmbeddingField, HasExists: true, Exists: exists, In: []Value{NewInt64(int64(id))}}
+}
+
+// GetPartID returns the embedding of a condition on EmbeddingField. For a malformed one it returns no embedding.
+func (c *Condition) GetPartID() PartID {
+	if len(c.In) != 1 {
+		return PayloadPart
+	}
+	return PartID(c.In[0].Int64)
+}
+
+// ListEmbeddingParts returns the embedding of each condition on EmbeddingField.
+func (f Filter) ListEmbeddingParts() (ids []PartID) {
+	f.VisitConditions(func(c *Condition) {
+		if c.Field == EmbeddingField {
+			ids = append(ids, c.GetPartID())
+		}
+	})
+	return ids
+}
+
 // NewKeyValue returns the value that stands for key in a condition on KeyField.
 func NewKeyValue(key Key) Value { return Value{Type: Keyword, Keyword: key[:]} }
 
@@ -88,22 +114,31 @@ func containsValue(sorted []Value, value Value) bool {
 // matches every record.
 type Filter []Condition
 
-// Matches reports whether the record with key and fields satisfies every condition.
-func (f Filter) Matches(key Key, fields Fields) bool {
+// Matches reports whether the record stored under key satisfies every condition.
+func (f Filter) Matches(key Key, stored *Record) bool {
+	return f.matchesRecord(key, stored.Fields, stored)
+}
+
+// MatchesFields is Matches for a record whose parts are unknown. Every condition on an embedding counts as satisfied.
+func (f Filter) MatchesFields(key Key, fields Fields) bool { return f.matchesRecord(key, fields, nil) }
+
+func (f Filter) matchesRecord(key Key, fields Fields, stored *Record) bool {
 	for i := range f {
-		if !f[i].matchesRecord(key, fields) {
+		if !f[i].matchesRecord(key, fields, stored) {
 			return false
 		}
 	}
 	return true
 }
 
-func (c *Condition) matchesRecord(key Key, fields Fields) bool {
+func (c *Condition) matchesRecord(key Key, fields Fields, stored *Record) bool {
 	switch c.Field {
 	case KeyField:
 		return c.Matches(NewKeyValue(key))
 	case OrField:
-		return slices.ContainsFunc(c.Alternatives, func(f Filter) bool { return f.Matches(key, fields) })
+		return slices.ContainsFunc(c.Alternatives, func(f Filter) bool { return f.matchesRecord(key, fields, stored) })
+	case EmbeddingField:
+		return stored == nil || stored.HasPart(c.GetPartID()) == c.Exists
 	default:
 		return c.Matches(fields.Get(c.Field))
 	}

@@ -45,7 +45,7 @@ func TestFiltersOnListsKeysAndAlternatives(t *testing.T) {
 		require.Equal(t, test.filter, decoded)
 		var matches []string
 		for id, fields := range records {
-			if decoded.Matches(NewKey(id), fields) {
+			if decoded.MatchesFields(NewKey(id), fields) {
 				matches = append(matches, id)
 			}
 		}

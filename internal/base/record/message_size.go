@@ -11,7 +11,18 @@ func (f Fields) MeasureListOverhead() (size int) {
 	return size
 }
 
-// MeasureMessageOverhead returns the bytes that the fields of r take as a map of messages, beyond their encoding
+// MeasureEmbeddingOverhead returns the bytes that the embeddings in p take as messages, beyond their encoding.
+func (p Parts) MeasureEmbeddingOverhead() (size int) {
+	const embeddingBytes = 256
+	for id, value := range p.All() {
+		if id.IsEmbedding() && len(value) > 0 {
+			size += embeddingBytes + len(value)/id.GetElementType().GetSize()*4 - len(value)
+		}
+	}
+	return size
+}
+
+// MeasureMessageOverhead returns the bytes that the fields and parts of r take as messages, beyond their encoding
 // and beyond the first includedFieldCount entries, which callers count in a constant for each record.
 func (r *Record) MeasureMessageOverhead() int {
 	const includedFieldCount, fieldBytes = 4, 160
@@ -19,7 +30,7 @@ func (r *Record) MeasureMessageOverhead() int {
 	for range r.AllFields() {
 		fieldCount++
 	}
-	return fieldBytes*max(0, fieldCount-includedFieldCount) + r.Fields.MeasureListOverhead()
+	return fieldBytes*max(0, fieldCount-includedFieldCount) + r.Fields.MeasureListOverhead() + r.Parts.MeasureEmbeddingOverhead()
 }
 
 // MeasureNames returns the total length of the names that schema gives the fields of r. An encoded message repeats them.

@@ -52,7 +52,7 @@ type Operation struct {
 	Upsert bool
 	// ReplaceFields makes a Patch clear the fields that are not in Fields.
 	ReplaceFields bool
-	// ProtectEmbedding makes the operation fail if the record has an embedding. It requires entry version 5.
+	// ProtectEmbedding makes the operation fail if the record has the ProtectedPart. It requires entry version 5.
 	ProtectEmbedding bool
 	Extensions
 }

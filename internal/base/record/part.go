@@ -81,6 +81,15 @@ func (p Parts) Append(id PartID, value []byte) Parts {
 	return wire.AppendBytes(binary.AppendUvarint(p, uint64(id)), value)
 }
 
+// AppendEmbedding is Append for the values of an embedding, which it converts to the element type of id.
+func (p Parts) AppendEmbedding(id PartID, values []float32) Parts {
+	p = wire.AppendUvarints(p, uint64(id), uint64(len(values)*id.GetElementType().GetSize()))
+	if id.GetElementType() == vector.Float16 {
+		return vector.AppendFloat16(p, values)
+	}
+	return Parts(Embedding(p).AppendValues(values))
+}
+
 // All iterates over the parts in order. It stops at malformed bytes.
 func (p Parts) All() iter.Seq2[PartID, []byte] {
 	return func(yield func(PartID, []byte) bool) {

@@ -54,7 +54,7 @@ func TestConditionsSurviveEncoding(t *testing.T) {
 		require.NoError(t, err)
 		var matches []Value
 		for _, value := range []Value{absent, five, six} {
-			if filter.Matches(Key{}, Fields(nil).AppendPatched(nil, Fields(nil).Append(3, value))) {
+			if filter.MatchesFields(Key{}, Fields(nil).AppendPatched(nil, Fields(nil).Append(3, value))) {
 				matches = append(matches, value)
 			}
 		}

@@ -60,6 +60,8 @@ type Schema struct {
 	// embeddings that were ever dropped.
 	LastEmbeddingSerial uint32 `json:"last_embedding_serial,omitempty"`
 	DropCount           uint64 `json:"drop_count,omitempty"`
+	// DroppedEmbeddingNames has the names of the last few, apart from those that were added again.
+	DroppedEmbeddingNames []string `json:"dropped_embedding_names,omitempty"`
 	// Fields[i].ID is i.
 	Fields []Field `json:"fields"`
 	// Building holds the fields whose index is unfinished, and Dropped those without
@@ -96,13 +98,20 @@ func NewSchema(dimensions int, metric vector.Metric, fieldTypes map[string]strin
 		return nil, fmt.Errorf("dimensions is %d, expected 1 to %d", dimensions, MaxDimensions)
 	}
 	schema := &Schema{Dimensions: dimensions, Metric: metric}
+	if err := schema.AddFields(fieldTypes); err != nil {
+		return nil, err
+	}
+	return schema, nil
+}
+
+// AddFields declares fields in name order.
+func (s *Schema) AddFields(fieldTypes map[string]string) error {
 	for _, name := range slices.Sorted(maps.Keys(fieldTypes)) {
-		if err := schema.AddField(name, fieldTypes[name]); err != nil {
-			return nil, err
+		if err := s.AddField(name, fieldTypes[name]); err != nil {
+			return err
 		}
 	}
-	schema.InitializeTextIndex()
-	return schema, nil
+	return nil
 }
 
 // AddField declares a field under the next ID.

@@ -13,14 +13,12 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/placement"
 )
 
 const (
-	defaultDimensions   = 64
 	defaultReplicaCount = 3
 	maxReplicaCount     = 7
 	defaultLagBound     = 5 * time.Second
@@ -83,7 +81,7 @@ func parseInitRequest(request *lagboundv1.InitRequest) (*initOptions, error) {
 }
 
 func parseSchema(message *lagboundv1.Schema) (*record.Schema, error) {
-	metric, err := vector.ParseMetric(cmp.Or(message.GetMetric(), vector.Cosine.String()))
+	embeddings, err := metadata.ParseEmbeddings(message)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +90,8 @@ func parseSchema(message *lagboundv1.Schema) (*record.Schema, error) {
 	if len(fieldTypes) == 0 {
 		fieldTypes = record.DefaultFieldTypes
 	}
-	return record.NewSchema(int(cmp.Or(message.GetDimensions(), defaultDimensions)), metric, fieldTypes)
+	schema := &record.Schema{}
+	return schema, cmp.Or(schema.SetInitialEmbeddings(embeddings), schema.AddFields(fieldTypes))
 }
 
 // Init creates a cluster from the nodes that it can reach, once there are at
@@ -159,6 +158,9 @@ func (m *Manager) createCluster(ctx context.Context, proposer *proposer, cluster
 	if err := state.CheckActive(version.RecordFormat); err != nil && state.Schema.HasLogicalTypes() {
 		return err
 	}
+	if err := state.CheckActive(version.NamedEmbeddings); err != nil && !state.Schema.HasOnlyFixedEmbedding() {
+		return err
+	}
 	proposal, err := metadata.EncodeState(state)
 	if err != nil {
 		return err
@@ -205,11 +207,10 @@ func estimateRecordCount(counts []uint64, shardIndex, shardCount int) uint64 {
 	return uint64(min(sum, math.MaxUint32))
 }
 
-// checkSchema accepts an existing schema that has gained fields since init.
+// checkSchema accepts an existing schema that has gained fields or embeddings since init.
 func checkSchema(existing, requested *record.Schema) error {
-	if existing.Dimensions != requested.Dimensions || existing.Metric != requested.Metric {
-		return apierror.New(apierror.InvalidArgument, "dimensions is %d and metric is %s, but the cluster exists already with %d and %s",
-			requested.Dimensions, requested.Metric, existing.Dimensions, existing.Metric)
+	if err := metadata.CheckEmbeddings(existing, requested.ListEmbeddings(), "the schema"); err != nil {
+		return err
 	}
 	for _, field := range requested.Fields {
 		if declared, _ := existing.FindField(field.Name); declared.GetTypeName() != field.GetTypeName() {

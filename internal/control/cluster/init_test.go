@@ -89,7 +89,7 @@ func TestInitWaitsForNodesAndIsIdempotent(t *testing.T) {
 		require.NoError(t, err)
 		require.False(t, created)
 		_, err = c.nodes[1].Init(c.newContext(), &lagboundv1.InitRequest{Schema: &lagboundv1.Schema{Dimensions: 8}})
-		requireCode(t, err, apierror.InvalidArgument, "exists already with 64")
+		requireCode(t, err, apierror.InvalidArgument, "exists already with 64 float32 dimensions")
 	})
 }
 

@@ -149,6 +149,9 @@ func addJob(state *metadata.State, filter record.Filter, filterJSON string) (met
 				"filter names the field %q, whose index was dropped or is still being built", field.Name)
 		}
 	}
+	if slices.ContainsFunc(filter.ListEmbeddingParts(), state.Schema.GetDroppedEmbeddings().Contains) {
+		return metadata.Purge{}, apierror.New(apierror.InvalidArgument, "filter names an embedding that was just dropped")
+	}
 	appendJob(state, job)
 	return job, nil
 }

@@ -1,4 +1,4 @@
-// Package schemachange adds and drops field indexes on a running cluster.
+// Package schemachange adds and drops field indexes and embeddings on a running cluster.
 //
 // A change is an update of the schema in the cluster's metadata, which each
 // node's builder follows by itself. A node refuses queries on a field until its
@@ -111,25 +111,39 @@ func declareField(schema *record.Schema, name, typeName string) (record.Field, e
 	return field, nil
 }
 
-// checkMemory asks the nodes whether field fits. One that does not answer is
-// left to its own backfill, which stops before memory runs out.
+// checkMemory asks the nodes whether field fits.
 func (m *Manager) checkMemory(ctx context.Context, state *metadata.State, field record.Field) error {
+	request := &peerpb.EstimateFieldRequest{FieldId: uint32(field.ID), FieldType: uint32(field.Type)}
+	return m.askNodes(ctx, state, func(ctx context.Context, node metadata.Node, client peerpb.BackfillClient) (refusal, err error) {
+		estimate, err := client.EstimateField(ctx, request)
+		if err == nil && estimate.RequiredBytes > estimate.AvailableBytes {
+			refusal = apierror.New(apierror.CapacityExceeded, "an index on %q needs about %d bytes on node %s, and --memory-limit leaves %d; drop an index, delete records or add nodes",
+				field.Name, estimate.RequiredBytes, node.Name, estimate.AvailableBytes)
+		}
+		return refusal, err
+	})
+}
+
+// askNodes returns the first refusal of a new index, which ask gets from each node. One that does not answer is
+// left to its own backfill, which stops before memory runs out.
+func (m *Manager) askNodes(
+	ctx context.Context, state *metadata.State,
+	ask func(context.Context, metadata.Node, peerpb.BackfillClient) (refusal, err error),
+) error {
 	ctx, cancel := context.WithTimeout(ctx, estimateTimeout)
 	defer cancel()
 	nodes := state.ListNonVacantNodes()
-	estimates, errs := make([]*peerpb.EstimateFieldResponse, len(nodes)), make([]error, len(nodes))
+	refusals, errs := make([]error, len(nodes)), make([]error, len(nodes))
 	concurrent.RunParallel(len(nodes), func(i int) {
-		client := peerpb.NewBackfillClient(m.router.GetConnection(nodes[i].ID))
-		estimates[i], errs[i] = client.EstimateField(ctx, &peerpb.EstimateFieldRequest{FieldId: uint32(field.ID), FieldType: uint32(field.Type)})
+		refusals[i], errs[i] = ask(ctx, nodes[i], peerpb.NewBackfillClient(m.router.GetConnection(nodes[i].ID)))
 	})
 	var failure error
 	failureCount := 0
-	for i, estimate := range estimates {
-		if errs[i] != nil {
+	for i, refusal := range refusals {
+		if refusal != nil {
+			return refusal
+		} else if errs[i] != nil {
 			failure, failureCount = errs[i], failureCount+1
-		} else if estimate.RequiredBytes > estimate.AvailableBytes {
-			return apierror.New(apierror.CapacityExceeded, "an index on %q needs about %d bytes on node %s, and --memory-limit leaves %d; drop an index, delete records or add nodes",
-				field.Name, estimate.RequiredBytes, nodes[i].Name, estimate.AvailableBytes)
 		}
 	}
 	if 2*failureCount >= len(nodes) {

@@ -23,6 +23,7 @@ const (
 	allOperator
 	existsOperator
 	anyOfOperator
+	nameOperator
 
 	idOperators     = eqOperator | inOperator | notInOperator
 	boolOperators   = idOperators | existsOperator
@@ -30,7 +31,7 @@ const (
 	scalarOperators = idOperators | gtOperator | gteOperator | ltOperator | lteOperator | existsOperator
 )
 
-var operatorNames = [...]string{"a value", "in", "not_in", "gt", "gte", "lt", "lte", "all", "exists", "any_of"}
+var operatorNames = [...]string{"a value", "in", "not_in", "gt", "gte", "lt", "lte", "all", "exists", "any_of", "name"}
 
 // idField stands for the id in a condition.
 var idField = record.Field{ID: record.KeyField, Type: record.Keyword}
@@ -42,6 +43,7 @@ func collectOperators(message *lagboundv1.Condition) (set operatorSet) {
 	for i, isSet := range [len(operatorNames)]bool{
 		message.Eq != nil, message.In != nil, message.NotIn != nil, message.Gt != nil, message.Gte != nil,
 		message.Lt != nil, message.Lte != nil, message.All != nil, message.Exists != nil, len(message.AnyOf) > 0,
+		message.Name != "",
 	} {
 		if isSet {
 			set |= 1 << i

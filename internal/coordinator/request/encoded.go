@@ -10,6 +10,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 // The tags of Record, its map entries, Value and KeywordList.
@@ -71,10 +72,16 @@ func NewEncodedRecord(schema *record.Schema, base record.Record, embedding recor
 		}
 		head = append(appendEntryHeader(head, field.Name, len(encodedValue)), encodedValue...)
 	}
-	encoded := append(make([]byte, 0, len(head)+measureDelimited(len(embedding))+measureDelimited(len(base.Payload))), head...)
-	if len(embedding) > 0 {
-		// An Embedding is already a packed repeated float.
-		encoded = appendDelimited(encoded, embeddingTag, embedding)
+	size := len(head) + measureDelimited(len(embedding)) + measureDelimited(len(base.Payload))
+	if overhead := base.Parts.MeasureEmbeddingOverhead(); overhead > 0 {
+		size += overhead + len(base.Parts)
+	}
+	encoded := append(make([]byte, 0, size), head...)
+	err := visitEmbeddings(schema, &base, embedding, func(declared record.EmbeddingSpec, value []byte) {
+		encoded = appendEmbedding(encoded, declared, value)
+	})
+	if err != nil {
+		return nil, err
 	}
 	if len(base.Payload) > 0 {
 		encoded = appendDelimited(encoded, payloadTag, base.Payload)
@@ -82,6 +89,28 @@ func NewEncodedRecord(schema *record.Schema, base record.Record, embedding recor
 	message := &lagboundv1.Record{}
 	message.ProtoReflect().SetUnknown(encoded)
 	return message, nil
+}
+
+func appendEmbedding(buffer []byte, declared record.EmbeddingSpec, value []byte) []byte {
+	// A record.Embedding is already a packed repeated float.
+	if declared.PartID.GetElementType() == vector.Float16 {
+		var scratch [record.MaxDimensions]float32
+		values := vector.DecodeFloat16(scratch[:0], value)
+		return record.Embedding(appendEmbeddingHeader(buffer, declared.Name, 4*len(values))).AppendValues(values)
+	}
+	return append(appendEmbeddingHeader(buffer, declared.Name, len(value)), value...)
+}
+
+// appendEmbeddingHeader appends what precedes size bytes of packed values.
+func appendEmbeddingHeader(buffer []byte, name string, size int) []byte {
+	if name == record.DefaultEmbeddingName {
+		return appendHeader(buffer, embeddingTag, size)
+	}
+	const embeddingsNumber = 70
+	buffer = protowire.AppendTag(buffer, embeddingsNumber, protowire.BytesType)
+	buffer = protowire.AppendVarint(buffer, uint64(measureDelimited(len(name))+measureDelimited(measureDelimited(size))))
+	buffer = appendHeader(protowire.AppendString(append(buffer, nameTag), name), valueTag, measureDelimited(size))
+	return appendHeader(buffer, elementTag, size)
 }
 
 func measureDelimited(size int) int { return 1 + protowire.SizeBytes(size) }

@@ -73,6 +73,8 @@ func (p *filterParser) parseEntry(name string, message *lagboundv1.Condition) (c
 	switch name {
 	case lagboundv1.OrKey:
 		condition, err = p.parseDisjunction(message)
+	case lagboundv1.EmbeddingKey:
+		condition, err = parseEmbeddingCondition(p.schema, message)
 	case lagboundv1.IDKey:
 		condition, err = parseCondition(idField, message)
 	default:

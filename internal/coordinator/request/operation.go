@@ -17,7 +17,8 @@ func MeasureOperations(operations []*lagboundv1.Operation) (int, error) {
 	const headerBytes, fieldBytes = record.KeySize + 8, binary.MaxVarintLen64 + 2
 	size, fieldCount := 0, 0
 	for _, operation := range operations {
-		size += len(operation.GetId()) + 4*len(operation.GetEmbedding()) + len(operation.GetPayload())
+		size += len(operation.GetId()) + 4*len(operation.GetEmbedding()) + len(operation.GetPayload()) +
+			lagboundv1.MeasureEmbeddings(operation.GetEmbeddings())
 		fieldCount += len(operation.GetFields())
 	}
 	if size > record.MaxRequestBytes {
@@ -45,6 +46,9 @@ type OperationEncoder struct {
 // OmitsEmbedding reports whether message is a put that has neither an embedding nor clear_embedding.
 // It also recognizes the patch to which a client of release 0.5.0 converts a conditional put that keeps the payload.
 func OmitsEmbedding(message *lagboundv1.Operation) bool {
+	if message.CarriesNamedEmbedding() {
+		return false
+	}
 	if message.GetOp() == lagboundv1.OperationKind_OPERATION_KIND_PUT {
 		return len(message.Embedding) == 0 && !message.ClearEmbedding
 	}
@@ -76,13 +80,13 @@ func (e *OperationEncoder) appendVerbatim(
 	switch message.Op {
 	case lagboundv1.OperationKind_OPERATION_KIND_PUT:
 		operation.Kind = record.Put
-		err = e.setContent(&operation, schema, message)
+		err = e.setContentAndEmbeddings(&operation, schema, message)
 	case lagboundv1.OperationKind_OPERATION_KIND_PATCH:
 		operation.Kind = record.Patch
-		err = e.setContent(&operation, schema, message)
+		err = e.setContentAndEmbeddings(&operation, schema, message)
 	case lagboundv1.OperationKind_OPERATION_KIND_DELETE:
 		operation.Kind = record.Delete
-		if len(message.Fields) > 0 || len(message.Embedding) > 0 || message.Payload != "" {
+		if len(message.Fields) > 0 || len(message.Embedding)+len(message.Embeddings) > 0 || message.Payload != "" {
 			err = newInvalidError("op is delete with fields, embedding or payload, expected only id and if_version")
 		}
 	default:
@@ -94,7 +98,16 @@ func (e *OperationEncoder) appendVerbatim(
 	return operation.Append(buffer), nil
 }
 
-// setContent sets the fields, embedding and payload of a put or a patch. In a
+func (e *OperationEncoder) setContentAndEmbeddings(
+	operation *record.Operation, schema *record.Schema, message *lagboundv1.Operation,
+) error {
+	if err := e.setContent(operation, schema, message); err != nil {
+		return err
+	}
+	return e.setEmbeddings(operation, schema, message)
+}
+
+// setContent sets the fields and the payload of a put or a patch. In a
 // put, clearing a part is encoded like omitting it.
 func (e *OperationEncoder) setContent(operation *record.Operation, schema *record.Schema, message *lagboundv1.Operation) error {
 	isPatch := operation.Kind == record.Patch
@@ -111,18 +124,7 @@ func (e *OperationEncoder) setContent(operation *record.Operation, schema *recor
 		e.parts = e.parts[:0].Append(record.TextPart, e.text)
 		operation.Parts = e.parts
 	}
-	operation.ClearEmbedding = isPatch && message.ClearEmbedding
 	operation.ClearPayload = isPatch && message.ClearPayload
-	if len(message.Embedding) > 0 {
-		if message.ClearEmbedding {
-			return newInvalidError("embedding and clear_embedding are both set, expected at most one")
-		}
-		if err := validateEmbedding(schema, message.Embedding); err != nil {
-			return err
-		}
-		e.embedding = e.embedding[:0].AppendValues(message.Embedding)
-		operation.Embedding = e.embedding
-	}
 	if message.Payload == "" {
 		return nil
 	}

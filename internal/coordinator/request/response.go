@@ -31,11 +31,17 @@ func (f *fieldMessage) encodeValue(field *record.Field, value record.Value) *lag
 }
 
 // NewRecordMessage returns a record in its public form, which does not alias
-// the arguments. It fails with Unavailable if the record has a field that is
+// the arguments. It fails with Unavailable if the record has a field or an embedding that is
 // newer than schema.
 func NewRecordMessage(schema *record.Schema, base record.Record, embedding record.Embedding) (*lagboundv1.Record, error) {
 	message := &lagboundv1.Record{
-		Id: string(base.ID), Version: base.Version, Payload: string(base.Payload), Embedding: embedding.Decode(nil),
+		Id: string(base.ID), Version: base.Version, Payload: string(base.Payload),
+	}
+	err := visitEmbeddings(schema, &base, embedding, func(declared record.EmbeddingSpec, value []byte) {
+		setEmbeddingMessage(message, declared.Name, record.DecodeEmbedding(nil, declared.PartID.GetElementType(), value))
+	})
+	if err != nil {
+		return nil, err
 	}
 	fieldCount := 0
 	for range base.AllFields() {

@@ -34,7 +34,7 @@ func ParseRestoredRecords(
 		key, version := record.NewKey(message.Id), max(message.Version, minVersion)
 		encoded, err := encoder.appendVerbatim(nil, schema, key, &lagboundv1.Operation{
 			Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: message.Id, IfVersion: &version,
-			Fields: message.Fields, Embedding: message.Embedding, Payload: message.Payload,
+			Fields: message.Fields, Embedding: message.Embedding, Embeddings: message.Embeddings, Payload: message.Payload,
 		}, false)
 		if err != nil {
 			return nil, addParameter(err, "records[%d].", i)

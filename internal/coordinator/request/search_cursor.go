@@ -94,6 +94,9 @@ func (s *Search) computeFingerprint() uint64 {
 	header := binary.BigEndian.AppendUint64(make([]byte, 0, 32), xxhash.Sum64(s.Embedding))
 	header = binary.BigEndian.AppendUint64(header, xxhash.Sum64String(s.LikeID))
 	header = binary.BigEndian.AppendUint64(header, xxhash.Sum64(s.EncodedFilter))
+	if s.Using.PartID != record.EmbeddingPart {
+		header = binary.AppendUvarint(header, uint64(s.Using.PartID))
+	}
 	if s.Grouping != nil {
 		header = binary.BigEndian.AppendUint16(header, uint16(s.Grouping.Field))
 		header = binary.BigEndian.AppendUint16(header, uint16(s.Grouping.Limit))

@@ -3,13 +3,10 @@ package request
 import (
 	"bytes"
 	"encoding/json"
-	"math"
-	"slices"
 	"unicode/utf8"
 
 	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 // ValidateID checks a record id. parameter names it in the error.
@@ -53,21 +50,6 @@ func ParseIdempotencyKey(key string) ([]byte, error) {
 	}
 	digest := record.NewKey(key)
 	return digest[:], nil
-}
-
-func validateEmbedding(schema *record.Schema, values []float32) error {
-	if len(values) != schema.Dimensions {
-		return newInvalidError("embedding has %d dimensions, expected %d", len(values), schema.Dimensions)
-	}
-	largest := vector.FindLargestMagnitude(values)
-	if !(largest <= math.MaxFloat32) {
-		index := slices.IndexFunc(values, func(value float32) bool { return !(max(value, -value) <= math.MaxFloat32) })
-		return newInvalidError("embedding[%d] is %v, expected a finite float32", index, values[index])
-	}
-	if largest == 0 && schema.Metric == vector.Cosine {
-		return newInvalidError("embedding is a zero vector, expected a non-zero one under the cosine metric")
-	}
-	return nil
 }
 
 // validatePayload checks JSON text of at most record.MaxPayloadBytes.

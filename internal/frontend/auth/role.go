@@ -26,6 +26,7 @@ var requiredRoles = map[string]Role{
 
 	"Verify": Admin, "Init": Admin, "Decommission": Admin, "Recover": Admin, "Fork": Admin, "Resume": Admin,
 	"ReadBackup": Admin, "BeginRestore": Admin, "RestoreRecords": Admin, "FinishRestore": Admin, "AbortRestore": Admin,
+	"AddEmbedding": Admin, "DropEmbedding": Admin,
 	"AddIndex": Admin, "DropIndex": Admin, "SetExpiry": Admin, "ClearExpiry": Admin, "FinalizeUpgrade": Admin,
 	"SetText": Admin,
 }

@@ -54,11 +54,15 @@ func fillValue(field protoreflect.FieldDescriptor, value protoreflect.Value) pro
 		if field.Name() == "filter" {
 			return protoreflect.ValueOfString(`{"seller":"a"}`)
 		}
-		if text, exists := map[protoreflect.Name]string{"metric": "l2", "value": "int64"}[field.Name()]; exists {
+		texts := map[protoreflect.Name]string{"metric": "l2", "value": "int64", "element_type": "float16"}
+		if text, exists := texts[field.Name()]; exists {
 			return protoreflect.ValueOfString(text)
 		}
 		return protoreflect.ValueOfString("1")
 	default:
+		if field.Name() == "dimensions" {
+			return protoreflect.ValueOfUint32(1)
+		}
 	}
 	return value
 }
@@ -191,6 +195,14 @@ func (sampleService) AddIndex(context.Context, *lagboundv1.AddIndexRequest) (*la
 
 func (sampleService) DropIndex(context.Context, *lagboundv1.DropIndexRequest) (*lagboundv1.DropIndexResponse, error) {
 	return newSample[lagboundv1.DropIndexResponse](), nil
+}
+
+func (sampleService) AddEmbedding(context.Context, *lagboundv1.AddEmbeddingRequest) (*lagboundv1.AddEmbeddingResponse, error) {
+	return newSample[lagboundv1.AddEmbeddingResponse](), nil
+}
+
+func (sampleService) DropEmbedding(context.Context, *lagboundv1.DropEmbeddingRequest) (*lagboundv1.DropEmbeddingResponse, error) {
+	return newSample[lagboundv1.DropEmbeddingResponse](), nil
 }
 
 func (sampleService) SetExpiry(context.Context, *lagboundv1.SetExpiryRequest) (*lagboundv1.SetExpiryResponse, error) {

@@ -96,7 +96,8 @@ func estimateHeapBytes(response proto.Message) (size int64) {
 }
 
 func estimateRecordBytes(listing *lagboundv1.Record) int64 {
-	size := recordHeapBytes + len(listing.GetId()) + 4*len(listing.GetEmbedding()) + len(listing.GetPayload())
+	size := recordHeapBytes + len(listing.GetId()) + 4*len(listing.GetEmbedding()) + len(listing.GetPayload()) +
+		lagboundv1.MeasureEmbeddings(listing.GetEmbeddings())
 	for _, value := range listing.GetFields() {
 		size += fieldHeapBytes + len(value.GetKeyword()) + len(value.GetText())
 		for _, keyword := range value.GetKeywordList().GetKeywords() {

@@ -50,6 +50,8 @@ func listRPCRoutes(service lagboundv1.LagboundServer) []route {
 		newRPCRoute(http.MethodPut, indexPath, "AddIndex", parseAddIndex, service.AddIndex),
 		newRPCRoute(http.MethodDelete, indexPath, "DropIndex", parseDropIndex, service.DropIndex),
 		newRPCRoute(http.MethodPut, "/v1/text", "SetText", newBodyParser(jsonapi.DecodeSetTextRequest), service.SetText),
+		newRPCRoute(http.MethodPut, embeddingPath, "AddEmbedding", parseAddEmbedding, service.AddEmbedding),
+		newRPCRoute(http.MethodDelete, embeddingPath, "DropEmbedding", parseDropEmbedding, service.DropEmbedding),
 		newRPCRoute(http.MethodPut, expiryPath, "SetExpiry", newBodyParser(jsonapi.DecodeSetExpiryRequest), service.SetExpiry),
 		newRPCRoute(http.MethodDelete, expiryPath, "ClearExpiry", parseEmpty[lagboundv1.ClearExpiryRequest], service.ClearExpiry),
 		newRPCRoute(http.MethodPost, "/v1/changes", "ReadChanges", newBodyParser(jsonapi.DecodeReadChangesRequest), service.ReadChanges),

@@ -48,6 +48,13 @@ func AppendChange(buffer []byte, change *lagboundv1.Change) []byte {
 	buffer = AppendRecord(append(buffer, `{"record":`...), change.GetRecord())
 	buffer = strconv.AppendBool(append(buffer, `,"deleted":`...), change.GetDeleted())
 	buffer = strconv.AppendBool(append(buffer, `,"embedding_changed":`...), change.GetEmbeddingChanged())
+	if names := change.GetChangedEmbeddings(); len(names) > 0 {
+		buffer = append(buffer, `,"changed_embeddings":[`...)
+		for i, name := range names {
+			buffer = appendString(appendSeparator(buffer, i), name)
+		}
+		buffer = append(buffer, ']')
+	}
 	return append(strconv.AppendBool(append(buffer, `,"superseded":`...), change.GetSuperseded()), '}')
 }
 

@@ -7,7 +7,7 @@ import (
 
 var (
 	purgeKeys  = []string{"filter", "dry_run", "max_count"}
-	schemaKeys = []string{"dimensions", "metric", "fields", "text", "field_options"}
+	schemaKeys = []string{"dimensions", "metric", "element_type", "embeddings", "no_default_embedding", "fields", "text", "field_options"}
 	initKeys   = []string{"schema", "shards", "replicas", "lag_bound_ms", "expect_nodes", "unindexed_fields", "expected_record_counts"}
 )
 
@@ -46,6 +46,12 @@ func (d *decoder) readSchema(schema *lagboundv1.Schema) error {
 			schema.Dimensions, err = readUnsigned[uint32](d)
 		case "metric":
 			schema.Metric, err = d.readString()
+		case "element_type":
+			schema.ElementType, err = d.readString()
+		case "embeddings":
+			schema.Embeddings, err = readFieldMap(d, (*decoder).readEmbeddingParameters)
+		case "no_default_embedding":
+			schema.NoDefaultEmbedding, err = d.readBool()
 		case "fields":
 			schema.Fields, err = readNamedValues(d, func(name string) (string, error) {
 				return d.readSchemaField(schema, name, declarationKeys)

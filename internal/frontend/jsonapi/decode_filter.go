@@ -38,6 +38,9 @@ func (d *decoder) readConjunction(alternativeCount *int) (map[string]*lagboundv1
 			query, err := d.readTextQuery()
 			return &lagboundv1.Condition{Text: query}, err
 		default:
+			if name == lagboundv1.EmbeddingKey {
+				return d.readEmbeddingCondition()
+			}
 			return d.readCondition()
 		}
 	})

@@ -11,7 +11,7 @@ var (
 	queryKeys  = []string{"filter", "order_by", "limit", "cursor", "consistency", "allow_partial", "with_embedding"}
 	countKeys  = []string{"filter", "consistency", "allow_partial", "with_embedding"}
 	searchKeys = []string{
-		"text", "embedding", "like_id", "k", "filter", "ef",
+		"text", "embedding", "like_id", "using", "k", "filter", "ef",
 		"exact", "cursor", "group_by", "consistency", "allow_partial", "with_embedding",
 	}
 
@@ -114,6 +114,8 @@ func DecodeSearchRequest(input Input) (*lagboundv1.SearchRequest, error) {
 				request.Text, err = d.readTextQuery()
 			case "embedding":
 				request.Embedding, err = d.readEmbedding()
+			case "using":
+				request.Using, err = d.readString()
 			case "like_id":
 				request.LikeId, err = d.readString()
 			case "k":

@@ -17,10 +17,10 @@ const (
 )
 
 var (
-	putKeys       = []string{"fields", "embedding", "payload", "if_version", "clear_embedding"}
+	putKeys       = []string{"fields", "embedding", "embeddings", "payload", "if_version", "clear_embedding"}
 	patchKeys     = slices.Concat(putKeys, []string{"upsert", "replace_fields"})
 	operationKeys = slices.Concat([]string{"op", "id"}, patchKeys)
-	recordKeys    = []string{"id", "version", "fields", "embedding", "payload", "distance", "score"}
+	recordKeys    = []string{"id", "version", "fields", "embedding", "embeddings", "payload", "distance", "score"}
 
 	operationKinds = map[string]lagboundv1.OperationKind{
 		"put": putKind, "patch": patchKind, "delete": lagboundv1.OperationKind_OPERATION_KIND_DELETE,
@@ -48,6 +48,7 @@ func (d *decoder) readRecord(result *lagboundv1.Record) error {
 	}
 	err = change.resolveNulls()
 	result.Id, result.Fields, result.Embedding, result.Payload = change.Id, change.Fields, change.Embedding, change.Payload
+	result.Embeddings = change.Embeddings
 	return err
 }
 
@@ -73,7 +74,7 @@ func DecodePutRequest(input Input) (*lagboundv1.PutRequest, error) {
 	}
 	return &lagboundv1.PutRequest{
 		Fields: operation.Fields, Embedding: operation.Embedding, Payload: operation.Payload, IfVersion: operation.IfVersion,
-		ClearEmbedding: operation.ClearEmbedding,
+		Embeddings: operation.Embeddings, ClearEmbedding: operation.ClearEmbedding,
 	}, nil
 }
 
@@ -86,7 +87,7 @@ func DecodePatchRequest(input Input) (*lagboundv1.PatchRequest, error) {
 	}
 	return &lagboundv1.PatchRequest{
 		Fields: operation.Fields, Embedding: operation.Embedding, Payload: operation.Payload, IfVersion: operation.IfVersion,
-		ClearEmbedding: operation.ClearEmbedding, ClearPayload: operation.ClearPayload,
+		Embeddings: operation.Embeddings, ClearEmbedding: operation.ClearEmbedding, ClearPayload: operation.ClearPayload,
 		Upsert: operation.Upsert, ReplaceFields: operation.ReplaceFields,
 	}, nil
 }
@@ -94,7 +95,7 @@ func DecodePatchRequest(input Input) (*lagboundv1.PatchRequest, error) {
 // change is an operation whose nulls are unresolved, since "op" may come last.
 type change struct {
 	*lagboundv1.Operation
-	hasNullFields, hasNullEmbedding bool
+	hasNullFields, hasNullEmbedding, hasNullEmbeddings bool
 	// contentKey is one of the present keys that a delete forbids, and disabledKey one that a put cannot disable.
 	contentKey, disabledKey string
 }
@@ -111,13 +112,15 @@ func decodeChange(input Input, kind lagboundv1.OperationKind, keys []string) (*l
 }
 
 func (d *decoder) readChangeValue(key string, change *change) error {
-	if key == "fields" || key == "embedding" || key == "payload" || key == "clear_embedding" {
+	if key == "fields" || key == "embedding" || key == "embeddings" || key == "payload" || key == "clear_embedding" {
 		change.contentKey = key
 	}
 	isNull, err := d.skipNull()
 	switch {
 	case isNull && key == "if_version":
 		err = d.newError(" is null, expected an integer: omit the key for an unconditional write")
+	case isNull && key == "embeddings":
+		change.hasNullEmbeddings = true
 	case isNull:
 		change.hasNullEmbedding = change.hasNullEmbedding || key == "embedding"
 		change.ClearPayload = change.ClearPayload || key == "payload"
@@ -130,6 +133,8 @@ func (d *decoder) readChangeValue(key string, change *change) error {
 		change.Fields, err = readFieldMap(d, (*decoder).readNullableValue)
 	case key == "embedding":
 		change.Embedding, err = d.readEmbedding()
+	case key == "embeddings":
+		change.Embeddings, err = readFieldMap(d, (*decoder).readNullableEmbedding)
 	case key == "payload":
 		change.Payload, err = d.readPayload()
 	case key == "clear_embedding":
@@ -181,12 +186,15 @@ func (c *change) resolveNulls() error {
 	case c.Op == putKind && c.disabledKey != "":
 		return apierror.New(apierror.InvalidArgument, "op is put with %s false, expected patch", c.disabledKey)
 	}
-	c.ClearEmbedding = c.ClearEmbedding || c.Op == patchKind && c.hasNullEmbedding
+	c.ClearEmbedding = c.ClearEmbedding || c.hasNullEmbedding && (c.Op == patchKind || c.CarriesNamedEmbedding())
 	if c.Op != patchKind {
 		c.ClearPayload = false
 		maps.DeleteFunc(c.Fields, func(_ string, value *lagboundv1.Value) bool { return value.GetKind() == nil })
 	} else if c.hasNullFields {
 		return apierror.New(apierror.InvalidArgument, "fields is null in a patch, expected an object that sets each field to clear to null")
+	} else if c.hasNullEmbeddings {
+		return apierror.New(apierror.InvalidArgument,
+			"embeddings is null in a patch, expected an object that sets each embedding to clear to null")
 	}
 	return nil
 }

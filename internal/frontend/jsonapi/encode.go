@@ -75,11 +75,10 @@ func AppendRecord(buffer []byte, record *lagboundv1.Record) []byte {
 	buffer = strconv.AppendUint(append(buffer, `,"version":`...), record.Version, 10)
 	buffer = appendFields(append(buffer, `,"fields":`...), record.Fields)
 	if record.HasEmbedding() {
-		buffer = append(buffer, `,"embedding":[`...)
-		for _, value := range record.Embedding {
-			buffer = append(appendFloat32(buffer, value), ',')
-		}
-		buffer[len(buffer)-1] = ']'
+		buffer = appendEmbedding(append(buffer, `,"embedding":`...), record.Embedding)
+	}
+	if len(record.Embeddings) > 0 {
+		buffer = appendEmbeddings(append(buffer, `,"embeddings":`...), record.Embeddings)
 	}
 	if record.Payload != "" {
 		buffer = append(append(buffer, `,"payload":`...), record.Payload...)

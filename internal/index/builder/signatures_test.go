@@ -29,7 +29,7 @@ func TestSignaturesExcludeNoMatch(t *testing.T) {
 			number, list := record.NewInt64(int64(i)), record.NewKeywordList(fmt.Sprint("a", i%29), fmt.Sprint("b", i%31))
 			signature := computeSignature(number) | computeSignature(list)
 			passes := slices.ContainsFunc(signatures, func(required uint64) bool { return required&^signature == 0 })
-			require.True(t, passes || !test.filter.Matches(key, record.Fields{}.Append(0, number).Append(1, list)))
+			require.True(t, passes || !test.filter.MatchesFields(key, record.Fields{}.Append(0, number).Append(1, list)))
 			if passes {
 				passedCount++
 			}

@@ -136,7 +136,7 @@ func (m *model) listRecords() []index.Change {
 func (m *model) listParts(scope rowtable.Scope, id record.PartID) map[record.Key][]byte {
 	parts := map[record.Key][]byte{}
 	for key, stored := range m.records {
-		if value, _ := stored.GetPart(id); len(value) > 0 && scope.Filter.Matches(key, stored.Fields) {
+		if value, _ := stored.GetPart(id); len(value) > 0 && scope.Filter.MatchesFields(key, stored.Fields) {
 			parts[key] = value
 		}
 	}

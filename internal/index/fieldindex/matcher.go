@@ -15,6 +15,7 @@ type Matcher struct {
 	predicates conjunction
 	// requiredColumns must stay indexed while the matcher is in use.
 	requiredColumns []*column
+	requiredParts   []PartColumn
 	namedKeys       []record.Key
 	// memberBitmapCount is at most maxMemberBitmaps.
 	memberBitmapCount int
@@ -90,6 +91,9 @@ func (m *Matcher) Refresh() error {
 		if c.isClosed {
 			return fmt.Errorf("%w: field %q was dropped during the query", ErrNotIndexed, c.field.Name)
 		}
+	}
+	if slices.ContainsFunc(m.requiredParts, PartColumn.IsDropped) {
+		return fmt.Errorf("%w: an embedding was dropped during the query", ErrNotIndexed)
 	}
 	m.predicates.refresh()
 	if !m.excludesRows && m.insertCount != m.table.insertCount {

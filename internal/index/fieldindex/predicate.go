@@ -5,8 +5,8 @@ import (
 	"github.com/lagbound/lagbound/internal/index/tags"
 )
 
-// predicate is one compiled condition: a *valuePredicate, *listPredicate, *keyPredicate or *disjunction.
-// The methods that take rows are called through type switches, so that those rows can stay on the stack.
+// predicate is one compiled condition: a *valuePredicate, *listPredicate, *keyPredicate, *partPredicate or
+// *disjunction. The methods that take rows are called through type switches, so that those rows can stay on the stack.
 type predicate interface {
 	// refresh follows the changes of the table since the last call.
 	refresh()
@@ -41,6 +41,8 @@ func (m *Matcher) compileCondition(condition *record.Condition) (predicate, erro
 			m.namedKeys = append(m.namedKeys, p.keys...)
 		}
 		return p, err
+	case record.EmbeddingField:
+		return m.newPartPredicate(condition)
 	case record.OrField:
 		d := &disjunction{table: m.table}
 		for _, filter := range condition.Alternatives {
@@ -83,6 +85,8 @@ func (c conjunction) compactRows(rows []uint32, satisfied predicate) int {
 		case *listPredicate:
 			count = len(p.filter(rows[:count]))
 		case *keyPredicate:
+			count = len(p.filter(rows[:count]))
+		case *partPredicate:
 			count = len(p.filter(rows[:count]))
 		case *disjunction:
 			count = len(p.filter(rows[:count]))

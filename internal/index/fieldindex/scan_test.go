@@ -105,7 +105,7 @@ func TestScanAgreesWithFilter(t *testing.T) {
 		require.NoError(t, err)
 		var expected, found []uint32
 		for i, row := range rows {
-			if table.IsLive(uint32(i)) && filter.Matches(row.Key, row.Fields) {
+			if table.IsLive(uint32(i)) && filter.MatchesFields(row.Key, row.Fields) {
 				expected = append(expected, uint32(i))
 			}
 		}

@@ -46,6 +46,8 @@ type Table struct {
 	versions *memory.Array[uint8]
 	keyIndex orderedIndex
 	columns  []*column // by field ID
+	// findPartColumn may be nil.
+	findPartColumn func(record.PartID) PartColumn
 	// tagSources has an item for each of ListTagColumns.
 	tagSources []tagSource
 	// cells holds the keywords of all columns.

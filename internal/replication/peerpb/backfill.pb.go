@@ -73,8 +73,10 @@ type GetProgressResponse struct {
 	CompleteComponents []uint32 `protobuf:"varint,6,rep,packed,name=complete_components,json=completeComponents,proto3" json:"complete_components,omitempty"`
 	// A crash may leave some of complete_components incomplete.
 	HasUnsavedComponents bool `protobuf:"varint,7,opt,name=has_unsaved_components,json=hasUnsavedComponents,proto3" json:"has_unsaved_components,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// One for each replica whose shard has dropped an embedding.
+	EmbeddingDrops []*EmbeddingDrop `protobuf:"bytes,70,rep,name=embedding_drops,json=embeddingDrops,proto3" json:"embedding_drops,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetProgressResponse) Reset() {
@@ -156,6 +158,196 @@ func (x *GetProgressResponse) GetHasUnsavedComponents() bool {
 	return false
 }
 
+func (x *GetProgressResponse) GetEmbeddingDrops() []*EmbeddingDrop {
+	if x != nil {
+		return x.EmbeddingDrops
+	}
+	return nil
+}
+
+// EmbeddingDrop says that a key range stores no new values of the first drop_count dropped embeddings.
+type EmbeddingDrop struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstHash     uint64                 `protobuf:"varint,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
+	LastHash      uint64                 `protobuf:"varint,2,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
+	DropCount     uint64                 `protobuf:"varint,3,opt,name=drop_count,json=dropCount,proto3" json:"drop_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EmbeddingDrop) Reset() {
+	*x = EmbeddingDrop{}
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EmbeddingDrop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EmbeddingDrop) ProtoMessage() {}
+
+func (x *EmbeddingDrop) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EmbeddingDrop.ProtoReflect.Descriptor instead.
+func (*EmbeddingDrop) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_backfill_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EmbeddingDrop) GetFirstHash() uint64 {
+	if x != nil {
+		return x.FirstHash
+	}
+	return 0
+}
+
+func (x *EmbeddingDrop) GetLastHash() uint64 {
+	if x != nil {
+		return x.LastHash
+	}
+	return 0
+}
+
+func (x *EmbeddingDrop) GetDropCount() uint64 {
+	if x != nil {
+		return x.DropCount
+	}
+	return 0
+}
+
+type EstimateEmbeddingRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Dimensions uint32                 `protobuf:"varint,1,opt,name=dimensions,proto3" json:"dimensions,omitempty"`
+	// A vector.Metric.
+	Metric        uint32 `protobuf:"varint,2,opt,name=metric,proto3" json:"metric,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EstimateEmbeddingRequest) Reset() {
+	*x = EstimateEmbeddingRequest{}
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EstimateEmbeddingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EstimateEmbeddingRequest) ProtoMessage() {}
+
+func (x *EstimateEmbeddingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EstimateEmbeddingRequest.ProtoReflect.Descriptor instead.
+func (*EstimateEmbeddingRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_backfill_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EstimateEmbeddingRequest) GetDimensions() uint32 {
+	if x != nil {
+		return x.Dimensions
+	}
+	return 0
+}
+
+func (x *EstimateEmbeddingRequest) GetMetric() uint32 {
+	if x != nil {
+		return x.Metric
+	}
+	return 0
+}
+
+type EstimateEmbeddingResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RequiredBytes  int64                  `protobuf:"varint,1,opt,name=required_bytes,json=requiredBytes,proto3" json:"required_bytes,omitempty"`
+	AvailableBytes int64                  `protobuf:"varint,2,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	// The embedding fits unless record_count exceeds the capacity that the node would have.
+	RecordCount    uint64 `protobuf:"varint,3,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	RecordCapacity uint64 `protobuf:"varint,4,opt,name=record_capacity,json=recordCapacity,proto3" json:"record_capacity,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *EstimateEmbeddingResponse) Reset() {
+	*x = EstimateEmbeddingResponse{}
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EstimateEmbeddingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EstimateEmbeddingResponse) ProtoMessage() {}
+
+func (x *EstimateEmbeddingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EstimateEmbeddingResponse.ProtoReflect.Descriptor instead.
+func (*EstimateEmbeddingResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_backfill_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EstimateEmbeddingResponse) GetRequiredBytes() int64 {
+	if x != nil {
+		return x.RequiredBytes
+	}
+	return 0
+}
+
+func (x *EstimateEmbeddingResponse) GetAvailableBytes() int64 {
+	if x != nil {
+		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *EstimateEmbeddingResponse) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
+func (x *EstimateEmbeddingResponse) GetRecordCapacity() uint64 {
+	if x != nil {
+		return x.RecordCapacity
+	}
+	return 0
+}
+
 type EstimateFieldRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	FieldId uint32                 `protobuf:"varint,1,opt,name=field_id,json=fieldId,proto3" json:"field_id,omitempty"`
@@ -167,7 +359,7 @@ type EstimateFieldRequest struct {
 
 func (x *EstimateFieldRequest) Reset() {
 	*x = EstimateFieldRequest{}
-	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[2]
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -179,7 +371,7 @@ func (x *EstimateFieldRequest) String() string {
 func (*EstimateFieldRequest) ProtoMessage() {}
 
 func (x *EstimateFieldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[2]
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -192,7 +384,7 @@ func (x *EstimateFieldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EstimateFieldRequest.ProtoReflect.Descriptor instead.
 func (*EstimateFieldRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_backfill_proto_rawDescGZIP(), []int{2}
+	return file_lagbound_peer_v1_backfill_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EstimateFieldRequest) GetFieldId() uint32 {
@@ -219,7 +411,7 @@ type EstimateFieldResponse struct {
 
 func (x *EstimateFieldResponse) Reset() {
 	*x = EstimateFieldResponse{}
-	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[3]
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +423,7 @@ func (x *EstimateFieldResponse) String() string {
 func (*EstimateFieldResponse) ProtoMessage() {}
 
 func (x *EstimateFieldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[3]
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +436,7 @@ func (x *EstimateFieldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EstimateFieldResponse.ProtoReflect.Descriptor instead.
 func (*EstimateFieldResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_backfill_proto_rawDescGZIP(), []int{3}
+	return file_lagbound_peer_v1_backfill_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EstimateFieldResponse) GetRequiredBytes() int64 {
@@ -269,7 +461,7 @@ type ListStoredFieldsRequest struct {
 
 func (x *ListStoredFieldsRequest) Reset() {
 	*x = ListStoredFieldsRequest{}
-	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[4]
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +473,7 @@ func (x *ListStoredFieldsRequest) String() string {
 func (*ListStoredFieldsRequest) ProtoMessage() {}
 
 func (x *ListStoredFieldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[4]
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,20 +486,22 @@ func (x *ListStoredFieldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoredFieldsRequest.ProtoReflect.Descriptor instead.
 func (*ListStoredFieldsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_backfill_proto_rawDescGZIP(), []int{4}
+	return file_lagbound_peer_v1_backfill_proto_rawDescGZIP(), []int{7}
 }
 
 type ListStoredFieldsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The record.FieldType of each record.FieldID.
-	FieldTypes    map[uint32]uint32 `protobuf:"bytes,1,rep,name=field_types,json=fieldTypes,proto3" json:"field_types,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FieldTypes map[uint32]uint32 `protobuf:"bytes,1,rep,name=field_types,json=fieldTypes,proto3" json:"field_types,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The record.DroppedEmbeddings of each replica that has any.
+	DroppedEmbeddings [][]byte `protobuf:"bytes,70,rep,name=dropped_embeddings,json=droppedEmbeddings,proto3" json:"dropped_embeddings,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListStoredFieldsResponse) Reset() {
 	*x = ListStoredFieldsResponse{}
-	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[5]
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +513,7 @@ func (x *ListStoredFieldsResponse) String() string {
 func (*ListStoredFieldsResponse) ProtoMessage() {}
 
 func (x *ListStoredFieldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[5]
+	mi := &file_lagbound_peer_v1_backfill_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +526,7 @@ func (x *ListStoredFieldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoredFieldsResponse.ProtoReflect.Descriptor instead.
 func (*ListStoredFieldsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_backfill_proto_rawDescGZIP(), []int{5}
+	return file_lagbound_peer_v1_backfill_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListStoredFieldsResponse) GetFieldTypes() map[uint32]uint32 {
@@ -342,12 +536,19 @@ func (x *ListStoredFieldsResponse) GetFieldTypes() map[uint32]uint32 {
 	return nil
 }
 
+func (x *ListStoredFieldsResponse) GetDroppedEmbeddings() [][]byte {
+	if x != nil {
+		return x.DroppedEmbeddings
+	}
+	return nil
+}
+
 var File_lagbound_peer_v1_backfill_proto protoreflect.FileDescriptor
 
 const file_lagbound_peer_v1_backfill_proto_rawDesc = "" +
 	"\n" +
 	"\x1flagbound/peer/v1/backfill.proto\x12\x10lagbound.peer.v1\"\x14\n" +
-	"\x12GetProgressRequest\"\xb6\x02\n" +
+	"\x12GetProgressRequest\"\x80\x03\n" +
 	"\x13GetProgressResponse\x12%\n" +
 	"\x0eschema_version\x18\x01 \x01(\x04R\rschemaVersion\x12'\n" +
 	"\x0fcomplete_fields\x18\x02 \x01(\x04R\x0ecompleteFields\x12\x1a\n" +
@@ -355,7 +556,24 @@ const file_lagbound_peer_v1_backfill_proto_rawDesc = "" +
 	"\x0eblocked_reason\x18\x04 \x01(\tR\rblockedReason\x12%\n" +
 	"\x0eunsaved_fields\x18\x05 \x01(\x04R\runsavedFields\x12/\n" +
 	"\x13complete_components\x18\x06 \x03(\rR\x12completeComponents\x124\n" +
-	"\x16has_unsaved_components\x18\a \x01(\bR\x14hasUnsavedComponents\"P\n" +
+	"\x16has_unsaved_components\x18\a \x01(\bR\x14hasUnsavedComponents\x12H\n" +
+	"\x0fembedding_drops\x18F \x03(\v2\x1f.lagbound.peer.v1.EmbeddingDropR\x0eembeddingDrops\"j\n" +
+	"\rEmbeddingDrop\x12\x1d\n" +
+	"\n" +
+	"first_hash\x18\x01 \x01(\x04R\tfirstHash\x12\x1b\n" +
+	"\tlast_hash\x18\x02 \x01(\x04R\blastHash\x12\x1d\n" +
+	"\n" +
+	"drop_count\x18\x03 \x01(\x04R\tdropCount\"R\n" +
+	"\x18EstimateEmbeddingRequest\x12\x1e\n" +
+	"\n" +
+	"dimensions\x18\x01 \x01(\rR\n" +
+	"dimensions\x12\x16\n" +
+	"\x06metric\x18\x02 \x01(\rR\x06metric\"\xb7\x01\n" +
+	"\x19EstimateEmbeddingResponse\x12%\n" +
+	"\x0erequired_bytes\x18\x01 \x01(\x03R\rrequiredBytes\x12'\n" +
+	"\x0favailable_bytes\x18\x02 \x01(\x03R\x0eavailableBytes\x12!\n" +
+	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount\x12'\n" +
+	"\x0frecord_capacity\x18\x04 \x01(\x04R\x0erecordCapacity\"P\n" +
 	"\x14EstimateFieldRequest\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12\x1d\n" +
 	"\n" +
@@ -363,16 +581,18 @@ const file_lagbound_peer_v1_backfill_proto_rawDesc = "" +
 	"\x15EstimateFieldResponse\x12%\n" +
 	"\x0erequired_bytes\x18\x01 \x01(\x03R\rrequiredBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x03R\x0eavailableBytes\"\x19\n" +
-	"\x17ListStoredFieldsRequest\"\xb6\x01\n" +
+	"\x17ListStoredFieldsRequest\"\xe5\x01\n" +
 	"\x18ListStoredFieldsResponse\x12[\n" +
 	"\vfield_types\x18\x01 \x03(\v2:.lagbound.peer.v1.ListStoredFieldsResponse.FieldTypesEntryR\n" +
-	"fieldTypes\x1a=\n" +
+	"fieldTypes\x12-\n" +
+	"\x12dropped_embeddings\x18F \x03(\fR\x11droppedEmbeddings\x1a=\n" +
 	"\x0fFieldTypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\xb3\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\xa1\x03\n" +
 	"\bBackfill\x12Z\n" +
 	"\vGetProgress\x12$.lagbound.peer.v1.GetProgressRequest\x1a%.lagbound.peer.v1.GetProgressResponse\x12`\n" +
-	"\rEstimateField\x12&.lagbound.peer.v1.EstimateFieldRequest\x1a'.lagbound.peer.v1.EstimateFieldResponse\x12i\n" +
+	"\rEstimateField\x12&.lagbound.peer.v1.EstimateFieldRequest\x1a'.lagbound.peer.v1.EstimateFieldResponse\x12l\n" +
+	"\x11EstimateEmbedding\x12*.lagbound.peer.v1.EstimateEmbeddingRequest\x1a+.lagbound.peer.v1.EstimateEmbeddingResponse\x12i\n" +
 	"\x10ListStoredFields\x12).lagbound.peer.v1.ListStoredFieldsRequest\x1a*.lagbound.peer.v1.ListStoredFieldsResponseB:Z8github.com/lagbound/lagbound/internal/replication/peerpbb\x06proto3"
 
 var (
@@ -387,29 +607,35 @@ func file_lagbound_peer_v1_backfill_proto_rawDescGZIP() []byte {
 	return file_lagbound_peer_v1_backfill_proto_rawDescData
 }
 
-var file_lagbound_peer_v1_backfill_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_lagbound_peer_v1_backfill_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_lagbound_peer_v1_backfill_proto_goTypes = []any{
-	(*GetProgressRequest)(nil),       // 0: lagbound.peer.v1.GetProgressRequest
-	(*GetProgressResponse)(nil),      // 1: lagbound.peer.v1.GetProgressResponse
-	(*EstimateFieldRequest)(nil),     // 2: lagbound.peer.v1.EstimateFieldRequest
-	(*EstimateFieldResponse)(nil),    // 3: lagbound.peer.v1.EstimateFieldResponse
-	(*ListStoredFieldsRequest)(nil),  // 4: lagbound.peer.v1.ListStoredFieldsRequest
-	(*ListStoredFieldsResponse)(nil), // 5: lagbound.peer.v1.ListStoredFieldsResponse
-	nil,                              // 6: lagbound.peer.v1.ListStoredFieldsResponse.FieldTypesEntry
+	(*GetProgressRequest)(nil),        // 0: lagbound.peer.v1.GetProgressRequest
+	(*GetProgressResponse)(nil),       // 1: lagbound.peer.v1.GetProgressResponse
+	(*EmbeddingDrop)(nil),             // 2: lagbound.peer.v1.EmbeddingDrop
+	(*EstimateEmbeddingRequest)(nil),  // 3: lagbound.peer.v1.EstimateEmbeddingRequest
+	(*EstimateEmbeddingResponse)(nil), // 4: lagbound.peer.v1.EstimateEmbeddingResponse
+	(*EstimateFieldRequest)(nil),      // 5: lagbound.peer.v1.EstimateFieldRequest
+	(*EstimateFieldResponse)(nil),     // 6: lagbound.peer.v1.EstimateFieldResponse
+	(*ListStoredFieldsRequest)(nil),   // 7: lagbound.peer.v1.ListStoredFieldsRequest
+	(*ListStoredFieldsResponse)(nil),  // 8: lagbound.peer.v1.ListStoredFieldsResponse
+	nil,                               // 9: lagbound.peer.v1.ListStoredFieldsResponse.FieldTypesEntry
 }
 var file_lagbound_peer_v1_backfill_proto_depIdxs = []int32{
-	6, // 0: lagbound.peer.v1.ListStoredFieldsResponse.field_types:type_name -> lagbound.peer.v1.ListStoredFieldsResponse.FieldTypesEntry
-	0, // 1: lagbound.peer.v1.Backfill.GetProgress:input_type -> lagbound.peer.v1.GetProgressRequest
-	2, // 2: lagbound.peer.v1.Backfill.EstimateField:input_type -> lagbound.peer.v1.EstimateFieldRequest
-	4, // 3: lagbound.peer.v1.Backfill.ListStoredFields:input_type -> lagbound.peer.v1.ListStoredFieldsRequest
-	1, // 4: lagbound.peer.v1.Backfill.GetProgress:output_type -> lagbound.peer.v1.GetProgressResponse
-	3, // 5: lagbound.peer.v1.Backfill.EstimateField:output_type -> lagbound.peer.v1.EstimateFieldResponse
-	5, // 6: lagbound.peer.v1.Backfill.ListStoredFields:output_type -> lagbound.peer.v1.ListStoredFieldsResponse
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: lagbound.peer.v1.GetProgressResponse.embedding_drops:type_name -> lagbound.peer.v1.EmbeddingDrop
+	9, // 1: lagbound.peer.v1.ListStoredFieldsResponse.field_types:type_name -> lagbound.peer.v1.ListStoredFieldsResponse.FieldTypesEntry
+	0, // 2: lagbound.peer.v1.Backfill.GetProgress:input_type -> lagbound.peer.v1.GetProgressRequest
+	5, // 3: lagbound.peer.v1.Backfill.EstimateField:input_type -> lagbound.peer.v1.EstimateFieldRequest
+	3, // 4: lagbound.peer.v1.Backfill.EstimateEmbedding:input_type -> lagbound.peer.v1.EstimateEmbeddingRequest
+	7, // 5: lagbound.peer.v1.Backfill.ListStoredFields:input_type -> lagbound.peer.v1.ListStoredFieldsRequest
+	1, // 6: lagbound.peer.v1.Backfill.GetProgress:output_type -> lagbound.peer.v1.GetProgressResponse
+	6, // 7: lagbound.peer.v1.Backfill.EstimateField:output_type -> lagbound.peer.v1.EstimateFieldResponse
+	4, // 8: lagbound.peer.v1.Backfill.EstimateEmbedding:output_type -> lagbound.peer.v1.EstimateEmbeddingResponse
+	8, // 9: lagbound.peer.v1.Backfill.ListStoredFields:output_type -> lagbound.peer.v1.ListStoredFieldsResponse
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_peer_v1_backfill_proto_init() }
@@ -423,7 +649,7 @@ func file_lagbound_peer_v1_backfill_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_peer_v1_backfill_proto_rawDesc), len(file_lagbound_peer_v1_backfill_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Backfill_GetProgress_FullMethodName      = "/lagbound.peer.v1.Backfill/GetProgress"
-	Backfill_EstimateField_FullMethodName    = "/lagbound.peer.v1.Backfill/EstimateField"
-	Backfill_ListStoredFields_FullMethodName = "/lagbound.peer.v1.Backfill/ListStoredFields"
+	Backfill_GetProgress_FullMethodName       = "/lagbound.peer.v1.Backfill/GetProgress"
+	Backfill_EstimateField_FullMethodName     = "/lagbound.peer.v1.Backfill/EstimateField"
+	Backfill_EstimateEmbedding_FullMethodName = "/lagbound.peer.v1.Backfill/EstimateEmbedding"
+	Backfill_ListStoredFields_FullMethodName  = "/lagbound.peer.v1.Backfill/ListStoredFields"
 )
 
 // BackfillClient is the client API for Backfill service.
@@ -35,6 +36,8 @@ type BackfillClient interface {
 	GetProgress(ctx context.Context, in *GetProgressRequest, opts ...grpc.CallOption) (*GetProgressResponse, error)
 	// EstimateField reports whether the node has memory for another field index.
 	EstimateField(ctx context.Context, in *EstimateFieldRequest, opts ...grpc.CallOption) (*EstimateFieldResponse, error)
+	// EstimateEmbedding reports whether the node has memory for another embedding of all its records.
+	EstimateEmbedding(ctx context.Context, in *EstimateEmbeddingRequest, opts ...grpc.CallOption) (*EstimateEmbeddingResponse, error)
 	// ListStoredFields reads all of the node's records, and returns the fields that they have.
 	ListStoredFields(ctx context.Context, in *ListStoredFieldsRequest, opts ...grpc.CallOption) (*ListStoredFieldsResponse, error)
 }
@@ -67,6 +70,16 @@ func (c *backfillClient) EstimateField(ctx context.Context, in *EstimateFieldReq
 	return out, nil
 }
 
+func (c *backfillClient) EstimateEmbedding(ctx context.Context, in *EstimateEmbeddingRequest, opts ...grpc.CallOption) (*EstimateEmbeddingResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EstimateEmbeddingResponse)
+	err := c.cc.Invoke(ctx, Backfill_EstimateEmbedding_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *backfillClient) ListStoredFields(ctx context.Context, in *ListStoredFieldsRequest, opts ...grpc.CallOption) (*ListStoredFieldsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListStoredFieldsResponse)
@@ -88,6 +101,8 @@ type BackfillServer interface {
 	GetProgress(context.Context, *GetProgressRequest) (*GetProgressResponse, error)
 	// EstimateField reports whether the node has memory for another field index.
 	EstimateField(context.Context, *EstimateFieldRequest) (*EstimateFieldResponse, error)
+	// EstimateEmbedding reports whether the node has memory for another embedding of all its records.
+	EstimateEmbedding(context.Context, *EstimateEmbeddingRequest) (*EstimateEmbeddingResponse, error)
 	// ListStoredFields reads all of the node's records, and returns the fields that they have.
 	ListStoredFields(context.Context, *ListStoredFieldsRequest) (*ListStoredFieldsResponse, error)
 	mustEmbedUnimplementedBackfillServer()
@@ -105,6 +120,9 @@ func (UnimplementedBackfillServer) GetProgress(context.Context, *GetProgressRequ
 }
 func (UnimplementedBackfillServer) EstimateField(context.Context, *EstimateFieldRequest) (*EstimateFieldResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method EstimateField not implemented")
+}
+func (UnimplementedBackfillServer) EstimateEmbedding(context.Context, *EstimateEmbeddingRequest) (*EstimateEmbeddingResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method EstimateEmbedding not implemented")
 }
 func (UnimplementedBackfillServer) ListStoredFields(context.Context, *ListStoredFieldsRequest) (*ListStoredFieldsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListStoredFields not implemented")
@@ -166,6 +184,24 @@ func _Backfill_EstimateField_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backfill_EstimateEmbedding_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EstimateEmbeddingRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackfillServer).EstimateEmbedding(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backfill_EstimateEmbedding_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackfillServer).EstimateEmbedding(ctx, req.(*EstimateEmbeddingRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Backfill_ListStoredFields_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListStoredFieldsRequest)
 	if err := dec(in); err != nil {
@@ -198,6 +234,10 @@ var Backfill_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "EstimateField",
 			Handler:    _Backfill_EstimateField_Handler,
+		},
+		{
+			MethodName: "EstimateEmbedding",
+			Handler:    _Backfill_EstimateEmbedding_Handler,
 		},
 		{
 			MethodName: "ListStoredFields",

@@ -33,9 +33,11 @@ type ScanChangesRequest struct {
 	WithEmbedding bool   `protobuf:"varint,5,opt,name=with_embedding,json=withEmbedding,proto3" json:"with_embedding,omitempty"`
 	WithPayload   bool   `protobuf:"varint,6,opt,name=with_payload,json=withPayload,proto3" json:"with_payload,omitempty"`
 	// The epoch of the change at after_sequence.
-	AfterEpoch    uint64 `protobuf:"fixed64,7,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterEpoch uint64 `protobuf:"fixed64,7,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	// The record.PartID that with_embedding adds to each change of another embedding.
+	DefaultEmbeddingPart uint32 `protobuf:"varint,70,opt,name=default_embedding_part,json=defaultEmbeddingPart,proto3" json:"default_embedding_part,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ScanChangesRequest) Reset() {
@@ -117,6 +119,13 @@ func (x *ScanChangesRequest) GetAfterEpoch() uint64 {
 	return 0
 }
 
+func (x *ScanChangesRequest) GetDefaultEmbeddingPart() uint32 {
+	if x != nil {
+		return x.DefaultEmbeddingPart
+	}
+	return 0
+}
+
 // LoggedChange is a store.Change, with the payload if it is still stored.
 type LoggedChange struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -132,9 +141,11 @@ type LoggedChange struct {
 	// A record.Parts.
 	Parts []byte `protobuf:"bytes,10,opt,name=parts,proto3" json:"parts,omitempty"`
 	// 0 for a change from before the shard's first epoch.
-	Epoch         uint64 `protobuf:"fixed64,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch uint64 `protobuf:"fixed64,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The record.PartID of each embedding without a fixed slot that the change has set or removed.
+	ChangedEmbeddingParts []uint32 `protobuf:"varint,70,rep,packed,name=changed_embedding_parts,json=changedEmbeddingParts,proto3" json:"changed_embedding_parts,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LoggedChange) Reset() {
@@ -244,6 +255,13 @@ func (x *LoggedChange) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *LoggedChange) GetChangedEmbeddingParts() []uint32 {
+	if x != nil {
+		return x.ChangedEmbeddingParts
+	}
+	return nil
+}
+
 type ScanChangesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -318,7 +336,7 @@ var File_lagbound_peer_v1_changelog_proto protoreflect.FileDescriptor
 
 const file_lagbound_peer_v1_changelog_proto_rawDesc = "" +
 	"\n" +
-	" lagbound/peer/v1/changelog.proto\x12\x10lagbound.peer.v1\x1a\x1blagbound/peer/v1/data.proto\"\xa0\x02\n" +
+	" lagbound/peer/v1/changelog.proto\x12\x10lagbound.peer.v1\x1a\x1blagbound/peer/v1/data.proto\"\xd6\x02\n" +
 	"\x12ScanChangesRequest\x12-\n" +
 	"\x05range\x18\x01 \x01(\v2\x17.lagbound.peer.v1.RangeR\x05range\x12*\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04H\x00R\rafterSequence\x88\x01\x01\x12\x14\n" +
@@ -327,8 +345,9 @@ const file_lagbound_peer_v1_changelog_proto_rawDesc = "" +
 	"\x0ewith_embedding\x18\x05 \x01(\bR\rwithEmbedding\x12!\n" +
 	"\fwith_payload\x18\x06 \x01(\bR\vwithPayload\x12\x1f\n" +
 	"\vafter_epoch\x18\a \x01(\x06R\n" +
-	"afterEpochB\x11\n" +
-	"\x0f_after_sequence\"\xb7\x02\n" +
+	"afterEpoch\x124\n" +
+	"\x16default_embedding_part\x18F \x01(\rR\x14defaultEmbeddingPartB\x11\n" +
+	"\x0f_after_sequence\"\xef\x02\n" +
 	"\fLoggedChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
@@ -343,7 +362,8 @@ const file_lagbound_peer_v1_changelog_proto_rawDesc = "" +
 	"superseded\x12\x14\n" +
 	"\x05parts\x18\n" +
 	" \x01(\fR\x05parts\x12\x14\n" +
-	"\x05epoch\x18\x0f \x01(\x06R\x05epoch\"\xc8\x01\n" +
+	"\x05epoch\x18\x0f \x01(\x06R\x05epoch\x126\n" +
+	"\x17changed_embedding_parts\x18F \x03(\rR\x15changedEmbeddingParts\"\xc8\x01\n" +
 	"\x13ScanChangesResponse\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.lagbound.peer.v1.RefusalR\arefusal\x128\n" +
 	"\achanges\x18\x02 \x03(\v2\x1e.lagbound.peer.v1.LoggedChangeR\achanges\x12#\n" +

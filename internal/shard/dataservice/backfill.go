@@ -28,7 +28,7 @@ func (b *BackfillServer) GetProgress(context.Context, *peerpb.GetProgressRequest
 		SchemaVersion: status.SchemaVersion, Fraction: status.Fraction, BlockedReason: status.BlockedReason,
 		// During a repeated backfill, admission would give the memory of a ready field to other writes.
 		CompleteFields: uint64(status.Complete &^ status.Unsaved), UnsavedFields: uint64(status.Complete & status.Unsaved),
-		HasUnsavedComponents: status.HasUnsavedComponents(),
+		HasUnsavedComponents: status.HasUnsavedComponents(), EmbeddingDrops: b.service.listEmbeddingDrops(),
 	}
 	for _, id := range status.CompleteComponents {
 		response.CompleteComponents = append(response.CompleteComponents, uint32(id))

@@ -106,6 +106,7 @@ func (c *changeScan) run(view *store.View, shardID uint64) error {
 		if c.request.GetWithEmbedding() {
 			logged.Embedding = bytes.Clone(change.Embedding)
 		}
+		addChangedEmbeddings(logged, change, c.request.GetWithEmbedding())
 		response.Changes, size = append(response.Changes, logged), size+measureChange(logged)
 		return len(response.Changes) < int(c.request.GetLimit()) && size < c.maxBytes
 	})
@@ -132,6 +133,11 @@ func (c *changeScan) readUnloggedParts(view *store.View) error {
 				return err
 			}
 		}
+		if c.request.GetWithEmbedding() {
+			if err := addDefaultEmbedding(view, change, record.PartID(c.request.GetDefaultEmbeddingPart())); err != nil {
+				return err
+			}
+		}
 		if size += measureChange(change); size >= c.maxBytes {
 			c.response.Changes = c.response.Changes[:i+1]
 			c.response.LastSequence, c.response.LastEpoch = change.Sequence, change.Epoch
@@ -154,7 +160,7 @@ func completeChange(view *store.View, change *peerpb.LoggedChange, needsPayload,
 		change.Payload = bytes.Clone(stored.Payload)
 	}
 	if needsText && hasSameText {
-		change.Parts = record.Parts{}.Append(record.TextPart, stored.Parts.GetText())
+		change.Parts = append(record.Parts{}.Append(record.TextPart, stored.Parts.GetText()), change.Parts...)
 	}
 	change.Superseded = needsPayload && !hasSamePayload || needsText && !hasSameText
 	return err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/vectorindex"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -29,15 +30,15 @@ func encodeGroups(grouping *index.Grouping, candidates []index.Candidate) []uint
 	return groups
 }
 
-// searchIndex is current.Search, and also requires that the index has every value of the grouping's field.
+// searchIndex is vectors.Search, and also requires that the index has every value of the grouping's field.
 func (s *Service) searchIndex(
-	ctx context.Context, current *index.Index, search index.SearchRequest,
+	ctx context.Context, vectors *vectorindex.Index, search index.SearchRequest,
 ) (candidates []index.Candidate, err error) {
 	if search.Grouping == nil {
-		return current.Search(ctx, search)
+		return vectors.Search(ctx, search)
 	}
 	err = s.data.Load().Builder.ReadIndex(record.NewFieldSet(search.Grouping.Field), func(*index.Index) (err error) {
-		candidates, err = current.Search(ctx, search)
+		candidates, err = vectors.Search(ctx, search)
 		return err
 	})
 	return candidates, err

@@ -13,7 +13,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -45,7 +44,6 @@ type Config struct {
 type Data struct {
 	Replicas *shard.Set
 	Builder  *builder.Builder
-	Metric   vector.Metric
 	LagBound time.Duration
 	// GetAssignment returns a node's memory limit, and its replicas' part of the key space and number, by the metadata.
 	GetAssignment func(transport.NodeID) (memoryLimit int64, keyFraction float64, replicaCount int)
@@ -84,6 +82,7 @@ func (s *Service) Start(data *Data) {
 	s.data.Store(data)
 	s.tasks.Start(s.exchange.run)
 	s.tasks.Start(s.exchange.runRefreshLoop)
+	s.tasks.Start(s.removeDroppedEmbeddings)
 }
 
 // Close stops the exchange of reports.

@@ -53,7 +53,7 @@ type Header struct {
 	Epoch Epoch
 }
 
-// Command is one request in a log entry: *Write, *Purge, *Restore, *Recovery, *Split or *Checksum.
+// Command is one request in a log entry: *Write, *Purge, *DropEmbeddings, *Restore, *Recovery, *Split or *Checksum.
 type Command interface {
 	// GetWeight returns the command's admission weight.
 	GetWeight() uint64
@@ -85,6 +85,9 @@ func GetRequiredVersion(command Command) uint8 {
 
 // FindDeletes reports whether some of the changes of command are deletes, and whether all are.
 func FindDeletes(command Command) (hasDelete, isDeleteOnly bool) {
+	if _, isDrop := command.(*DropEmbeddings); isDrop {
+		return true, true // It only frees space.
+	}
 	write, isWrite := command.(*Write)
 	if !isWrite {
 		_, isPurge := command.(*Purge)
@@ -148,6 +151,8 @@ func decodeEntry(data []byte) (Header, []Command, error) {
 			commands = append(commands, readPurge(&decoder))
 		case restoreKind:
 			commands = append(commands, readRestore(&decoder))
+		case dropEmbeddingsKind:
+			commands = append(commands, readDropEmbeddings(&decoder))
 		case splitKind:
 			commands = append(commands, readSplit(&decoder))
 		case recoveryKind:

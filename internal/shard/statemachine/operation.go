@@ -27,7 +27,10 @@ func (t *transaction) applyOperation(operation *record.Operation) (outcome, *api
 	if failure := checkCondition(operation, target); failure != nil {
 		return outcome{}, failure
 	}
-	if operation.ProtectEmbedding && target.record.HasEmbedding {
+	if t.state.EmbeddingDrop.Dropped.IsInOperation(operation) {
+		return outcome{}, errDroppedEmbedding
+	}
+	if operation.ProtectEmbedding && target.record.HasPart(operation.ProtectedPart) {
 		return outcome{}, ErrOmittedEmbedding
 	}
 	if failure := t.checkCapacity(operation, target); failure != nil {

@@ -91,7 +91,7 @@ func (p *Purge) applyTo(t *transaction) (Result, error) {
 		if err := t.accessRow(key); err != nil {
 			return Result{}, err
 		}
-		if target := t.getRow(key); target.exists && filter.Matches(key, target.record.Fields) {
+		if target := t.getRow(key); target.exists && filter.Matches(key, &target.record) {
 			t.advanceVersion()
 			t.deleteRow(target)
 			progress.DeletedCount++

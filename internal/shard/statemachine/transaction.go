@@ -23,6 +23,8 @@ type row struct {
 	text record.Fields
 
 	recordChanged, embeddingChanged, payloadChanged bool
+	// isRewritten says that the record is stored again even without recordChanged, which implies a logged change.
+	isRewritten bool
 }
 
 // transaction buffers the effects of consecutive entries, so that a key that
@@ -124,6 +126,8 @@ func listKeys(commands ...Command) (keys []record.Key) {
 			for i := range command.operations {
 				keys = append(keys, command.operations[i].Key)
 			}
+		case *DropEmbeddings:
+			keys = append(keys, command.Keys...)
 		case *Purge:
 			keys = append(keys, command.Keys...)
 		}
@@ -217,7 +221,7 @@ func (t *transaction) writeRows(batch *store.Batch) {
 		for _, part := range changed.changedParts {
 			batch.SetPart(changed.key, part.id, part.value)
 		}
-		if changed.recordChanged {
+		if changed.recordChanged || changed.isRewritten {
 			batch.SetRecord(changed.key, &changed.record)
 		}
 	}

@@ -44,8 +44,9 @@ type ShardState struct {
 	// Branches are the last maxBranchCount, oldest first. Only log entries of version 4 add one.
 	Branches []Branch
 	// Epochs has the epoch of each change, and VersionEpoch is that of the last version that a write or purge took.
-	Epochs       EpochTable
-	VersionEpoch uint64
+	Epochs        EpochTable
+	VersionEpoch  uint64
+	EmbeddingDrop EmbeddingDrop
 }
 
 // SplitEntry identifies a Raft log entry that split a shard.
@@ -160,6 +161,7 @@ func (s *ShardState) encodeWithoutEpochs() []byte {
 	for _, branch := range s.Branches {
 		buffer = wire.AppendUvarints(append(buffer, branchTag), branch.AfterSequence, branch.Offset, branch.VersionGap)
 	}
+	buffer = s.EmbeddingDrop.appendTo(buffer)
 	if s.VersionEpoch != 0 {
 		buffer = binary.BigEndian.AppendUint64(append(buffer, versionEpochTag), s.VersionEpoch)
 	}
@@ -199,6 +201,7 @@ func readShardState(decoder *wire.Decoder) (*ShardState, error) {
 	for skipTag(decoder, branchTag) {
 		state.Branches = append(state.Branches, Branch{decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()})
 	}
+	state.EmbeddingDrop = readEmbeddingDrop(decoder)
 	if skipTag(decoder, versionEpochTag) {
 		state.VersionEpoch = decoder.ReadUint64()
 	}

@@ -125,6 +125,14 @@ func SelectContent(id record.PartID) bool { return !id.IsEmbedding() }
 // ReadRecord returns a copy of an encoded record.Record with the parts of SelectContent,
 // or nil if it is absent.
 func (v *View) ReadRecord(key record.Key) ([]byte, error) {
+	return v.ReadRecordParts(key, SelectContent)
+}
+
+// SelectRecordParts is the PartFilter for all parts that a record.Record can hold.
+func SelectRecordParts(id record.PartID) bool { return id != record.EmbeddingPart }
+
+// ReadRecordParts is ReadRecord with the selected parts.
+func (v *View) ReadRecordParts(key record.Key, selected PartFilter) ([]byte, error) {
 	encoded, err := v.GetRecord(key)
 	if encoded == nil {
 		return nil, err
@@ -136,7 +144,7 @@ func (v *View) ReadRecord(key record.Key) ([]byte, error) {
 	if !HasSeparatedPayload(&stored) && len(stored.Parts) == 0 {
 		return bytes.Clone(encoded), nil
 	}
-	if err := v.readParts(&v.values, &v.last, SelectContent); err != nil {
+	if err := v.readParts(&v.values, &v.last, selected); err != nil {
 		return nil, err
 	}
 	v.values.completeRecord(&stored)

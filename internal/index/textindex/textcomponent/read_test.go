@@ -52,7 +52,7 @@ func TestBoostedReadsAreExactAfterPriceEdits(t *testing.T) {
 		}
 		parts := maps.Clone(f.parts)
 		maps.DeleteFunc(parts, func(key record.Key, _ []byte) bool {
-			return !scope.Ranges[0].Contains(key.Hash()) || !scope.Filter.Matches(key, f.fields[key])
+			return !scope.Ranges[0].Contains(key.Hash()) || !scope.Filter.MatchesFields(key, f.fields[key])
 		})
 		expected := scoreParts(f.text.GetKind(), request.Query, parts)
 		for i, hit := range expected {

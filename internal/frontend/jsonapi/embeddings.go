@@ -1,0 +1,93 @@
+package jsonapi
+
+import (
+	"maps"
+	"slices"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+)
+
+const embeddingHeapBytes = 80
+
+// DecodeAddEmbeddingRequest decodes the body that adds an embedding. The caller sets the name.
+func DecodeAddEmbeddingRequest(input Input) (*lagboundv1.AddEmbeddingRequest, error) {
+	return decode(input, func(d *decoder, request *lagboundv1.AddEmbeddingRequest) error {
+		parameters, err := d.readEmbeddingParameters()
+		request.Dimensions, request.Metric, request.ElementType = parameters.Dimensions, parameters.Metric, parameters.ElementType
+		return err
+	})
+}
+
+func (d *decoder) readEmbeddingParameters() (*lagboundv1.EmbeddingParameters, error) {
+	parameters := &lagboundv1.EmbeddingParameters{}
+	return parameters, d.readOptions([]string{"dimensions", "metric", "element_type"}, func(key string) (err error) {
+		switch key {
+		case "dimensions":
+			parameters.Dimensions, err = readUnsigned[uint32](d)
+		case "metric":
+			parameters.Metric, err = d.readString()
+		case "element_type":
+			parameters.ElementType, err = d.readString()
+		}
+		return err
+	})
+}
+
+// DecodeEmbeddings decodes the value of the key embeddings in a write.
+func DecodeEmbeddings(data []byte) (map[string]*lagboundv1.Embedding, error) {
+	embeddings, err := decode(NewInput(data), func(d *decoder, embeddings *map[string]*lagboundv1.Embedding) (err error) {
+		*embeddings, err = readFieldMap(d, (*decoder).readNullableEmbedding)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return *embeddings, nil
+}
+
+func (d *decoder) readNullableEmbedding() (*lagboundv1.Embedding, error) {
+	embedding := &lagboundv1.Embedding{}
+	isNull, err := d.skipNull()
+	if err == nil && !isNull {
+		embedding.Values, err = d.readEmbedding()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return embedding, d.charge(embeddingHeapBytes)
+}
+
+func (d *decoder) readEmbeddingCondition() (*lagboundv1.Condition, error) {
+	condition := &lagboundv1.Condition{}
+	return condition, d.readObject([]string{"name", "exists"}, func(key string) (err error) {
+		if key == "name" {
+			condition.Name, err = d.readString()
+			return err
+		}
+		condition.Exists = new(bool)
+		*condition.Exists, err = d.readBool()
+		return err
+	})
+}
+
+// appendEmbedding appends an array, or null if values is empty.
+func appendEmbedding(buffer []byte, values []float32) []byte {
+	if len(values) == 0 {
+		return append(buffer, "null"...)
+	}
+	buffer = append(buffer, '[')
+	for _, value := range values {
+		buffer = append(appendFloat32(buffer, value), ',')
+	}
+	buffer[len(buffer)-1] = ']'
+	return buffer
+}
+
+func appendEmbeddings(buffer []byte, embeddings map[string]*lagboundv1.Embedding) []byte {
+	buffer = append(buffer, '{')
+	for i, name := range slices.Sorted(maps.Keys(embeddings)) {
+		buffer = append(appendString(appendSeparator(buffer, i), name), ':')
+		buffer = appendEmbedding(buffer, embeddings[name].GetValues())
+	}
+	return append(buffer, '}')
+}
