@@ -44,7 +44,7 @@ func TestIntersectedWalksYieldEveryMatchDespiteEdits(t *testing.T) {
 	r := openReader(editingContext{t.Context(), moveWithinScope}, t, x)
 	require.NoError(t, r.BeginDistinct(scope, func() error { return nil }))
 	r.Matcher.Estimate()
-	count, err = countDistinctRows(r, r.PlanCollection())
+	count, err = r.CountDistinctRows(r.PlanCollection())
 	require.NoError(t, err)
 	require.Len(t, expected, count)
 	require.Equal(t, expected, listRows(func(r *rowtable.Reader, consume rowtable.RowConsumer) error {

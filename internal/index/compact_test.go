@@ -186,7 +186,7 @@ func TestWalkDoesNotCountMovedRowsTwice(t *testing.T) {
 	r := f.beginReadWithEdit(t, newScope(newRangeCondition(expiresField, 0, stableCount/2)), func() {
 		compactAndReclaim(t, f.index)
 	})
-	count, err := countDistinctRows(r, rowtable.CollectionPlan{Walk: r.Matcher.NewCandidateWalk(nil)})
+	count, err := r.CountDistinctRows(rowtable.CollectionPlan{Walk: r.Matcher.NewCandidateWalk(nil)})
 	require.NoError(t, err)
 	require.Equal(t, stableCount/2, count)
 }

@@ -46,7 +46,7 @@ func (x *Index) Count(ctx context.Context, scope Scope) (int, error) {
 		return nil
 	})
 	if err == nil && !complete {
-		count, err = countDistinctRows(r, plan)
+		count, err = r.CountDistinctRows(plan)
 	}
 	if err != nil {
 		return 0, err
@@ -61,7 +61,7 @@ func (x *Index) countWithExclusions(r *rowtable.Reader, scope Scope) (count int,
 	i := slices.IndexFunc(scope.Filter, func(c record.Condition) bool {
 		return len(c.NotIn) > 0 && !c.HasExists && c.Matches(record.Value{})
 	})
-	if complete || i < 0 || len(scope.Filter) > 2 {
+	if complete || i < 0 || len(scope.Filter) > 2 || len(scope.Restrictions) > 0 {
 		return count, complete, nil
 	}
 	others := slices.Delete(slices.Clone(scope.Filter), i, i+1)
@@ -83,11 +83,6 @@ func (x *Index) countWithExclusions(r *rowtable.Reader, scope Scope) (count int,
 		return count - excludedCount, true, nil
 	}
 	return 0, false, nil
-}
-
-func countDistinctRows(r *rowtable.Reader, plan rowtable.CollectionPlan) (count int, err error) {
-	err = r.CollectDistinctRows(plan, func(rows []uint32) { count += len(rows) })
-	return count, err
 }
 
 // countByWalk runs within one slice, so that no edit can move a row. It returns 0 and false if walk is nil or too long.

@@ -115,7 +115,7 @@ func (s *facetScan) countMatches(scope Scope) error {
 		plan = s.PlanCollection()
 		isLong = valueCount+plan.Cost > maxShortFacetValues
 		// The values of a walk's rows are scattered in memory, and a scan reads them in order.
-		if (plan.Cost+valueCount/2)*rowtable.WalkRowNanoseconds > s.Matcher.EstimateScanNanoseconds() {
+		if plan.Walk != nil && (plan.Cost+valueCount/2)*rowtable.WalkRowNanoseconds > s.Matcher.EstimateScanNanoseconds() {
 			plan = rowtable.CollectionPlan{}
 		}
 		return s.createCounters()

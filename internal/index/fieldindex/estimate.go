@@ -11,6 +11,14 @@ const (
 // Estimate returns the approximate number of matches. It also orders the
 // conditions by selectivity, and must precede the creation of a Walk.
 func (m *Matcher) Estimate() int {
+	count := m.estimateColumnMatches()
+	for _, restriction := range m.restrictions {
+		count = count * restriction.EstimateMatches() / max(1, m.table.GetRowCount())
+	}
+	return count
+}
+
+func (m *Matcher) estimateColumnMatches() int {
 	rowCount := m.table.GetRowCount()
 	m.terms = make([]term, 0, len(m.predicates)+1)
 	if m.excludesRows {
@@ -38,5 +46,5 @@ func (m *Matcher) sampleRows() (sampledCount, matchCount int) {
 			rows = append(rows, row)
 		}
 	}
-	return len(rows), len(m.Filter(rows))
+	return len(rows), len(m.filterByColumns(rows, nil))
 }

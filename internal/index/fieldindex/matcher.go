@@ -25,6 +25,9 @@ type Matcher struct {
 	excludesRows bool
 	insertCount  uint64
 
+	restrictions   []Restriction
+	restrictedRows []uint32
+
 	terms []term // set by Estimate
 }
 
@@ -103,7 +106,9 @@ func (m *Matcher) Refresh() error {
 }
 
 // MatchesAll reports whether the matcher has no condition and no row is outside its ranges.
-func (m *Matcher) MatchesAll() bool { return len(m.predicates) == 0 && !m.excludesRows }
+func (m *Matcher) MatchesAll() bool {
+	return len(m.predicates)+len(m.restrictions) == 0 && !m.excludesRows
+}
 
 // Filter compacts live rows, in order, to those that match.
 func (m *Matcher) Filter(rows []uint32) []uint32 { return m.filterExcept(rows, nil) }
@@ -114,6 +119,10 @@ func (m *Matcher) FilterLeaf(walk *Walk, rows []uint32) []uint32 {
 }
 
 func (m *Matcher) filterExcept(rows []uint32, satisfied predicate) []uint32 {
+	return m.filterByRestrictions(m.filterByColumns(rows, satisfied), nil)
+}
+
+func (m *Matcher) filterByColumns(rows []uint32, satisfied predicate) []uint32 {
 	rows = rows[:m.predicates.compactRows(rows, satisfied)]
 	if m.excludesRows {
 		rows = m.filterByRanges(rows)
@@ -142,7 +151,7 @@ func (m *Matcher) filterByRanges(rows []uint32) []uint32 {
 // CountByRank returns the exact number of matches from the counts in an ordered
 // index. It reports false if more than one index restricts the matches.
 func (m *Matcher) CountByRank() (count int, ok bool) {
-	if len(m.predicates)+convertToInt(m.excludesRows) > 1 {
+	if len(m.predicates)+convertToInt(m.excludesRows) > 1 || len(m.restrictions) > 0 {
 		return 0, false
 	}
 	if m.MatchesAll() {

@@ -209,7 +209,7 @@ func (m *Matcher) AppendMatches(rows []uint32, start int) []uint32 {
 	if m.excludesRows {
 		matches = m.filterByRanges(matches)
 	}
-	return rows[:first+len(matches)]
+	return rows[:first+len(m.filterByRestrictions(matches, nil))]
 }
 
 // appendSetBits appends start plus the index of each set bit.
@@ -234,6 +234,7 @@ func (m *Matcher) EstimateScanNanoseconds() int {
 			remainingCount = min(remainingCount, t.rowCount)
 		}
 	}
+	total.perRow += 1000 * restrictionNanoseconds * len(m.restrictions)
 	total.pass += columnReadCost * bits.OnesCount64(uint64(total.columns))
 	return (rowLimit*total.pass + remainingCount*total.perRow) / 1000
 }

@@ -16,14 +16,23 @@ const (
 
 // CollectionPlan is the cheapest way to enumerate every match.
 type CollectionPlan struct {
-	// Walk is nil for a scan. If SieveWalk is not nil, only the rows that are in both are tested.
+	// Lead, if not nil, enumerates the rows.
+	Lead RestrictionReader
+	// Walk, if not nil, enumerates the rows. If SieveWalk is not nil, only the rows that are in both are tested.
 	Walk, SieveWalk *fieldindex.Walk
 	// Cost is in rows of a walk.
 	Cost int
 }
 
+// IsScan reports whether the plan tests all rows in their order.
+func (p CollectionPlan) IsScan() bool { return p.Lead == nil && p.Walk == nil }
+
 // PlanCollection runs under the lock, after the matcher's Estimate.
 func (r *Reader) PlanCollection() CollectionPlan {
+	return r.planRestrictedCollection(r.planColumnCollection())
+}
+
+func (r *Reader) planColumnCollection() CollectionPlan {
 	best := CollectionPlan{Cost: r.Matcher.EstimateScanNanoseconds() / WalkRowNanoseconds}
 	walk := r.Matcher.NewCandidateWalk(nil)
 	if walk == nil {
@@ -44,6 +53,9 @@ func (r *Reader) PlanCollection() CollectionPlan {
 
 // CollectRows passes on every match at least once.
 func (r *Reader) CollectRows(plan CollectionPlan, consume RowConsumer) error {
+	if plan.Lead != nil {
+		return plan.Lead.VisitMatches(r.newSource(plan.Lead), consume)
+	}
 	if plan.SieveWalk != nil {
 		r.sieve = sieves.Get().(*rowSieve)
 		defer func() {

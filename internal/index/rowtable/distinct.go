@@ -17,16 +17,21 @@ func (r *Reader) BeginDistinct(scope Scope, plan func() error) error {
 // CollectDistinctRows passes on each key at most once, and every key that matches throughout the read. It skips
 // the rows that were created since the read began, because it may have passed on their keys before a delete.
 func (r *Reader) CollectDistinctRows(plan CollectionPlan, consume RowConsumer) error {
-	if plan.Walk == nil {
+	if plan.IsScan() {
 		// A scan repeats no row, so it need not remember them.
 		return r.ScanRows(func(rows []uint32) { consume(r.skippedRows.filterNewRows(rows)) })
 	}
-	return r.CollectRows(plan, func(rows []uint32) { consume(r.SelectNewRows(rows)) })
+	return r.CollectRows(plan, func(rows []uint32) { consume(r.skippedRows.addNewRows(rows)) })
 }
 
-// SelectNewRows lets a read that began with BeginDistinct enumerate its rows by other means, perhaps repeatedly. It
-// compacts rows to those that CollectDistinctRows would pass on, and runs within a slice.
-func (r *Reader) SelectNewRows(rows []uint32) []uint32 { return r.skippedRows.addNewRows(rows) }
+// CountDistinctRows counts each key at most once, and every key that matches throughout the read.
+func (r *Reader) CountDistinctRows(plan CollectionPlan) (count int, err error) {
+	if plan.Lead != nil {
+		return plan.Lead.CountMatches(r.newSource(plan.Lead))
+	}
+	err = r.CollectDistinctRows(plan, func(rows []uint32) { count += len(rows) })
+	return count, err
+}
 
 // EstimateRowSetBytes runs under the lock.
 func (t *Table) EstimateRowSetBytes() int { return t.Columns.GetRowLimit() / 8 }

@@ -36,6 +36,8 @@ const (
 type Scope struct {
 	Ranges []record.Range
 	Filter record.Filter
+	// Restrictions are further conditions, which components evaluate.
+	Restrictions []Restriction
 	// OnLongRead, if not nil, is called between slices once a read has taken some milliseconds, perhaps by
 	// several goroutines. Its error ends the read. A read that has it never waits for the scratch memory of
 	// long reads, and returns ErrRepeatAsLong instead.
@@ -53,8 +55,9 @@ type Reader struct {
 	// Rows is a pooled buffer, which the reader's methods overwrite.
 	Rows *[]uint32
 
-	table *Table
-	ctx   context.Context
+	table        *Table
+	ctx          context.Context
+	restrictions []RestrictionReader
 	// rowLimit is the table's row limit when the read began.
 	rowLimit int
 	// editPosition is the first edit that the reader has not examined.
@@ -115,6 +118,7 @@ func (r *Reader) Close() {
 }
 
 func (r *Reader) releaseRows() {
+	r.closeRestrictions()
 	if cap(*r.Rows) <= maxRetainedRows {
 		rowBuffers.Put(r.Rows)
 	}
@@ -131,6 +135,9 @@ func (r *Reader) Begin(scope Scope, plan func() error) error {
 	return r.runShared(func() (err error) {
 		r.rowLimit, r.editPosition, r.rowMoves = t.Columns.GetRowLimit(), t.Edits.position, t.rowMoves
 		if r.Matcher, err = t.Columns.NewMatcher(scope.Ranges, scope.Filter); err != nil {
+			return err
+		}
+		if err := r.openRestrictions(scope.Restrictions); err != nil {
 			return err
 		}
 		r.AddRowCost(r.Matcher.EstimateRowNanoseconds())

@@ -38,6 +38,9 @@ func (s *Scope) EstimateScratchBytes() int {
 	if len(s.Filter) > 1 {
 		size += sieveBits / 8
 	}
+	for _, restriction := range s.Restrictions {
+		size += restriction.EstimateScratchBytes()
+	}
 	s.Filter.VisitConditions(func(condition *record.Condition) {
 		size += conditionBytes
 		if valueCount := condition.CountValues(); valueCount > 1 {

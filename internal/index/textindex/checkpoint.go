@@ -94,7 +94,7 @@ func (x *Index) writeSegments(ctx context.Context, directory Directory) (entries
 	defer x.dictionary.SuspendRemovals()()
 	var documents segmentDocuments
 	var entry catalogEntry
-	err = x.walkSegments(func(current *segment) {
+	err = x.walkSegments(x.config.Table.RunShared, func(current *segment) {
 		entry = catalogEntry{segment: current, file: current.file}
 		for _, word := range current.GetLiveBitmap() {
 			entry.live = binary.LittleEndian.AppendUint64(entry.live, word)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 )
 
 // keepAnswersConstant restricts the writer to changes that no request can observe. It gives each existing record a new
@@ -51,7 +52,7 @@ func TestCountIsExactAtItsLastSlice(t *testing.T) {
 			query := generateRequest(m.random).query
 			reader, err := m.index.OpenReader(query)
 			require.NoError(t, err)
-			count, err := reader.CountMatches(Scope{RunSlice: m.table.runSlice})
+			count, err := reader.CountMatches(m.table.newSource())
 			require.NoError(t, err)
 			require.Len(t, m.listMatches(request{query: query}), count)
 			reader.Close()
@@ -63,7 +64,7 @@ func TestStatisticsReportConcurrentChanges(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, m *model) {
 		m.runWriterSteps(200)
 		m.table.beforeRead = func() { m.runWriterSteps(5) }
-		_, isExact, err := m.index.BuildStatistics(t.Context(), memory.NewBudget("scratch", 1<<20), nil)
+		_, isExact, err := m.index.BuildStatistics(m.table.newSource(), memory.NewBudget("scratch", 1<<20))
 		require.NoError(t, err)
 		assert.False(t, isExact)
 	})
@@ -74,7 +75,7 @@ func TestReadEndsAtAFailedSlice(t *testing.T) {
 	reader, err := f.index.OpenReader(newTermQuery("coat"))
 	require.NoError(t, err)
 	defer reader.Close()
-	_, err = reader.CountMatches(Scope{RunSlice: func(func()) error { return context.Canceled }})
+	_, err = reader.CountMatches(rowtable.Source{RunSlice: func(func()) error { return context.Canceled }})
 	assert.ErrorIs(t, err, context.Canceled)
 	_, err = f.index.OpenReader(newTermQuery(""))
 	assert.ErrorContains(t, err, "a term has 0 bytes")

@@ -4,31 +4,63 @@ import (
 	"unsafe"
 
 	"github.com/lagbound/lagbound/internal/index/textindex/postings"
+	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
 )
 
-// EstimateReaderBytes returns the most memory that a reader allocates at present. Only CountMatches and FilterRows
-// keep match sets. It needs no lock.
-func (x *Index) EstimateReaderBytes(keepsMatchSets bool) int {
-	const bytesPerDocument, bytesPerEntry, bytesPerSegment = postings.EvaluatorBytesPerDocument + 5, 8, 128
-	const bitmapBytes = int(unsafe.Sizeof(bitmapWords{}))
+const (
+	// listNanoseconds is the cost of finding and starting the list of one term in one segment.
+	listNanoseconds = 1000
+	// EstimateMatches evaluates up to matchSampleSize segments.
+	matchSampleSize = 4
+	bitmapBytes     = int(unsafe.Sizeof(bitmapWords{}))
+)
+
+// EstimateSearchBytes returns the most memory that a reader of query allocates at present for Search. It needs no lock.
+func (x *Index) EstimateSearchBytes(query textquery.Query) int {
+	const bytesPerEntry, bytesPerSegment = 8, 128
 	segmentCount := int(x.openSegmentCount.Load())
-	size := bytesPerDocument*int(x.maxSegmentDocuments.Load()) + bytesPerEntry*maxPlannedEntries + bytesPerSegment*segmentCount
-	if keepsMatchSets {
-		size += bitmapBytes * segmentCount
-	}
-	return size
+	return postings.EstimateEvaluatorBytes(query)*int(x.maxSegmentDocuments.Load()) + bytesPerSegment*segmentCount +
+		bytesPerEntry*min(maxPlannedEntries, segmentCount*query.CountTerms()) + matchSampleSize*bitmapBytes
 }
 
-// EstimateMatches extrapolates an upper bound of the matches from a few segments. It requires the shared lock.
+// EstimateFilterBytes is EstimateSearchBytes for the methods of a rowtable.RestrictionReader.
+func (x *Index) EstimateFilterBytes(query textquery.Query) int {
+	const bytesPerRow = 5
+	return x.EstimateSearchBytes(query) + bytesPerRow*int(x.maxSegmentDocuments.Load()) +
+		bitmapBytes*int(x.openSegmentCount.Load())
+}
+
+// EstimateCost implements rowtable.RestrictionReader. The first row of each segment pays for all its lists, so a
+// query with many terms needs short slices.
+func (r *Reader) EstimateCost() (setupNanoseconds, rowNanoseconds int) {
+	const maxCheapTermCount, nanosecondsPerTerm = 16, 16
+	if len(r.terms) > maxCheapTermCount {
+		rowNanoseconds = nanosecondsPerTerm * len(r.terms)
+	}
+	return listNanoseconds * len(r.terms) * len(r.index.segments), rowNanoseconds
+}
+
+// EstimateMatches extrapolates the matches in a sample of the segments, once. It requires the shared lock.
 func (r *Reader) EstimateMatches() int {
-	const sampleSize = 8
-	var sample []*segment
-	documentCount, matchCount := 0, 0
-	for i, segments := 0, r.index.segments; i < len(segments); i += len(segments)/sampleSize + 1 {
-		sample, documentCount = append(sample, segments[i]), documentCount+len(segments[i].GetRows())
+	if r.estimatedMatchCount >= 0 {
+		return r.estimatedMatchCount
 	}
-	for _, current := range r.planSegments(sample...) {
-		matchCount += r.evaluator.EstimateMatches(current.Segment, current.entries)
+	// The sample is spaced by documents, because the newest segments are small.
+	totalCount := int(r.index.live.documentCount.Load())
+	passedCount, takenCount, documentCount, matchCount := 0, 0, 0, 0
+	for _, current := range r.index.segments {
+		passedCount += current.GetLiveCount()
+		if 2*matchSampleSize*passedCount <= (2*takenCount+1)*totalCount {
+			continue
+		}
+		takenCount = (2*matchSampleSize*passedCount/totalCount + 1) / 2
+		documentCount += current.GetLiveCount()
+		for _, planned := range r.planSegments(current) {
+			set := r.findMatches(planned)
+			set.countLiveMatches()
+			matchCount += set.matchCount
+		}
 	}
-	return matchCount * int(r.index.live.documentCount.Load()) / max(1, documentCount)
+	r.estimatedMatchCount = matchCount * totalCount / max(1, documentCount)
+	return r.estimatedMatchCount
 }

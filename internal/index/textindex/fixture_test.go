@@ -12,6 +12,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
 	"github.com/lagbound/lagbound/internal/index/textindex/bm25"
 )
@@ -55,6 +56,8 @@ func (t *testTable) RunExclusive(change func() error) error {
 func (t *testTable) runSlice(step func()) error {
 	return t.RunShared(func() error { step(); return nil })
 }
+
+func (t *testTable) newSource() rowtable.Source { return rowtable.Source{RunSlice: t.runSlice} }
 
 func (t *testTable) GetKeys(rows []uint32, keys []record.Key) {
 	for i, row := range rows {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/internal/index/textindex/postings"
 	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
 )
@@ -160,7 +161,7 @@ func TestBoostBoundsSkipOldSegmentsUntilAnEdit(t *testing.T) {
 	require.NoError(t, err)
 	defer reader.Close()
 	findBest := func() (id uint32, testedCount int) {
-		scope := Scope{f.table.runSlice, filterFunc(func(rows []uint32) []uint32 { testedCount += len(rows); return rows })}
+		scope := rowtable.Source{RunSlice: f.table.runSlice, Filter: filterFunc(func(rows []uint32) []uint32 { testedCount += len(rows); return rows })}
 		collector := &testCollector{table: f.table, limit: 1}
 		require.NoError(t, reader.Search(scope, newValueBooster(f.table, request{hasBoost: true}.computeFactor), collector))
 		return collector.hits[0].id, testedCount

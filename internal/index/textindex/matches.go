@@ -1,9 +1,11 @@
 package textindex
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/internal/index/textindex/postings"
 )
 
@@ -57,49 +59,59 @@ func (r *Reader) findMatches(current plannedSegment) *matchSet {
 	return set
 }
 
-// listRows returns the rows of set that are in scope. The next call overwrites them.
-func (r *Reader) listRows(set *matchSet, scope Scope) []uint32 {
-	r.rows = set.segment.AppendLiveRows(r.rows[:0], set.getBitmap())
+// filterRows compacts rows to those that are in scope.
+func (r *Reader) filterRows(source rowtable.Source) []uint32 {
 	r.sliceWork += workPerRow * len(r.rows)
-	if !scope.isFiltered() || len(r.rows) == 0 {
+	if !source.IsFiltered() || len(r.rows) == 0 {
 		return r.rows
 	}
-	return scope.Filter.Filter(r.rows)
+	return source.Filter.Filter(r.rows)
 }
 
 // VisitMatches passes each row that matches throughout the call to visit at least once, under the lock. A caller that
-// needs each row once, as facets do, collects them in a row bitmap. visit may overwrite rows.
-func (r *Reader) VisitMatches(scope Scope, visit func(rows []uint32)) error {
-	return r.visitSegments(scope, segmentVisitor{visit: func(current plannedSegment) bool {
-		set := r.findMatches(current)
-		rows := r.listRows(set, scope)
-		set.release()
-		if len(rows) > 0 {
-			visit(rows)
-		}
-		return true
-	}})
+// needs each row once, as facets do, collects them in a row bitmap.
+func (r *Reader) VisitMatches(source rowtable.Source, visit rowtable.RowConsumer) error {
+	var set *matchSet
+	nextWord, maxRowCount := 0, cmp.Or(source.MaxRowsPerSlice, postings.MaxDocuments)
+	return r.visitSegments(source, segmentVisitor{
+		visit: func(current plannedSegment) bool {
+			set, nextWord = r.findMatches(current), 0
+			return true
+		},
+		resume: func() (isDone bool) {
+			r.rows, nextWord = set.segment.AppendNextLiveRows(r.rows[:0], set.getBitmap(), nextWord, maxRowCount)
+			rows := r.filterRows(source)
+			if r.sliceWork += len(rows) * r.index.limits.sliceWork / maxRowCount; len(rows) > 0 {
+				visit(rows)
+			}
+			if isDone = nextWord == len(set.getBitmap()); isDone {
+				set.release()
+			}
+			return isDone
+		},
+	})
 }
 
 // CountMatches returns the number of rows whose text matches at the end of the call, and that were in scope at some
 // time during it. So it counts no record twice, however the index changes.
-func (r *Reader) CountMatches(scope Scope) (count int, err error) {
+func (r *Reader) CountMatches(source rowtable.Source) (count int, err error) {
 	r.releaseMatchSets()
 	defer r.releaseMatchSets()
 	countSegment := func(current plannedSegment) bool {
 		set := r.findMatches(current)
-		if scope.isFiltered() {
-			r.restrictToScope(set, scope)
+		if source.IsFiltered() {
+			r.restrictToScope(set, source)
 		}
 		set.countLiveMatches()
 		return true
 	}
-	err = r.visitSegments(scope, segmentVisitor{visit: countSegment, finish: func() { count = r.sumMatchCounts() }})
+	err = r.visitSegments(source, segmentVisitor{visit: countSegment, finish: func() { count = r.sumMatchCounts() }})
 	return count, err
 }
 
-func (r *Reader) restrictToScope(set *matchSet, scope Scope) {
-	if keptRows := r.listRows(set, scope); len(keptRows) < len(r.rows) {
+func (r *Reader) restrictToScope(set *matchSet, source rowtable.Source) {
+	r.rows = set.segment.AppendLiveRows(r.rows[:0], set.getBitmap())
+	if keptRows := r.filterRows(source); len(keptRows) < len(r.rows) {
 		set.segment.RetainRows(set.getBitmap(), keptRows)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/internal/index/textindex/bm25"
 	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
 )
@@ -158,8 +159,8 @@ func (r request) computeFactor(value int64) float64 {
 	return 0.3 + float64(value)/700
 }
 
-func (r request) getScope(table *testTable) Scope {
-	scope := Scope{RunSlice: table.runSlice}
+func (r request) getScope(table *testTable) rowtable.Source {
+	scope := rowtable.Source{RunSlice: table.runSlice, MaxRowsPerSlice: 3}
 	if r.isFiltered {
 		scope.Filter = filterFunc(func(rows []uint32) []uint32 {
 			return slices.DeleteFunc(rows, func(row uint32) bool { return r.isRejected(table.values[row]) })
@@ -244,7 +245,7 @@ func (m *model) countFrequencies() map[string]int {
 
 func (m *model) checkTerms() {
 	frequencies := m.countFrequencies()
-	statistics, isExact, err := m.index.BuildStatistics(m.t.Context(), memory.NewBudget("scratch", 1<<20), nil)
+	statistics, isExact, err := m.index.BuildStatistics(m.table.newSource(), memory.NewBudget("scratch", 1<<20))
 	require.NoError(m.t, err)
 	require.True(m.t, isExact)
 	require.Len(m.t, m.records, statistics.GetDocumentCount()+m.countEmptyRecords())

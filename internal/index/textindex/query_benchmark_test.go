@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/internal/index/textindex/expansion"
 	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
 )
@@ -17,7 +18,7 @@ import (
 // resolveQueries keeps the queries of up to 4 terms, and adds the last word of each that has two words.
 func (l *lifecycle) resolveQueries(records []dataRecord) (queries []textquery.Query) {
 	start := getThreadTime()
-	statistics, _, err := l.index.BuildStatistics(l.t.Context(), memory.NewBudget("scratch", 1<<30), nil)
+	statistics, _, err := l.index.BuildStatistics(l.table.newSource(), memory.NewBudget("scratch", 1<<30))
 	require.NoError(l.t, err)
 	fmt.Printf("statistics: %v, %d bytes\n", getThreadTime()-start, len(statistics.GetEncoding()))
 	for _, record := range records {
@@ -48,7 +49,7 @@ func (l *lifecycle) measureBandwidth() float64 {
 // sumListBytes returns the size of the query's lists in the segments whose bound reaches its 20th score.
 func (l *lifecycle) sumListBytes(reader *Reader) (size int) {
 	collector := &testCollector{table: l.table, limit: 20}
-	require.NoError(l.t, reader.Search(Scope{RunSlice: l.table.runSlice}, nil, collector))
+	require.NoError(l.t, reader.Search(l.table.newSource(), nil, collector))
 	for _, current := range reader.planSegments(l.index.segments...) {
 		for _, entry := range current.entries {
 			if entry != nil && current.bound >= collector.GetMinScore() {
@@ -87,8 +88,8 @@ func (l *lifecycle) newRecencyBooster() Booster {
 }
 
 func (l *lifecycle) measureQueries(records []dataRecord) {
-	queries, plain := l.resolveQueries(records), Scope{RunSlice: l.table.runSlice}
-	filtered := Scope{l.table.runSlice, filterFunc(func(rows []uint32) []uint32 {
+	queries, plain := l.resolveQueries(records), l.table.newSource()
+	filtered := rowtable.Source{RunSlice: l.table.runSlice, Filter: filterFunc(func(rows []uint32) []uint32 {
 		count := 0
 		for _, row := range rows {
 			if rows[count] = row; l.table.values[row]%5 == 0 {
@@ -97,7 +98,7 @@ func (l *lifecycle) measureQueries(records []dataRecord) {
 		}
 		return rows[:count]
 	})}
-	newSearch := func(scope Scope, booster Booster) func(*Reader) error {
+	newSearch := func(scope rowtable.Source, booster Booster) func(*Reader) error {
 		return func(r *Reader) error { return r.Search(scope, booster, &testCollector{table: l.table, limit: 20}) }
 	}
 	for _, requiresAll := range []bool{true, false} {

@@ -71,7 +71,9 @@ func (f *fixture) indexRecords(records []dataRecord) *termstats.Statistics {
 	}
 	require.NoError(f.t, f.applyChanges(changes))
 	f.finishMerges()
-	statistics, _, err := f.index.BuildStatistics(f.t.Context(), scratchBudget, words.IterateFrequencies())
+	statistics, _, err := f.index.BuildStatistics(f.table.newSource(), scratchBudget)
+	require.NoError(f.t, err)
+	statistics, err = statistics.ReplaceWords(words.IterateFrequencies())
 	require.NoError(f.t, err)
 	return statistics
 }

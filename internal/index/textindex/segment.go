@@ -86,13 +86,15 @@ func (x *Index) raiseVersion(changed *segment) {
 }
 
 // walkSegments visits every document that stays live during the call, while the index changes. For each segment,
-// oldest first, it calls inspect under the shared lock, and then process without it. A segment's batches may contain
+// oldest first, it calls inspect through runShared, and then process without it. A segment's batches may contain
 // those of earlier ones, if they were merged meanwhile.
-func (x *Index) walkSegments(inspect func(*segment), process func(*segment) error) error {
+func (x *Index) walkSegments(
+	runShared func(read func() error) error, inspect func(*segment), process func(*segment) error,
+) error {
 	var nextBatch, lastBatch uint64
 	for {
 		var current *segment
-		err := x.config.Table.RunShared(func() error {
+		err := runShared(func() error {
 			if nextBatch == 0 {
 				lastBatch = x.version
 			}

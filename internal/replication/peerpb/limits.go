@@ -3,6 +3,10 @@ package peerpb
 // MaxCandidateCount bounds the limit of a SearchRequest or QueryRequest.
 const MaxCandidateCount = 32768
 
+// These bound the text_filters of a Scope, the queries of a FindTextMatchesRequest, and the limit of a
+// ListCompletionsRequest.
+const MaxTextFilterCount, MaxTextQueryCount, MaxCompletionCount = 2, 256, 1024
+
 // MaxShardWriteBytes bounds the operations of a ShardWrite.
 const MaxShardWriteBytes = 1 << 20
 

@@ -19,9 +19,8 @@ func (b *BackfillServer) ListStoredFields(
 		stored.Parts.CollectTypes(types)
 		return true, ctx.Err()
 	}
-	isText := func(id record.PartID) bool { return id == record.TextPart }
 	err := b.service.config.Store.WithView(func(view *store.View) error {
-		return view.ScanParts(record.FullRange, record.Key{}, isText, collectTypes)
+		return view.ScanParts(record.FullRange, record.Key{}, isTextPart, collectTypes)
 	})
 	if err != nil {
 		return nil, apierror.From(err, apierror.Unavailable)

@@ -70,6 +70,9 @@ func (a *Analyzer) String() string {
 	return fmt.Sprintf("%s (Unicode %s, normalization %s)", a.name, unicode.Version, norm.Version)
 }
 
+// HasStemmer reports whether a term may differ from its word.
+func (a *Analyzer) HasStemmer() bool { return a.stemmer != nil }
+
 // StemWord returns the term of a Token.Word. The result may alias word.
 func (a *Analyzer) StemWord(word []byte) []byte { return a.stemWord(word, nil) }
 

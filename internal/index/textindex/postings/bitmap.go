@@ -15,12 +15,20 @@ func (b Bitmap) CountIntersection(other Bitmap) int {
 
 // AppendLiveRows appends the rows of the live documents in matches.
 func (s *Segment) AppendLiveRows(rows []uint32, matches Bitmap) []uint32 {
-	for i, word := range matches {
-		for word &= s.live[i]; word != 0; word &= word - 1 {
-			rows = append(rows, s.rows[64*i+bits.TrailingZeros64(word)])
+	rows, _ = s.AppendNextLiveRows(rows, matches, 0, MaxDocuments)
+	return rows
+}
+
+// AppendNextLiveRows is AppendLiveRows from the word of matches at firstWord, up to the word in which it reaches
+// maxRowCount further rows. It returns the firstWord for the next call.
+func (s *Segment) AppendNextLiveRows(rows []uint32, matches Bitmap, firstWord, maxRowCount int) (_ []uint32, nextWord int) {
+	maxLength := len(rows) + maxRowCount
+	for nextWord = firstWord; nextWord < len(matches) && len(rows) < maxLength; nextWord++ {
+		for word := matches[nextWord] & s.live[nextWord]; word != 0; word &= word - 1 {
+			rows = append(rows, s.rows[64*nextWord+bits.TrailingZeros64(word)])
 		}
 	}
-	return rows
+	return rows, nextWord
 }
 
 // RetainRows reduces matches to the documents of keptRows, which is a subsequence of what AppendLiveRows appends.

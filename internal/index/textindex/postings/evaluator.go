@@ -8,13 +8,20 @@ import (
 )
 
 const (
-	// EvaluatorBytesPerDocument bounds the buffers of an Evaluator, including a quarter for their growth.
-	EvaluatorBytesPerDocument = 35
-
 	// PrefetchLists reads the start of a few lists. The processor's own prefetcher continues from there.
 	prefetchedListCount = 4
 	prefetchedListBytes = 512
 )
+
+// EstimateEvaluatorBytes bounds the buffers that query needs for each document of a segment, including a quarter for
+// their growth.
+func EstimateEvaluatorBytes(query textquery.Query) int {
+	const candidateBytes, alternativeBytes = 15, 20
+	if query.CountTerms() > len(query.Clauses) {
+		return candidateBytes + alternativeBytes
+	}
+	return candidateBytes
+}
 
 // termRange locates the terms of an alternative among all terms of the query.
 type termRange struct{ start, end int }

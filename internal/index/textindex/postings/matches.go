@@ -1,16 +1,5 @@
 package postings
 
-// EstimateMatches returns an upper bound of the matching documents, from the lengths of the lists.
-func (e *Evaluator) EstimateMatches(segment *Segment, entries []*Entry) (count int) {
-	e.bindSegment(segment, entries)
-	for _, current := range e.active {
-		if count += current.cost; e.requiresAll {
-			break
-		}
-	}
-	return min(count, len(segment.rows))
-}
-
 // FindMatches adds the matching documents, live or not, to the empty set matches.
 func (e *Evaluator) FindMatches(segment *Segment, entries []*Entry, matches Bitmap) {
 	if e.bindSegment(segment, entries) == 0 {

@@ -32,16 +32,30 @@ func iterateFST(open func() (fstIterator, error)) Frequencies {
 }
 
 // findWords returns the limit most frequent words that have prefix, and that automaton accepts unless it is nil.
-func (s *Statistics) findWords(prefix string, automaton vellum.Automaton, limit int) (words []Word) {
+func (s *Statistics) findWords(prefix string, automaton vellum.Automaton, limit int) []Word {
+	// The byte 0xff does not occur in UTF-8.
+	open := func() (fstIterator, error) { return s.words.Search(automaton, []byte(prefix), []byte(prefix+"\xff")) }
+	return selectMostFrequent(iterateFST(open), nil, limit)
+}
+
+func (s *Statistics) iterateTerms() Frequencies {
+	return iterateFST(func() (fstIterator, error) { return s.terms.Iterator(nil, nil) })
+}
+
+// SelectTerms returns the limit most frequent terms that isEligible accepts, the most frequent first.
+func (s *Statistics) SelectTerms(isEligible func(term []byte) bool, limit int) []Word {
+	return selectMostFrequent(s.iterateTerms(), isEligible, limit)
+}
+
+// selectMostFrequent takes a nil isEligible for all strings.
+func selectMostFrequent(frequencies Frequencies, isEligible func([]byte) bool, limit int) (words []Word) {
 	truncateWords := func() {
 		slices.SortFunc(words, func(a, b Word) int { return cmp.Or(b.Frequency-a.Frequency, strings.Compare(a.Text, b.Text)) })
 		words = words[:min(len(words), limit)]
 	}
-	// The byte 0xff does not occur in UTF-8.
-	open := func() (fstIterator, error) { return s.words.Search(automaton, []byte(prefix), []byte(prefix+"\xff")) }
 	rejectedFrequency := 0
-	for text, frequency := range iterateFST(open) {
-		if frequency <= rejectedFrequency {
+	for text, frequency := range frequencies {
+		if frequency <= rejectedFrequency || isEligible != nil && !isEligible(text) {
 			continue
 		}
 		if words = append(words, Word{string(text), frequency}); len(words) == 2*limit {

@@ -21,6 +21,9 @@ import (
 // MaxEntries is the number of terms, and of words, that statistics keep.
 const MaxEntries = 250_000
 
+// MinScratchBytes is the least budget with which a WordCounter is of use.
+const MinScratchBytes = 1 << 20
+
 // Frequencies yields strings in ascending order, each with the positive number of documents that have it.
 // It is iterated twice, and may reuse a string's memory for the next.
 type Frequencies = iter.Seq2[[]byte, int]
@@ -49,6 +52,11 @@ func Build(documentCount int, terms, words Frequencies) (*Statistics, error) {
 	encoding := wire.AppendBytes(wire.AppendBytes(binary.AppendUvarint(nil, uint64(documentCount)), termBytes), wordBytes)
 	digest := sha256.Sum256(encoding)
 	return Decode(append(encoding, digest[:]...))
+}
+
+// ReplaceWords returns statistics with the same terms, and with the given unstemmed words.
+func (s *Statistics) ReplaceWords(words Frequencies) (*Statistics, error) {
+	return Build(s.documentCount, s.iterateTerms(), words)
 }
 
 // GetEmpty returns the statistics of no documents, under which all terms have the same weight.

@@ -2,6 +2,7 @@
 package textcomponent
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,7 +59,7 @@ func (k Kind) Open(environment component.Environment) (component.Component, erro
 	if err != nil {
 		return nil, err
 	}
-	return &Component{kind: k, environment: environment, index: index}, nil
+	return &Component{kind: k, environment: environment, index: index, initialChangeCount: rand.Uint64() / 2}, nil
 }
 
 // table is a textindex.Table.
@@ -86,6 +87,8 @@ type Component struct {
 	// hasMergeWork is false once a step of a merge has found nothing to do.
 	hasMergeWork  atomic.Bool
 	loadedSection string
+	// initialChangeCount is added to the index's.
+	initialChangeCount uint64
 
 	// mutex guards isClosed and isWriting. A checkpoint writes files directly from the index's memory, so if Close
 	// overlaps it, the checkpoint closes the index.

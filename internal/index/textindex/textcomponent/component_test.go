@@ -64,7 +64,7 @@ func scoreParts(kind textcomponent.Kind, query textquery.Query, parts map[record
 		batch.Reset()
 		batch.AddDocument(kind.AppendTexts(nil, part))
 		if score := query.ComputeScore(batch.GetImpact); score > 0 {
-			hits = append(hits, textcomponent.Hit{key, float64(score)})
+			hits = append(hits, textcomponent.Hit{Key: key, Score: float64(score)})
 		}
 	}
 	slices.SortFunc(hits, textcomponent.CompareHits)
@@ -83,20 +83,44 @@ func requireAnswers(t *testing.T, c *textcomponent.Component, request textcompon
 	}
 	require.Equal(t, expected[:min(len(expected), 2*request.Limit)], hits)
 
-	count, err := c.Count(t.Context(), request.Request)
-	require.NoError(t, err)
-	require.Len(t, expected, count)
+	scope := request.Scope
+	scope.Restrictions = append(slices.Clone(scope.Restrictions), c.NewFilter(request.Query))
+	for _, mayLead := range []bool{true, false} {
+		requireFilteredRows(t, c, scope, mayLead, expected)
+	}
+}
 
-	rows, err := c.GetEnvironment().Rows.OpenReader(t.Context(), &request.Scope, 0)
-	require.NoError(t, err)
-	defer rows.Close()
-	require.NoError(t, rows.BeginDistinct(request.Scope, func() error { return nil }))
-	visitCounts := map[record.Key]int{}
-	require.NoError(t, c.CollectDistinctRows(rows, request.Query, func(matches []uint32) {
-		for _, row := range matches {
-			visitCounts[c.GetEnvironment().Rows.Columns.GetKey(row)]++
-		}
-	}))
+// requireFilteredRows checks the count and the distinct rows of scope, with the planner's choice or with a scan.
+func requireFilteredRows(
+	t *testing.T, c *textcomponent.Component, scope rowtable.Scope, mayLead bool, expected []textcomponent.Hit,
+) {
+	table, visitCounts := c.GetEnvironment().Rows, map[record.Key]int{}
+	runRead := func(read func(*rowtable.Reader, rowtable.CollectionPlan) error) {
+		rows, err := table.OpenReader(t.Context(), &scope, 0)
+		require.NoError(t, err)
+		defer rows.Close()
+		var plan rowtable.CollectionPlan
+		rows.LimitMatchesPerSlice(50)
+		require.NoError(t, rows.BeginDistinct(scope, func() error {
+			if rows.Matcher.Estimate(); mayLead {
+				plan = rows.PlanCollection()
+			}
+			return nil
+		}))
+		require.NoError(t, read(rows, plan))
+	}
+	runRead(func(rows *rowtable.Reader, plan rowtable.CollectionPlan) error {
+		count, err := rows.CountDistinctRows(plan)
+		require.Len(t, expected, count)
+		return err
+	})
+	runRead(func(rows *rowtable.Reader, plan rowtable.CollectionPlan) error {
+		return rows.CollectDistinctRows(plan, func(matches []uint32) {
+			for _, row := range matches {
+				visitCounts[table.Columns.GetKey(row)]++
+			}
+		})
+	})
 	require.Len(t, visitCounts, len(expected))
 	require.False(t, slices.ContainsFunc(expected, func(hit textcomponent.Hit) bool { return visitCounts[hit.Key] != 1 }))
 }
@@ -108,7 +132,7 @@ func TestComponent(t *testing.T) {
 		CheckReads: func(t *testing.T, c component.Component, scope rowtable.Scope, parts map[record.Key][]byte) {
 			random := rand.New(rand.NewPCG(uint64(len(parts)), 1))
 			for _, limit := range []int{3, 100} {
-				request := textcomponent.SearchRequest{Request: textcomponent.Request{scope, generateQuery(random)}, Limit: limit}
+				request := textcomponent.SearchRequest{Scope: scope, Query: generateQuery(random), Limit: limit}
 				requireAnswers(t, c.(*textcomponent.Component), request, scoreParts(kind, request.Query, parts))
 			}
 		},

@@ -1,12 +1,12 @@
 package textcomponent
 
 import (
+	"context"
+
 	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 	"github.com/lagbound/lagbound/internal/index/textindex"
 )
-
-type Read = read
 
 func (c *Component) GetEnvironment() component.Environment { return c.environment }
 
@@ -14,6 +14,9 @@ func (c *Component) GetDirectory(parent itemlog.Directory) textindex.Directory {
 	return c.getDirectory(parent)
 }
 
-var RunRead = (*Component).runRead
-
-func (r *read) IsLedByFilter() bool { return r.filterPlan != nil }
+// IsLedByFilter runs request, and reports which plan it chose.
+func (c *Component) IsLedByFilter(ctx context.Context, request SearchRequest) (bool, error) {
+	s := &search{Component: c, request: &request}
+	err := s.collectHits(ctx)
+	return s.filterPlan != nil, err
+}

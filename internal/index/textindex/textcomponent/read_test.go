@@ -48,7 +48,8 @@ func TestBoostedReadsAreExactAfterPriceEdits(t *testing.T) {
 		f.putRecords(first, first+20, 1000*round, round%4 == 0)
 		scope := newScope(record.FullRange.Divide(1 + round%2)[0], []int64{10, 60, 1 << 30}[round%3])
 		request := textcomponent.SearchRequest{
-			Request: textcomponent.Request{scope, generateQuery(f.random)}, Limit: 2, Booster: priceBooster{f.text.GetEnvironment().Rows.Columns},
+			Scope: scope, Query: generateQuery(f.random), Limit: 2,
+			Booster: priceBooster{f.text.GetEnvironment().Rows.Columns},
 		}
 		parts := maps.Clone(f.parts)
 		maps.DeleteFunc(parts, func(key record.Key, _ []byte) bool {
@@ -67,27 +68,24 @@ func TestOnlyASelectiveFilterLeads(t *testing.T) {
 	f := newFixture(t)
 	f.putRecords(0, 5000, 0, true)
 	for priceLimit, expected := range map[int64]bool{30: true, 4000: false} {
-		scope := newScope(record.FullRange, priceLimit)
-		rows, err := f.text.GetEnvironment().Rows.OpenReader(t.Context(), &scope, 0)
+		isLedByFilter, err := f.text.IsLedByFilter(t.Context(),
+			textcomponent.SearchRequest{Scope: newScope(record.FullRange, priceLimit), Query: frequentTermQuery, Limit: 20})
 		require.NoError(t, err)
-		assert.NoError(t, rows.Begin(scope, func() error { return nil }))
-		assert.NoError(t, textcomponent.RunRead(f.text, rows, frequentTermQuery, 20, func(r *textcomponent.Read) error {
-			assert.Equal(t, expected, r.IsLedByFilter(), "priceLimit=%d", priceLimit)
-			return nil
-		}))
-		rows.Close()
+		assert.Equal(t, expected, isLedByFilter, "priceLimit=%d", priceLimit)
 	}
 }
 
 func TestInvalidAndCanceledReadsFail(t *testing.T) {
-	f, request := newFixture(t), textcomponent.Request{newScope(record.FullRange, 10), frequentTermQuery}
-	_, err := f.text.Search(t.Context(), textcomponent.SearchRequest{Request: request})
+	f := newFixture(t)
+	request := textcomponent.SearchRequest{Scope: newScope(record.FullRange, 10), Query: frequentTermQuery}
+	_, err := f.text.Search(t.Context(), request)
 	assert.ErrorContains(t, err, "limit")
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err = f.text.Count(canceled, request)
+	request.Limit = 1
+	_, err = f.text.Search(canceled, request)
 	assert.ErrorIs(t, err, context.Canceled)
-	request.Query.Clauses = []textquery.Clause{{}}
-	_, err = f.text.Count(t.Context(), request)
+	request.Scope.Restrictions = []rowtable.Restriction{f.text.NewFilter(textquery.Query{Clauses: []textquery.Clause{{}}})}
+	_, err = f.index.Count(t.Context(), request.Scope)
 	assert.ErrorContains(t, err, "no alternative")
 }

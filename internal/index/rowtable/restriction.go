@@ -1,0 +1,90 @@
+package rowtable
+
+import "github.com/lagbound/lagbound/internal/index/fieldindex"
+
+// Restriction is a condition of a Scope that a component evaluates, such as a text filter.
+type Restriction interface {
+	// EstimateScratchBytes returns the memory of one RestrictionReader. It needs no lock.
+	EstimateScratchBytes() int
+	// OpenReader runs under the lock.
+	OpenReader() (RestrictionReader, error)
+}
+
+// RestrictionReader evaluates a Restriction for one Reader. Unlike the columns, it can enumerate its matches only
+// in an order of its own.
+type RestrictionReader interface {
+	fieldindex.Restriction
+	// EstimateCost returns the nanoseconds that VisitMatches takes before it has any row, and the most that
+	// FilterRows adds for one row. It runs under the lock.
+	EstimateCost() (setupNanoseconds, rowNanoseconds int)
+	// VisitMatches passes on each row that matches throughout the call, and passes source.Filter, at least once.
+	VisitMatches(source Source, consume RowConsumer) error
+	// CountMatches counts each such row once.
+	CountMatches(source Source) (int, error)
+	Close()
+}
+
+// Source says how a component's read takes the lock, and which rows it may return.
+type Source struct {
+	// RunSlice calls step under the shared lock, or returns an error that ends the read.
+	RunSlice func(step func()) error
+	// Filter may be nil.
+	Filter RowFilter
+	// MaxRowsPerSlice bounds the rows that a consumer receives in one slice, unless it is 0.
+	MaxRowsPerSlice int
+}
+
+// RowFilter is a compiled filter, such as a fieldindex.Matcher. Its methods are called under the lock.
+type RowFilter interface {
+	// Filter compacts rows to those that pass, in their order.
+	Filter(rows []uint32) []uint32
+	MatchesAll() bool
+}
+
+// IsFiltered reports whether Filter may reject a row. It runs under the lock.
+func (s Source) IsFiltered() bool { return s.Filter != nil && !s.Filter.MatchesAll() }
+
+// openRestrictions runs under the lock.
+func (r *Reader) openRestrictions(restrictions []Restriction) error {
+	for _, restriction := range restrictions {
+		opened, err := restriction.OpenReader()
+		if err != nil {
+			return err
+		}
+		r.restrictions = append(r.restrictions, opened)
+		r.Matcher.AddRestriction(opened)
+		_, rowNanoseconds := opened.EstimateCost()
+		r.AddRowCost(rowNanoseconds)
+	}
+	return nil
+}
+
+func (r *Reader) closeRestrictions() {
+	for _, opened := range r.restrictions {
+		opened.Close()
+	}
+	r.restrictions = nil
+}
+
+// planRestrictedCollection returns the cheapest of best and the enumerations of the restrictions. Every other plan
+// has their setup cost too, once it has tested a few rows of each part of the component.
+func (r *Reader) planRestrictedCollection(best CollectionPlan) CollectionPlan {
+	const rowsPerSetup = 1024
+	setupCost := 0
+	for _, opened := range r.restrictions {
+		setupNanoseconds, _ := opened.EstimateCost()
+		setupCost += setupNanoseconds / WalkRowNanoseconds
+	}
+	best.Cost += setupCost * min(best.Cost, rowsPerSetup) / rowsPerSetup
+	for _, opened := range r.restrictions {
+		if cost := setupCost + opened.EstimateMatches(); cost < best.Cost {
+			best = CollectionPlan{Lead: opened, Cost: cost}
+		}
+	}
+	return best
+}
+
+// newSource returns the argument with which lead enumerates the reader's matches.
+func (r *Reader) newSource(lead RestrictionReader) Source {
+	return Source{RunSlice: r.RunSlice, Filter: r.Matcher.OmitRestriction(lead), MaxRowsPerSlice: r.maxMatchesPerSlice}
+}

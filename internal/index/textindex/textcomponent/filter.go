@@ -1,0 +1,29 @@
+package textcomponent
+
+import (
+	"github.com/lagbound/lagbound/internal/index/rowtable"
+	"github.com/lagbound/lagbound/internal/index/textindex"
+	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
+)
+
+// filter is a rowtable.Restriction.
+type filter struct {
+	index *textindex.Index
+	query textquery.Query
+}
+
+// NewFilter returns the restriction of any read to the rows whose text matches query. It is valid for as long as
+// the caller uses the component.
+func (c *Component) NewFilter(query textquery.Query) rowtable.Restriction {
+	return filter{c.index, query}
+}
+
+func (f filter) EstimateScratchBytes() int { return f.index.EstimateFilterBytes(f.query) }
+
+func (f filter) OpenReader() (rowtable.RestrictionReader, error) {
+	reader, err := f.index.OpenReader(f.query)
+	if err != nil {
+		return nil, err
+	}
+	return reader, nil
+}
