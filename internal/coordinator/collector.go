@@ -37,6 +37,10 @@ type hit struct {
 type collector struct {
 	*session
 	ranking ranking
+	// textFilter is the resolved "$text", or nil.
+	textFilter *request.TextQuery
+	// holdsOnlyRanks leaves the records out of the hits.
+	holdsOnlyRanks bool
 	// read is the template for validating candidates.
 	read        baseRead
 	callTimeout time.Duration
@@ -210,7 +214,8 @@ func (c *collector) validateCandidates(ctx context.Context, keys []record.Key) e
 		read.assignments[i], read.startTokens[i] = c.sources[i].Assignment, c.sources[i].startToken
 	}
 	return c.readRecords(ctx, read, func(index int, base record.Record, stored *peerpb.StoredRecord) error {
-		if current, matches := c.ranking.rankRecord(keys[index], base, stored); matches {
+		current, matches := c.ranking.rankRecord(keys[index], base, stored)
+		if matches && c.text.matchesFilter(c.textFilter, &base) {
 			c.distanceErrors.addRecord(c.takenCandidates[index], current.distance)
 			return c.insertHit(ctx, hit{rank: current, candidateIndex: c.takenCount - len(keys) + index}, base, stored)
 		}
@@ -236,7 +241,13 @@ func (c *collector) insertHit(ctx context.Context, inserted hit, base record.Rec
 		c.releaseRecord(c.hits[len(c.hits)-1].heldRecord)
 		c.hits = c.hits[:len(c.hits)-1]
 	}
-	held, err := c.holdRecord(ctx, base, stored)
+	var held heldRecord
+	var err error
+	if c.holdsOnlyRanks {
+		err = c.memory.charge(held.measure())
+	} else {
+		held, err = c.holdRecord(ctx, base, stored)
+	}
 	if held.stored == nil {
 		// The keyword aliases the stored record, and would keep it in memory.
 		inserted.Value.Keyword = slices.Clone(inserted.Value.Keyword)
@@ -246,16 +257,16 @@ func (c *collector) insertHit(ctx context.Context, inserted hit, base record.Rec
 	return err
 }
 
-// convertHits returns the hits as messages. It drops each stored record as it
+// convertHits returns hits as messages. It drops each stored record as it
 // goes, so that the result is not held twice.
-func (c *collector) convertHits(ctx context.Context) ([]*lagboundv1.Record, error) {
-	messages, convert := make([]*lagboundv1.Record, len(c.hits)), request.GetRecordConverter(ctx)
-	for i := range c.hits {
+func (s *session) convertHits(ctx context.Context, hits []hit) ([]*lagboundv1.Record, error) {
+	messages, convert := make([]*lagboundv1.Record, len(hits)), request.GetRecordConverter(ctx)
+	for i := range hits {
 		var err error
-		if messages[i], err = c.convertRecord(c.hits[i].heldRecord, convert); err != nil {
+		if messages[i], err = s.convertRecord(hits[i].heldRecord, convert); err != nil {
 			return nil, err
 		}
-		c.hits[i] = hit{rank: rank{distance: c.hits[i].distance}}
+		hits[i] = hit{}
 	}
 	return messages, nil
 }

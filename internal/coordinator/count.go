@@ -37,20 +37,24 @@ func (s *session) countMatches(ctx context.Context, selection *request.Selection
 	// Counted rows are not validated against the base store, so only an index that
 	// has caught up counts no deleted record.
 	selection.Strong = true
-	var count uint64
-	missingShards, err := s.runOnAvailableShards(ctx, selection,
-		func(ctx context.Context, assignments []routing.Assignment) error {
-			var failures []routing.Failure
-			count, failures = s.gatherCounts(ctx, selection, assignments)
-			return s.checkFailures(failures)
+	var resolved *request.Selection
+	response := &lagboundv1.CountResponse{}
+	missingShards, err := s.runWithText(ctx, selection,
+		func(ctx context.Context, assignments []routing.Assignment) (err error) {
+			resolved, err = s.resolveTextFilter(ctx, assignments, selection, func(selection *request.Selection) (bool, error) {
+				var failures []routing.Failure
+				response.Count, failures = s.gatherCounts(ctx, selection, assignments)
+				return response.Count > 0, s.checkFailures(failures)
+			})
+			return err
 		})
 	if err != nil {
 		return nil, err
 	}
-	return &lagboundv1.CountResponse{
-		Count: count, MissingRanges: s.missing.ranges,
-		MissingShards: missingShards, MissingShardsUnconfirmed: s.missing.isUnconfirmed,
-	}, nil
+	response.TextMatch, response.Corrections, response.IncompleteTerms = describeTextMatch(resolved)
+	response.MissingShards = missingShards
+	response.MissingRanges, response.MissingShardsUnconfirmed = s.missing.ranges, s.missing.isUnconfirmed
+	return response, nil
 }
 
 // gatherCounts returns the number of matches outside the ranges that failed.

@@ -41,17 +41,21 @@ func (c *Coordinator) Facets(ctx context.Context, message *lagboundv1.FacetsRequ
 	// As in a count, no base record is read.
 	selection.Strong = true
 	var response *lagboundv1.FacetsResponse
-	usedBytes := session.memory.usedBytes
-	missingShards, err := session.runOnAvailableShards(ctx, &selection,
+	var resolved *request.Selection
+	missingShards, err := session.runWithText(ctx, &selection,
 		func(ctx context.Context, assignments []routing.Assignment) (err error) {
-			session.memory.uncharge(int(session.memory.usedBytes - usedBytes))
-			counter := facetCounter{session: session, selection: &selection, assignments: assignments}
-			response, err = counter.countFacets(ctx, facets)
+			resolved, err = session.resolveTextFilter(ctx, assignments, &selection,
+				func(selection *request.Selection) (_ bool, err error) {
+					counter := facetCounter{session: session, selection: selection, assignments: assignments}
+					response, err = counter.countFacets(ctx, facets)
+					return response.GetCount() > 0, err
+				})
 			return err
 		})
 	if err != nil {
 		return nil, err
 	}
+	response.TextMatch, response.Corrections, response.IncompleteTerms = describeTextMatch(resolved)
 	response.MissingShards = missingShards
 	response.MissingRanges, response.MissingShardsUnconfirmed = session.missing.ranges, session.missing.isUnconfirmed
 	return response, nil

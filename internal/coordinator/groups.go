@@ -21,12 +21,18 @@ const (
 	hitsPerMisorderedGroup = 50
 )
 
+// groupRanking is a ranking that takes group_by.
+type groupRanking interface {
+	// mayMisorder reports whether a record that ranks before last may follow the candidate next.
+	mayMisorder(last, next rank, seen *distanceErrors) bool
+}
+
 // groupLimiter is the state of a search with group_by. The collector enforces the limit on current versions.
 // That the indexes apply it too only saves reads.
 type groupLimiter struct {
 	limit   int
 	isExact bool
-	ranking *searchRanking
+	ranking groupRanking
 	// takenCounts holds the number of candidates that were taken from each group.
 	takenCounts map[record.Group]int
 	// outranked holds the group of each record that was read, and whose group has better ones.
@@ -34,11 +40,11 @@ type groupLimiter struct {
 }
 
 // newGroupLimiter returns nil for a search without group_by.
-func newGroupLimiter(search *searchRanking) *groupLimiter {
-	if search.Grouping == nil {
+func newGroupLimiter(search *request.Search, ranking groupRanking, isExact bool) *groupLimiter {
+	if !search.LimitsGroups() {
 		return nil
 	}
-	return &groupLimiter{limit: search.Grouping.Limit, isExact: search.Exact, ranking: search}
+	return &groupLimiter{limit: search.Grouping.Limit, isExact: isExact, ranking: ranking}
 }
 
 func (g *groupLimiter) resetCounts() {
@@ -83,20 +89,20 @@ func (g *groupLimiter) retainOutranked(keys map[record.Key]struct{}) {
 }
 
 // newGrouping returns nil for a search without group_by.
-func (r *searchRanking) newGrouping(plan scan) *peerpb.Grouping {
-	if r.Grouping == nil {
+func newGrouping(search *request.Search, hasLowerBounds bool, plan scan) *peerpb.Grouping {
+	if !search.LimitsGroups() {
 		return nil
 	}
 	// A page with more groups is likelier to have one whose spares do not suffice.
-	spareLimit := max(firstSpareLimit, bits.Len(uint(r.K))/2) + r.Grouping.Limit/4
-	if r.Exact {
-		spareLimit = firstExactSpareLimit + r.Grouping.Limit
+	spareLimit := max(firstSpareLimit, bits.Len(uint(search.K))/2) + search.Grouping.Limit/4
+	if hasLowerBounds {
+		spareLimit = firstExactSpareLimit + search.Grouping.Limit
 	}
-	if r.LikeID != "" {
+	if search.LikeID != "" {
 		spareLimit++
 	}
 	return &peerpb.Grouping{
-		Field: uint32(r.Grouping.Field), Limit: uint32(r.Grouping.Limit), Seed: r.Grouping.Seed,
+		Field: uint32(search.Grouping.Field), Limit: uint32(search.Grouping.Limit), Seed: search.Grouping.Seed,
 		SpareLimit: uint32(min(spareLimit<<plan.spareShift, peerpb.MaxCandidateCount)),
 	}
 }
@@ -203,7 +209,7 @@ func (c *collector) isGroupFinal(end rank) bool {
 }
 
 // encodeNextSearchCursor returns "" unless page is full.
-func encodeNextSearchCursor(search *request.Search, page []hit) string {
+func encodeNextSearchCursor(search *request.Search, page []hit, storesExample bool) string {
 	if len(page) < search.K {
 		return ""
 	}
@@ -213,5 +219,5 @@ func encodeNextSearchCursor(search *request.Search, page []hit) string {
 				return
 			}
 		}
-	})
+	}, storesExample)
 }

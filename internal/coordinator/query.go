@@ -80,25 +80,40 @@ func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryReques
 	// Otherwise a record edited just before paging began could move behind the
 	// cursor when the index catches up.
 	query.Strong = query.Strong || query.Order.HasField && query.Cursor == nil
-	collector := &collector{
-		session: session, ranking: queryRanking{query}, callTimeout: session.indexTimeout, awaitsIndex: query.Strong,
-		read:        baseRead{withEmbedding: message.WithEmbedding},
-		resultLimit: query.Limit, firstBatchSize: query.Limit, firstScanLimit: query.Limit + max(4, query.Limit/8),
-	}
-	response := &lagboundv1.QueryResponse{}
-	response.MissingShards, err = session.runOnAvailableShards(ctx, &query.Selection,
+	var page *collector
+	resolved, response := *query, &lagboundv1.QueryResponse{}
+	response.MissingShards, err = session.runWithText(ctx, &query.Selection,
 		func(ctx context.Context, assignments []routing.Assignment) error {
-			return collector.collect(ctx, assignments)
+			selection, err := session.resolveTextFilter(ctx, assignments, &query.Selection,
+				func(selection *request.Selection) (bool, error) {
+					page = session.newQueryCollector(query, selection, message.WithEmbedding)
+					err := page.collect(ctx, assignments)
+					return len(page.hits) > 0, err
+				})
+			resolved.Selection = *selection
+			return err
 		})
 	if err != nil {
 		return nil, err
 	}
 	response.MissingRanges, response.MissingShardsUnconfirmed = session.missing.ranges, session.missing.isUnconfirmed
-	response.NextCursor = encodeNextCursor(query, collector)
-	if response.Records, err = collector.convertHits(ctx); err != nil {
+	response.TextMatch, response.Corrections, response.IncompleteTerms = describeTextMatch(&resolved.Selection)
+	response.NextCursor = encodeNextCursor(&resolved, page)
+	if response.Records, err = session.convertHits(ctx, page.hits); err != nil {
 		return nil, err
 	}
 	return response, nil
+}
+
+// newQueryCollector returns a collector for query with the resolved selection.
+func (s *session) newQueryCollector(query *request.Query, selection *request.Selection, withEmbedding bool) *collector {
+	resolved := *query
+	resolved.Selection = *selection
+	return &collector{
+		session: s, ranking: queryRanking{&resolved}, callTimeout: s.indexTimeout, awaitsIndex: query.Strong,
+		read: baseRead{withEmbedding: withEmbedding}, textFilter: selection.TextFilter,
+		resultLimit: query.Limit, firstBatchSize: query.Limit, firstScanLimit: query.Limit + max(4, query.Limit/8),
+	}
 }
 
 // encodeNextCursor returns "" if no record follows the collected page.

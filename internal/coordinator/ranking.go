@@ -6,7 +6,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
-// rank is where a record sorts: by distance in a search, by position in a query.
+// rank is where a record sorts: by distance in a search, by position in a query. A text search negates its scores.
 // A candidate's rank comes from an index, and may be stale or approximate.
 type rank struct {
 	record.Position

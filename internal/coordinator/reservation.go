@@ -49,6 +49,16 @@ func (r *reservation) charge(size int) error {
 	return r.reserveHeadroom(0)
 }
 
+// memoryUsage is what a request holds at some moment.
+type memoryUsage struct{ usedBytes, exemptBytes int64 }
+
+func (r *reservation) getUsage() memoryUsage { return memoryUsage{r.usedBytes, r.exemptBytes} }
+
+// restoreUsage reverses the charges since getUsage returned usage.
+func (r *reservation) restoreUsage(usage memoryUsage) {
+	r.usedBytes, r.exemptBytes = usage.usedBytes, usage.exemptBytes
+}
+
 // uncharge reverses charge. The bytes stay reserved for later charges.
 func (r *reservation) uncharge(size int) { r.usedBytes -= int64(size) }
 

@@ -7,8 +7,10 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/purge"
+	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
 )
 
 // AddIndex declares a field if it is new, and starts building its index.
@@ -17,10 +19,34 @@ func (c *Coordinator) AddIndex(ctx context.Context, message *lagboundv1.AddIndex
 	if err != nil {
 		return nil, err
 	}
-	if err := c.schemaChanges.AddIndex(ctx, message.Field, message.Type); err != nil {
+	switch options := (textschema.FieldOptions{Weight: message.Weight, MeanLength: message.MeanLength}); {
+	case message.Type == string(record.Text):
+		err = c.schemaChanges.AddTextIndex(ctx, message.Field, options)
+	case options != textschema.FieldOptions{}:
+		err = apierror.New(apierror.InvalidArgument, "type is %.16q, but only a text field takes weight and mean_length", message.Type)
+	default:
+		err = c.schemaChanges.AddIndex(ctx, message.Field, message.Type)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return &lagboundv1.AddIndexResponse{}, nil
+}
+
+// SetText replaces the language and the synonyms.
+func (c *Coordinator) SetText(ctx context.Context, message *lagboundv1.SetTextRequest) (*lagboundv1.SetTextResponse, error) {
+	ctx, err := c.newAdminContext(ctx, "text", message)
+	if err != nil {
+		return nil, err
+	}
+	var synonyms [][]string
+	for _, group := range message.GetText().GetSynonyms() {
+		synonyms = append(synonyms, group.GetPhrases())
+	}
+	if err := c.schemaChanges.SetTextSettings(ctx, message.GetText().GetLanguage(), synonyms); err != nil {
+		return nil, err
+	}
+	return &lagboundv1.SetTextResponse{}, nil
 }
 
 // DropIndex frees a field's index.

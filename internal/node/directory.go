@@ -33,6 +33,7 @@ const (
 	// Releases up to 0.3.0 kept the previous checkpoint.
 	spareCheckpointName = checkpointName + ".spare"
 	spillName           = "spill"
+	statisticsName      = "term-statistics"
 )
 
 // dataDirectory is a locked data directory.

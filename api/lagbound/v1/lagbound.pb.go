@@ -3420,7 +3420,7 @@ type SuggestRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,024 bytes.
 	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// Defaults to 10. At most 100.
+	// Defaults to 10. At most 1,000.
 	Limit         *uint32 `protobuf:"varint,2,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -24,6 +24,7 @@ const (
 	existsOperator
 	anyOfOperator
 	nameOperator
+	textOperator
 
 	idOperators     = eqOperator | inOperator | notInOperator
 	boolOperators   = idOperators | existsOperator
@@ -31,7 +32,9 @@ const (
 	scalarOperators = idOperators | gtOperator | gteOperator | ltOperator | lteOperator | existsOperator
 )
 
-var operatorNames = [...]string{"a value", "in", "not_in", "gt", "gte", "lt", "lte", "all", "exists", "any_of", "name"}
+var operatorNames = [...]string{
+	"a value", "in", "not_in", "gt", "gte", "lt", "lte", "all", "exists", "any_of", "name", "text",
+}
 
 // idField stands for the id in a condition.
 var idField = record.Field{ID: record.KeyField, Type: record.Keyword}
@@ -43,7 +46,7 @@ func collectOperators(message *lagboundv1.Condition) (set operatorSet) {
 	for i, isSet := range [len(operatorNames)]bool{
 		message.Eq != nil, message.In != nil, message.NotIn != nil, message.Gt != nil, message.Gte != nil,
 		message.Lt != nil, message.Lte != nil, message.All != nil, message.Exists != nil, len(message.AnyOf) > 0,
-		message.Name != "",
+		message.Name != "", message.Text != nil,
 	} {
 		if isSet {
 			set |= 1 << i

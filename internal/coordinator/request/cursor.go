@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/fnv"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -17,7 +18,7 @@ const (
 // Cursor is where the next page of a query starts.
 //
 // Its text is base64url of: a version byte, the query's fingerprint, the
-// position, the watermarks, and a CRC-32 of all of these.
+// position, the resolution of any "$text", the watermarks, and a CRC-32 of all of these.
 type Cursor struct {
 	// Position is that of the last record returned.
 	Position record.Position
@@ -33,13 +34,14 @@ func (q *Query) computeFingerprint() uint64 {
 	hash := fnv.New64a()
 	hash.Write(wire.AppendBool(wire.AppendBool(header, q.Order.HasField), q.Order.Descending))
 	hash.Write(q.EncodedFilter)
+	hash.Write(q.TextFilter.appendIdentity(nil, lagboundv1.TextKey))
 	return hash.Sum64()
 }
 
 // EncodeCursor returns the text that continues q at cursor.
 func (q *Query) EncodeCursor(cursor Cursor) string {
 	data := binary.BigEndian.AppendUint64([]byte{cursorVersion}, q.computeFingerprint())
-	data = cursor.Position.Append(data)
+	data = q.TextFilter.appendResolution(cursor.Position.Append(data))
 	for _, watermark := range cursor.Watermarks {
 		data = binary.BigEndian.AppendUint64(data, watermark.GetRange().GetFirst())
 		data = binary.BigEndian.AppendUint64(data, watermark.GetRange().GetLast())
@@ -48,7 +50,7 @@ func (q *Query) EncodeCursor(cursor Cursor) string {
 	return encodeWithChecksum(data)
 }
 
-func (q *Query) decodeCursor(text string, orderType record.FieldType) (*Cursor, error) {
+func (q *Query) decodeCursor(schema *record.Schema, text string, orderType record.FieldType) (*Cursor, error) {
 	if len(text) > maxCursorBytes {
 		return nil, newTooLargeError("cursor", len(text), maxCursorBytes)
 	}
@@ -64,6 +66,7 @@ func (q *Query) decodeCursor(text string, orderType record.FieldType) (*Cursor, 
 		return nil, newInvalidError("cursor %.64q belongs to another filter, order_by or cluster, expected those of the first page", text)
 	}
 	cursor := &Cursor{Position: record.ReadPosition(&decoder)}
+	q.TextFilter.readResolution(schema, &decoder)
 	for decoder.HasMore() {
 		keyRange := &peerpb.Range{First: decoder.ReadUint64(), Last: decoder.ReadUint64()}
 		cursor.Watermarks = append(cursor.Watermarks, &peerpb.Watermark{Range: keyRange, Sequence: decoder.ReadUvarint()})

@@ -9,7 +9,7 @@ import (
 )
 
 // parseFilter returns a filter in canonical form: conditions by field ID, and
-// value lists sorted.
+// value lists sorted. It omits "$text", for which there is parseTextFilter.
 func parseFilter(schema *record.Schema, messages map[string]*lagboundv1.Condition) (record.Filter, error) {
 	parser := filterParser{schema: schema}
 	filter, err := parser.parseConjunction(messages)
@@ -26,6 +26,10 @@ func parseFilter(schema *record.Schema, messages map[string]*lagboundv1.Conditio
 
 // ParsePurgeFilter is like the filter of a query, but must exclude some possible record.
 func ParsePurgeFilter(schema *record.Schema, messages map[string]*lagboundv1.Condition) (record.Filter, error) {
+	if _, hasText := messages[lagboundv1.TextKey]; hasText {
+		return nil, newInvalidError("filter has $text, which a purge or an update does not take, " +
+			"because its corrections and synonyms can change: expected conditions on fields or $id")
+	}
 	filter, err := parseFilter(schema, messages)
 	switch {
 	case err != nil || !isUnrestricted(filter):
@@ -56,7 +60,7 @@ type filterParser struct {
 func (p *filterParser) parseConjunction(messages map[string]*lagboundv1.Condition) (record.Filter, error) {
 	filter := make(record.Filter, 0, min(len(messages), len(p.schema.Fields)))
 	for name, message := range messages {
-		if name == lagboundv1.ReleaseKey {
+		if name == lagboundv1.ReleaseKey || name == lagboundv1.TextKey {
 			continue
 		}
 		condition, err := p.parseEntry(name, message)
@@ -104,6 +108,9 @@ func (p *filterParser) parseDisjunction(message *lagboundv1.Condition) (record.C
 			p.alternativeCount, record.MaxAlternatives)
 	}
 	for i, alternative := range message.AnyOf {
+		if _, hasText := alternative.GetConditions()[lagboundv1.TextKey]; hasText {
+			return condition, newInvalidError("[%d] has $text, expected it only at the top level of the filter", i)
+		}
 		filter, err := p.parseConjunction(alternative.GetConditions())
 		if err != nil {
 			return condition, addParameter(err, "[%d]", i)

@@ -16,14 +16,15 @@ import (
 
 const (
 	// maxSearchDepth is the number of records after which a search has no further page.
-	maxSearchDepth       = record.MaxResultCount
-	maxSearchCursorBytes = 32 << 10
+	maxSearchDepth = record.MaxResultCount
 )
 
 // SearchCursor lists the records of a search's earlier pages. No position could replace the list, because
 // an edit moves a record, and an approximate search finds some records late. It is nil on the first page.
 //
 // Its token holds the search's fingerprint and each record's key. With group_by, it also holds the seed and each record's group.
+// Before the records it has what the first page has looked up: the resolution of each text query, and the embedding of
+// like_id. Later pages therefore survive new term statistics, and the sale of that listing.
 type SearchCursor struct {
 	// encodedRecords is the end of the token's content.
 	encodedRecords []byte
@@ -101,11 +102,12 @@ func (s *Search) computeFingerprint() uint64 {
 		header = binary.BigEndian.AppendUint16(header, uint16(s.Grouping.Field))
 		header = binary.BigEndian.AppendUint16(header, uint16(s.Grouping.Limit))
 	}
-	return xxhash.Sum64(header)
+	return xxhash.Sum64(s.TextFilter.appendIdentity(s.Text.appendIdentity(header, "text"), lagboundv1.TextKey))
 }
 
 // EncodeCursor returns the text that continues s after a full page, or "" at the maximum depth.
-func (s *Search) EncodeCursor(page iter.Seq2[record.Key, record.Group]) string {
+// Without storesExample, the next page reads the record of like_id again.
+func (s *Search) EncodeCursor(page iter.Seq2[record.Key, record.Group], storesExample bool) string {
 	depth := s.Cursor.GetDepth() + s.K
 	if depth >= maxSearchDepth {
 		return ""
@@ -113,6 +115,11 @@ func (s *Search) EncodeCursor(page iter.Seq2[record.Key, record.Group]) string {
 	content := binary.BigEndian.AppendUint64(make([]byte, 0, 8+16*depth), s.fingerprint)
 	if s.Grouping != nil {
 		content = binary.BigEndian.AppendUint64(content, s.Grouping.Seed)
+	}
+	content = s.TextFilter.appendResolution(s.Text.appendResolution(content))
+	format := byte(searchCursorFormat)
+	if s.LikeID != "" && storesExample {
+		format, content = exampleSearchCursorFormat, wire.AppendBytes(content, s.Embedding)
 	}
 	if s.Cursor != nil {
 		content = append(content, s.Cursor.encodedRecords...)
@@ -123,19 +130,37 @@ func (s *Search) EncodeCursor(page iter.Seq2[record.Key, record.Group]) string {
 			content = binary.BigEndian.AppendUint64(content, uint64(group))
 		}
 	}
-	return encodeToken(searchCursorFormat, s.clusterID, content)
+	return encodeToken(format, s.clusterID, content)
 }
 
-func (s *Search) decodeCursor(text string) (*SearchCursor, error) {
-	if len(text) > maxSearchCursorBytes {
-		return nil, newTooLargeError("cursor", len(text), maxSearchCursorBytes)
+// readLookups reads what follows the fingerprint of a cursor, up to its records.
+func (s *Search) readLookups(schema *record.Schema, decoder *wire.Decoder, format byte) {
+	if s.Grouping != nil {
+		s.Grouping.Seed = decoder.ReadUint64()
+	}
+	s.Text.readResolution(schema, decoder)
+	s.TextFilter.readResolution(schema, decoder)
+	if format == exampleSearchCursorFormat {
+		values := record.Embedding(decoder.ReadBytes()).Decode(nil)
+		if s.Embedding = s.Embedding.AppendValues(values); validateEmbedding(s.Using, values, false) != nil {
+			decoder.Fail()
+		}
+	}
+}
+
+func (s *Search) decodeCursor(schema *record.Schema, text string) (*SearchCursor, error) {
+	if len(text) > maxCursorBytes {
+		return nil, newTooLargeError("cursor", len(text), maxCursorBytes)
+	}
+	format := byte(searchCursorFormat)
+	if hasTokenFormat(text, exampleSearchCursorFormat) {
+		format = exampleSearchCursorFormat
 	}
 	var fingerprint uint64
 	cursor := &SearchCursor{}
-	err := decodeToken(searchCursorFormat, s.clusterID, text, func(decoder *wire.Decoder) {
-		fingerprint = decoder.ReadUint64()
-		if s.Grouping != nil {
-			s.Grouping.Seed = decoder.ReadUint64()
+	err := decodeToken(format, s.clusterID, text, func(decoder *wire.Decoder) {
+		if fingerprint = decoder.ReadUint64(); fingerprint == s.fingerprint {
+			s.readLookups(schema, decoder, format)
 		}
 		cursor.encodedRecords = decoder.ReadFixed(uint64(len(decoder.Remaining())))
 	})
@@ -144,7 +169,7 @@ func (s *Search) decodeCursor(text string) (*SearchCursor, error) {
 	}
 	if fingerprint != s.fingerprint {
 		return nil, newInvalidError("cursor %.32q belongs to another embedding, "+
-			"like_id, filter or group_by, expected those of the first page", text)
+			"like_id, text, filter or group_by, expected those of the first page", text)
 	}
 	if s.Grouping != nil {
 		cursor.groupCounts, cursor.groupLimit = map[record.Group]int{}, s.Grouping.Limit

@@ -16,10 +16,17 @@ const (
 	searchCursorFormat = 0x84
 	// epochChangeCursorFormat adds an epoch to each position of changeCursorFormat.
 	epochChangeCursorFormat = 0x85
+	// exampleSearchCursorFormat adds the embedding of like_id to searchCursorFormat.
+	exampleSearchCursorFormat = 0x90
 )
 
 func encodeToken(format byte, clusterID uint64, content []byte) string {
 	return encodeWithChecksum(append(binary.BigEndian.AppendUint64([]byte{format}, clusterID), content...))
+}
+
+func hasTokenFormat(text string, format byte) bool {
+	data, ok := decodeWithChecksum(text)
+	return ok && data[0] == format
 }
 
 // decodeToken passes the content of text to read, which must consume all of it.

@@ -28,6 +28,8 @@ const (
 	MaxImpact = math.MaxUint8
 	// MaxTermWeight bounds the result of ComputeTermWeight.
 	MaxTermWeight = 511
+	// ScoreUnit divides an integer score into the sum of idf * f / (k1 + f), which is what a response has.
+	ScoreUnit = weightsPerIDF * MaxImpact
 
 	fixedPointOne = 1 << 16
 	fixedPointK1  = fixedPointOne * 12 / 10

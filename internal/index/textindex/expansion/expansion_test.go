@@ -104,10 +104,10 @@ func TestSuggestionsAreFoldedUnstemmedAndFrequentFirst(t *testing.T) {
 	for prefix, expected := range map[string][]string{
 		" NÍKE  Run": {"nike running", "nike runners"}, "ru! ": {"running", "rug"}, "x": nil, "🦄": nil,
 	} {
-		suggestions, err := c.parser.ListSuggestions(c.statistics, prefix, 2)
+		suggestions, err := c.parser.IterateSuggestions(c.statistics, prefix, 2)
 		require.NoError(t, err)
 		var texts []string
-		for _, suggestion := range suggestions {
+		for suggestion := range suggestions {
 			texts = append(texts, suggestion.Text)
 			assert.Equal(t, strings.Fields(suggestion.Text), suggestion.Words)
 			assert.Equal(t, len(suggestion.Words), suggestion.Query.CountTerms())
@@ -115,6 +115,6 @@ func TestSuggestionsAreFoldedUnstemmedAndFrequentFirst(t *testing.T) {
 		}
 		assert.Equal(t, expected, texts)
 	}
-	_, err := c.parser.ListSuggestions(c.statistics, strings.Repeat("x", 2000), 2)
+	_, err := c.parser.IterateSuggestions(c.statistics, strings.Repeat("x", 2000), 2)
 	assert.ErrorContains(t, err, "prefix has 2000 bytes")
 }

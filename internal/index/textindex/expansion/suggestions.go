@@ -1,6 +1,7 @@
 package expansion
 
 import (
+	"iter"
 	"strings"
 
 	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
@@ -18,29 +19,35 @@ type Suggestion struct {
 	Query textquery.Query
 }
 
-// ListSuggestions returns up to limit candidates, the most frequent completion first. It fails only if prefix exceeds
+// IterateSuggestions yields up to limit candidates, the most frequent completion first. It fails only if prefix exceeds
 // MaxQueryBytes.
-func (p *Parser) ListSuggestions(statistics *termstats.Statistics, prefix string, limit int) ([]Suggestion, error) {
+func (p *Parser) IterateSuggestions(statistics *termstats.Statistics, prefix string, limit int) (iter.Seq[Suggestion], error) {
 	if err := checkLength("prefix", prefix); err != nil {
 		return nil, err
 	}
-	tokenizer := p.analyzer.NewTokenizer()
-	words := splitWords(tokenizer, prefix)
-	if len(words) == 0 || len(words) > textquery.MaxClauses {
-		return nil, nil
-	}
-	isSeparator := func(character rune) bool { return !analyzer.IsWordCharacter(character) }
-	folded := strings.Join(strings.Fields(strings.TrimRightFunc(tokenizer.FoldText(prefix), isSeparator)), " ")
-	lastWord := words[len(words)-1].word
-	var suggestions []Suggestion
-	for _, completion := range statistics.FindCompletions(lastWord, limit) {
-		words[len(words)-1] = typedWord{word: completion.Text, term: string(p.analyzer.StemWord([]byte(completion.Text)))}
-		suggestion := Suggestion{Text: folded + completion.Text[len(lastWord):], Query: textquery.Query{RequiresAll: true}}
-		for _, word := range words {
-			suggestion.Words = append(suggestion.Words, word.word)
-			suggestion.Query.Clauses = append(suggestion.Query.Clauses, textquery.Clause{{{Text: word.term, Weight: 1}}})
+	return func(yield func(Suggestion) bool) {
+		tokenizer := p.analyzer.NewTokenizer()
+		words := splitWords(tokenizer, prefix)
+		if len(words) == 0 || len(words) > textquery.MaxClauses {
+			return
 		}
-		suggestions = append(suggestions, suggestion)
+		isSeparator := func(character rune) bool { return !analyzer.IsWordCharacter(character) }
+		folded := strings.Join(strings.Fields(strings.TrimRightFunc(tokenizer.FoldText(prefix), isSeparator)), " ")
+		lastWord := words[len(words)-1].word
+		for _, completion := range statistics.FindCompletions(lastWord, limit) {
+			words[len(words)-1] = typedWord{word: completion.Text, term: string(p.analyzer.StemWord([]byte(completion.Text)))}
+			if !yield(newSuggestion(folded+completion.Text[len(lastWord):], words)) {
+				return
+			}
+		}
+	}, nil
+}
+
+func newSuggestion(text string, words []typedWord) Suggestion {
+	suggestion := Suggestion{Text: text, Query: textquery.Query{RequiresAll: true}}
+	for _, word := range words {
+		suggestion.Words = append(suggestion.Words, word.word)
+		suggestion.Query.Clauses = append(suggestion.Query.Clauses, textquery.Clause{{{Text: word.term, Weight: 1}}})
 	}
-	return suggestions, nil
+	return suggestion
 }

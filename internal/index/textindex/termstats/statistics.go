@@ -41,10 +41,14 @@ type Statistics struct {
 
 // Build keeps the MaxEntries most frequent terms and words. words is nil if the analyzer does not stem.
 func Build(documentCount int, terms, words Frequencies) (*Statistics, error) {
-	termBytes, err := buildFST(terms, MaxEntries)
+	return buildWithLimit(documentCount, terms, words, MaxEntries)
+}
+
+func buildWithLimit(documentCount int, terms, words Frequencies, maxEntries int) (*Statistics, error) {
+	termBytes, err := buildFST(terms, maxEntries)
 	var wordBytes []byte
 	if err == nil && words != nil {
-		wordBytes, err = buildFST(words, MaxEntries)
+		wordBytes, err = buildFST(words, maxEntries)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("build term statistics: %w", err)

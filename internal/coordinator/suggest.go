@@ -1,0 +1,179 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/coordinator/request"
+	"github.com/lagbound/lagbound/internal/index/textindex/bm25"
+	"github.com/lagbound/lagbound/internal/index/textindex/expansion"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+)
+
+const (
+	// maxSuggestionCandidates bounds the completions that one request tries, and suggestionBatchSize those of one call.
+	maxSuggestionCandidates, suggestionBatchSize = 1024, 256
+	// The best match of a candidate may be stale, or have other words with the same stems. For up to maxRetriedCandidates
+	// candidates, a request then reads retryMatchCount matches.
+	maxRetriedCandidates, retryMatchCount = 16, 64
+)
+
+// Suggest implements lagboundv1.LagboundServer.
+func (s Service) Suggest(ctx context.Context, message *lagboundv1.SuggestRequest) (*lagboundv1.SuggestResponse, error) {
+	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).Suggest, message)
+}
+
+// Suggest completes the last word of a text. It returns only suggestions whose words a current record has.
+func (c *Coordinator) Suggest(ctx context.Context, message *lagboundv1.SuggestRequest) (*lagboundv1.SuggestResponse, error) {
+	ctx = peerpb.WithStartTime(ctx, time.Now())
+	session, err := c.startSession()
+	if err != nil {
+		return nil, err
+	}
+	defer session.memory.release()
+	limit, err := request.ParseSuggest(session.schema, message)
+	if err != nil {
+		return nil, err
+	}
+	response := &lagboundv1.SuggestResponse{}
+	selection := &request.Selection{Text: &request.TextQuery{Text: message.Prefix}}
+	_, err = session.runWithText(ctx, selection, func(ctx context.Context, assignments []routing.Assignment) (err error) {
+		kind := session.text.kind
+		finder := suggestionFinder{
+			session: session, assignments: assignments, words: bm25.NewBatch(kind.Analyzer.RemoveStemming(), kind.ListParameters()),
+		}
+		response.Suggestions, err = finder.findSuggestions(ctx, message.Prefix, limit)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// suggestionCandidate is a suggestion with the keys of some records that the indexes match with it.
+type suggestionCandidate struct {
+	expansion.Suggestion
+	keys        []record.Key
+	isConfirmed bool
+}
+
+// suggestionFinder confirms the completions that the term statistics propose.
+type suggestionFinder struct {
+	*session
+	assignments []routing.Assignment
+	// words splits a record into unstemmed words.
+	words        *bm25.Batch
+	retriedCount int
+}
+
+func (f *suggestionFinder) findSuggestions(ctx context.Context, prefix string, limit int) (texts []string, _ error) {
+	suggestions, err := f.text.parser.IterateSuggestions(f.text.statistics, prefix, maxSuggestionCandidates)
+	if err != nil {
+		return nil, apierror.From(err, apierror.InvalidArgument)
+	}
+	var batch []*suggestionCandidate
+	// The most frequent completions of a single word usually suffice.
+	batchSize := min(limit, suggestionBatchSize)
+	for suggestion := range suggestions {
+		if batch = append(batch, &suggestionCandidate{Suggestion: suggestion}); len(batch) < batchSize {
+			continue
+		}
+		if texts, err = f.appendConfirmed(ctx, texts, batch, limit); err != nil || len(texts) == limit {
+			return texts, err
+		}
+		batch, batchSize = nil, min(4*batchSize, suggestionBatchSize)
+	}
+	return f.appendConfirmed(ctx, texts, batch, limit)
+}
+
+// appendConfirmed extends texts to at most limit elements. It reads no record for the candidates beyond that.
+func (f *suggestionFinder) appendConfirmed(
+	ctx context.Context, texts []string, candidates []*suggestionCandidate, limit int,
+) ([]string, error) {
+	if err := f.findMatches(ctx, candidates, 1); err != nil {
+		return nil, err
+	}
+	candidates = slices.DeleteFunc(candidates, func(candidate *suggestionCandidate) bool { return len(candidate.keys) == 0 })
+	for len(candidates) > 0 && len(texts) < limit {
+		group := candidates[:min(len(candidates), limit-len(texts))]
+		candidates = candidates[len(group):]
+		if err := f.confirmWithRetry(ctx, group); err != nil {
+			return nil, err
+		}
+		for _, candidate := range group {
+			if candidate.isConfirmed {
+				texts = append(texts, candidate.Text)
+			}
+		}
+	}
+	return texts, nil
+}
+
+func (f *suggestionFinder) confirmWithRetry(ctx context.Context, candidates []*suggestionCandidate) error {
+	if err := f.confirmCandidates(ctx, candidates); err != nil {
+		return err
+	}
+	retried := slices.DeleteFunc(slices.Clone(candidates), func(candidate *suggestionCandidate) bool { return candidate.isConfirmed })
+	retried = retried[:min(len(retried), maxRetriedCandidates-f.retriedCount)]
+	f.retriedCount += len(retried)
+	if err := f.findMatches(ctx, retried, retryMatchCount); err != nil {
+		return err
+	}
+	return f.confirmCandidates(ctx, retried)
+}
+
+// findMatches sets the keys of each candidate to at most matchCount matches.
+func (f *suggestionFinder) findMatches(ctx context.Context, candidates []*suggestionCandidate, matchCount int) error {
+	if len(candidates) == 0 {
+		return nil
+	}
+	queries := make([]*peerpb.TextQuery, len(candidates))
+	for i, candidate := range candidates {
+		queries[i], candidate.keys = request.NewTextMessage(f.text.componentID, candidate.Query), nil
+	}
+	gather := routing.Gather[[][]byte]{
+		Router: f.router, CallTimeout: f.indexTimeout, RetryTimeout: f.retryTimeout,
+		NewCall: func(ranges []record.Range) routing.Call[[][]byte] {
+			message := &peerpb.FindTextMatchesRequest{
+				Scope: newScope(&request.Selection{}, ranges), Queries: queries, Limit: uint32(matchCount),
+			}
+			return routing.NewCall(routing.FindTextMatchesMethod, message,
+				func(response *peerpb.FindTextMatchesResponse) ([][]byte, error) { return response.Keys, nil })
+		},
+	}
+	parts, failures := gather.Run(ctx, f.assignments)
+	for _, part := range parts {
+		if len(part.Response) != len(candidates) {
+			return newMalformedResponseError("text matches")
+		}
+		for i, keys := range part.Response {
+			for ; len(keys) >= record.KeySize && len(candidates[i].keys) < matchCount; keys = keys[record.KeySize:] {
+				candidates[i].keys = append(candidates[i].keys, record.Key(keys))
+			}
+		}
+	}
+	return f.checkFailures(failures)
+}
+
+// confirmCandidates reads the records of the candidates' keys, and marks the candidates whose words one of them has.
+func (f *suggestionFinder) confirmCandidates(ctx context.Context, candidates []*suggestionCandidate) error {
+	read, owners := baseRead{assignments: f.assignments}, []*suggestionCandidate(nil)
+	for _, candidate := range candidates {
+		read.keys = append(read.keys, candidate.keys...)
+		owners = append(owners, slices.Repeat([]*suggestionCandidate{candidate}, len(candidate.keys))...)
+	}
+	lacksWord := func(word string) bool { return f.words.GetImpact(word) == 0 }
+	return f.readRecords(ctx, read, func(index int, base record.Record, _ *peerpb.StoredRecord) error {
+		if candidate := owners[index]; !candidate.isConfirmed {
+			f.text.analyzeRecord(f.words, &base)
+			candidate.isConfirmed = !slices.ContainsFunc(candidate.Words, lacksWord)
+		}
+		return nil
+	})
+}
