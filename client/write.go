@@ -166,6 +166,7 @@ func computeBatchBytes(operation *lagboundv1.Operation, encodedBytes int) int {
 	for _, value := range operation.GetFields() {
 		decodedBytes += decodedFieldBytes + decodedElementBytes*len(value.GetKeywordList().GetKeywords())
 	}
+	decodedBytes += decodedFieldBytes * len(operation.GetIncrement())
 	return max(encodedBytes, decodedBytes/(record.MaxDecodedRequestBytes/maxBatchBytes))
 }
 
@@ -186,6 +187,11 @@ func checkEncodable(operation *lagboundv1.Operation, byteCount int) *Error {
 		if isInvalidText(name) || isInvalidText(value.GetKeyword()) || isInvalidText(value.GetText()) ||
 			slices.ContainsFunc(keywords, isInvalidText) {
 			return newError(InvalidArgument, "the name or value of field %.64q is not valid UTF-8", name)
+		}
+	}
+	for name := range operation.GetIncrement() {
+		if isInvalidText(name) {
+			return newError(InvalidArgument, "the name of field %.64q is not valid UTF-8", name)
 		}
 	}
 	return nil
@@ -220,6 +226,8 @@ func (w *writeCall) runStage(ctx context.Context, key string, groups []*idGroup)
 
 func (s *operationState) buildResult() *lagboundv1.OperationResult {
 	if s.result != nil {
+		// A node of release 0.5.0 does not set Applied, and skips no operation.
+		s.result.Applied = s.result.Applied || s.operation.GetSourceVersion() == 0
 		return s.result
 	}
 	failure := s.failure
@@ -260,12 +268,12 @@ func (c *Client) Put(ctx context.Context, request *lagboundv1.PutRequest) (*lagb
 	result, err := c.writeOne(ctx, &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: request.Id, IfVersion: request.IfVersion,
 		Fields: request.Fields, Embedding: request.Embedding, Embeddings: request.Embeddings, Payload: request.Payload,
-		ClearEmbedding: request.ClearEmbedding,
+		ClearEmbedding: request.ClearEmbedding, SourceVersion: request.SourceVersion,
 	}, request.IdempotencyKey)
 	if err != nil {
 		return nil, err
 	}
-	return &lagboundv1.PutResponse{Version: result.GetVersion()}, nil
+	return &lagboundv1.PutResponse{Version: result.GetVersion(), Applied: result.GetApplied()}, nil
 }
 
 // Patch changes the named parts of a record, which must exist unless Upsert is set.
@@ -276,6 +284,7 @@ func (c *Client) Patch(ctx context.Context, request *lagboundv1.PatchRequest) (*
 		Fields: request.Fields, Embedding: request.Embedding, Embeddings: request.Embeddings, Payload: request.Payload,
 		ClearEmbedding: request.ClearEmbedding, ClearPayload: request.ClearPayload,
 		Upsert: request.Upsert, ReplaceFields: request.ReplaceFields,
+		SourceVersion: request.SourceVersion, Increment: request.Increment,
 	}, request.IdempotencyKey)
 }
 
@@ -284,16 +293,17 @@ func (c *Client) writePatch(ctx context.Context, patch *lagboundv1.Operation, ke
 	if err != nil {
 		return nil, err
 	}
-	return &lagboundv1.PatchResponse{Version: result.GetVersion()}, nil
+	return &lagboundv1.PatchResponse{Version: result.GetVersion(), Applied: result.GetApplied(), Fields: result.GetFields()}, nil
 }
 
 // Delete removes a record, and succeeds if it is absent. It is retried like a Write.
 func (c *Client) Delete(ctx context.Context, request *lagboundv1.DeleteRequest) (*lagboundv1.DeleteResponse, error) {
 	result, err := c.writeOne(ctx, &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: request.Id, IfVersion: request.IfVersion,
+		SourceVersion: request.SourceVersion,
 	}, request.IdempotencyKey)
 	if err != nil {
 		return nil, err
 	}
-	return &lagboundv1.DeleteResponse{Version: result.GetVersion(), Found: result.GetFound()}, nil
+	return &lagboundv1.DeleteResponse{Version: result.GetVersion(), Found: result.GetFound(), Applied: result.GetApplied()}, nil
 }

@@ -14,6 +14,7 @@ type deleteCommand struct {
 
 func (c *deleteCommand) Run(ctx context.Context, streams *streams) error {
 	request := &lagboundv1.DeleteRequest{Id: c.ID, IfVersion: c.IfVersion, IdempotencyKey: c.IdempotencyKey}
+	request.SourceVersion = c.SourceVersion
 	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Delete, request)
 	if err != nil {
 		return err
@@ -22,5 +23,5 @@ func (c *deleteCommand) Run(ctx context.Context, streams *streams) error {
 	if !response.GetFound() {
 		text = fmt.Sprintf("Record %s was already absent.\n", escapeText(c.ID))
 	}
-	return c.printResponse(streams, response, text)
+	return c.printResult(streams, response, text)
 }

@@ -47,6 +47,9 @@ func (c *exportCommand) Run(ctx context.Context, streams *streams) (err error) {
 			return apierror.New(apierror.Unavailable, "the export would be incomplete: backup %s is being restored; finish `lagbound restore` first", id)
 		}
 		config.Cluster, config.Schema = connection, schema
+		if status.GetHasSourceVersions() {
+			config.Schema = rowformat.AddSourceVersionColumn(schema)
+		}
 		// The count also validates the filter before a file is created.
 		total, err := connection.Count(ctx, &lagboundv1.CountRequest{Filter: config.Filter})
 		if err != nil {

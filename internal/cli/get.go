@@ -24,6 +24,9 @@ func (c *getCommand) Run(ctx context.Context, streams *streams) error {
 	var rows table
 	rows.addRow("ID", stored.GetId())
 	rows.addRow("VERSION", stored.GetVersion())
+	if stored.GetSourceVersion() != 0 {
+		rows.addRow("SOURCE VERSION", stored.GetSourceVersion())
+	}
 	for _, name := range slices.Sorted(maps.Keys(stored.GetFields())) {
 		rows.addRow(name, formatValue(stored.GetFields()[name]))
 	}

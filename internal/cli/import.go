@@ -185,6 +185,10 @@ func (c *importCommand) formatSummary(summary transfer.ImportSummary, unit strin
 	if c.DryRun {
 		text = fmt.Sprintf("Valid rows: %d. Rejected rows: %d. Nothing was written.", summary.ImportedCount, summary.RejectedCount)
 	}
+	if summary.SkippedCount > 0 {
+		text += fmt.Sprintf("\n%d of the imported rows changed nothing, because their source_version is not above "+
+			"the id's. To apply rows regardless of it, add --ignore-columns source_version.", summary.SkippedCount)
+	}
 	if summary.ResumedCount > 0 {
 		text += fmt.Sprintf("\nThe counts include %d rows from before the interruption.", summary.ResumedCount)
 	}

@@ -41,6 +41,8 @@ type nodeCommand struct {
 	Insecure             bool          `group:"Security" help:"Allow addresses other than loopback, without encryption or authentication."`
 	ExitOnStdinClose     bool          `hidden:"" help:"Shut down when the parent process closes standard input."`
 	logFlags
+
+	SourceVersionRetention time.Duration `default:"24h" help:"How long a deleted id keeps its source_version. Give every node the same value."`
 }
 
 func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
@@ -55,6 +57,9 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 	}
 	if c.ChangeRetention < 0 {
 		return newInvalidArgument("--change-retention is %s, expected a duration that is not negative", c.ChangeRetention)
+	}
+	if c.SourceVersionRetention < time.Millisecond {
+		return newInvalidArgument("--source-version-retention is %s, expected at least 1ms", c.SourceVersionRetention)
 	}
 	if _, _, err := net.SplitHostPort(c.MovedFrom); c.MovedFrom != "" && err != nil {
 		return newInvalidArgument("--moved-from is %q, expected the former peer address as HOST:PORT", c.MovedFrom)
@@ -73,7 +78,7 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 	}
 	err := node.Run(ctx, node.Config{
 		Name: c.Name, Zone: c.Zone, DataDirectory: c.DataDir, MemoryLimit: int64(c.MemoryLimit),
-		RunDirectory: c.RunDir, TrustsDisk: c.TrustDisk,
+		RunDirectory: c.RunDir, TrustsDisk: c.TrustDisk, SourceVersionRetention: c.SourceVersionRetention,
 		ChangeRetention: c.ChangeRetention, ChangeRetentionBytes: int64(c.ChangeRetentionSize),
 		SnapshotBytesPerSecond: int64(c.SnapshotRate),
 		HTTPAddress:            c.HTTPAddr, GRPCAddress: c.GRPCAddr,

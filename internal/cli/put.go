@@ -23,16 +23,17 @@ func (c *putCommand) Run(ctx context.Context, streams *streams) error {
 		return err
 	}
 	change := &lagboundv1.PatchRequest{Fields: body.Fields, Embedding: body.Embedding, Payload: body.Payload, IfVersion: body.IfVersion}
+	change.SourceVersion = body.SourceVersion
 	if err := c.overrideChange(ctx, streams, change); err != nil {
 		return err
 	}
 	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Put, &lagboundv1.PutRequest{
 		Id: change.Id, Fields: change.Fields, Embedding: change.Embedding, Payload: change.Payload,
-		IfVersion: change.IfVersion, IdempotencyKey: change.IdempotencyKey,
+		IfVersion: change.IfVersion, IdempotencyKey: change.IdempotencyKey, SourceVersion: change.SourceVersion,
 		ClearEmbedding: c.ClearEmbedding || body.ClearEmbedding,
 	})
 	if err != nil {
 		return err
 	}
-	return c.printResponse(streams, response, fmt.Sprintf("Stored %s at version %d.\n", escapeText(c.ID), response.GetVersion()))
+	return c.printResult(streams, response, fmt.Sprintf("Stored %s at version %d.\n", escapeText(c.ID), response.GetVersion()))
 }

@@ -2,9 +2,12 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
@@ -18,7 +21,22 @@ type writeFlags struct {
 	ID string `arg:"" help:"The record's id."`
 	clientFlags
 	IfVersion      *uint64 `placeholder:"N" help:"Fail unless the record has this version. 0 requires it to be absent."`
+	SourceVersion  *uint64 `placeholder:"N" help:"Skip the write unless N is above the id's stored source version."`
 	IdempotencyKey string  `placeholder:"KEY" help:"Makes repeating this command safe for 10 minutes."`
+}
+
+// printResult prints response, or else appliedText or the reason why the write was skipped.
+func (f *writeFlags) printResult(streams *streams, response writeResponse, appliedText string) error {
+	if response.GetApplied() {
+		return f.printResponse(streams, response, appliedText)
+	}
+	return f.printResponse(streams, response,
+		fmt.Sprintf("Skipped: %s has the same or a higher source version.\n", escapeText(f.ID)))
+}
+
+type writeResponse interface {
+	proto.Message
+	GetApplied() bool
 }
 
 // changeFlags are the flags that put and patch share.
@@ -38,6 +56,7 @@ func (f *changeFlags) isEmpty() bool {
 func (f *changeFlags) overrideChange(ctx context.Context, streams *streams, change *lagboundv1.PatchRequest) (err error) {
 	change.Id, change.IdempotencyKey = f.ID, f.IdempotencyKey
 	overrideWith(&change.IfVersion, f.IfVersion)
+	overrideWith(&change.SourceVersion, f.SourceVersion)
 	if f.Embedding != nil {
 		if change.Embedding, err = readEmbedding(streams, *f.Embedding); err != nil {
 			return err

@@ -48,7 +48,8 @@ func (c *Coordinator) ReadBackup(ctx context.Context, message *lagboundv1.ReadBa
 	response := &lagboundv1.ReadBackupResponse{}
 	isDone := false
 	if message.Cursor == "" {
-		cursor, err = c.openSnapshot(ctx, table.FindShard(message.FirstHash), message.FirstHash)
+		cursor, err = c.openSnapshot(ctx, table.FindShard(message.FirstHash), message.FirstHash,
+			message.RecordFormat < lagboundv1.RecordFormat)
 	} else if cursor, err = request.ParseBackupCursor(clusterID, message.Cursor); err == nil {
 		response.Records, isDone, err = c.readSnapshotPage(ctx, &cursor)
 	}
@@ -62,18 +63,26 @@ func (c *Coordinator) ReadBackup(ctx context.Context, message *lagboundv1.ReadBa
 	return response, nil
 }
 
-func (c *Coordinator) openSnapshot(ctx context.Context, shard *routing.Shard, firstHash uint64) (cursor request.BackupCursor, err error) {
+func (c *Coordinator) openSnapshot(
+	ctx context.Context, shard *routing.Shard, firstHash uint64, refusesSourceVersions bool,
+) (cursor request.BackupCursor, err error) {
 	ctx, stop, err := c.router.GuardIsolation(ctx)
 	if err != nil {
 		return cursor, err
 	}
 	defer stop()
 	message := &peerpb.OpenSnapshotRequest{Range: peerpb.NewRange(record.Range{First: firstHash, Last: shard.Range.Last})}
+	message.RefusesSourceVersions = refusesSourceVersions
 	failures := c.router.CallAnyReplica(ctx, shard, snapshotOpenTimeout, func(ctx context.Context, node transport.NodeID) (*peerpb.Refusal, error) {
 		response, err := peerpb.NewBackupClient(c.router.GetConnection(node)).OpenSnapshot(ctx, message)
 		cursor = request.BackupCursor{Node: uint64(node), LeaseID: response.GetLeaseId(), LastHash: response.GetRange().GetLast(), MaxVersion: response.GetMaxVersion()}
 		return response.GetRefusal(), err
 	})
+	for _, failure := range failures {
+		if failure.Reason == lagboundv1.ErrorReason_ERROR_REASON_RECORD_FORMAT_REQUIRED {
+			return cursor, failure
+		}
+	}
 	if failures != nil {
 		return cursor, routing.NewShardError(shard.ID, routing.AddIsolationCause(ctx, failures[0]))
 	}
@@ -82,17 +91,19 @@ func (c *Coordinator) openSnapshot(ctx context.Context, shard *routing.Shard, fi
 
 // readSnapshotPage advances cursor past the page that it returns.
 func (c *Coordinator) readSnapshotPage(ctx context.Context, cursor *request.BackupCursor) (records []*lagboundv1.Record, isDone bool, err error) {
-	isDone, err = c.visitSnapshotPage(ctx, cursor, func(base record.Record, embedding record.Embedding) error {
-		message, err := request.NewRecordMessage(c.cluster.GetState().Schema, base, embedding)
-		records = append(records, message)
+	isDone, err = c.visitSnapshotPage(ctx, cursor, func(base record.Record, stored *peerpb.StoredRecord) error {
+		message, err := request.NewRecordMessage(c.cluster.GetState().Schema, base, stored.Embedding)
+		if err == nil {
+			message.Deleted, records = stored.Deleted, append(records, message)
+		}
 		return err
 	})
 	return records, isDone, err
 }
 
-// visitSnapshotPage calls visit for each record of the next page, and advances cursor past it.
+// visitSnapshotPage calls visit for each record and delete marker of the next page, and advances cursor past it.
 func (c *Coordinator) visitSnapshotPage(
-	ctx context.Context, cursor *request.BackupCursor, visit func(record.Record, record.Embedding) error,
+	ctx context.Context, cursor *request.BackupCursor, visit func(record.Record, *peerpb.StoredRecord) error,
 ) (isDone bool, err error) {
 	memory := reservation{budget: c.budget}
 	defer memory.release()
@@ -116,7 +127,7 @@ func (c *Coordinator) visitSnapshotPage(
 		if err != nil {
 			return false, err
 		}
-		if err := visit(base, stored.Embedding); err != nil {
+		if err := visit(base, stored); err != nil {
 			return false, err
 		}
 		if i == len(page.Records)-1 {

@@ -246,7 +246,7 @@ func (r *changeReader) addPage(position *request.ChangePosition, page *peerpb.Sc
 			return nil
 		}
 		base := record.Record{ID: logged.Id, Version: logged.Version, Fields: logged.Fields, Payload: logged.Payload}
-		base.Parts = logged.Parts
+		base.Parts, base.SourceVersion = logged.Parts, logged.SourceVersion
 		message, err := request.NewRecordMessage(state.Schema, base, logged.Embedding)
 		if err != nil {
 			return err

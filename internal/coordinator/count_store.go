@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
 // countWithStoreFallback is countByFilter that reads the base store for the shards whose indexes are full.
@@ -47,8 +48,8 @@ func isIndexFull(failure routing.Failure) bool {
 // countInStore counts the matches in one snapshot of each shard in keyRange.
 func (c *Coordinator) countInStore(ctx context.Context, filter record.Filter, keyRange record.Range) (uint64, error) {
 	var count uint64
-	countRecord := func(base record.Record, _ record.Embedding) error {
-		if filter.Matches(record.NewKey(string(base.ID)), &base) {
+	countRecord := func(base record.Record, stored *peerpb.StoredRecord) error {
+		if !stored.Deleted && filter.Matches(record.NewKey(string(base.ID)), &base) {
 			count++
 		}
 		return nil
@@ -56,7 +57,7 @@ func (c *Coordinator) countInStore(ctx context.Context, filter record.Filter, ke
 	for {
 		shard := *c.router.GetTable().FindShard(keyRange.First)
 		shard.Range.Last = min(shard.Range.Last, keyRange.Last)
-		cursor, err := c.openSnapshot(ctx, &shard, keyRange.First)
+		cursor, err := c.openSnapshot(ctx, &shard, keyRange.First, false)
 		if err != nil {
 			return 0, err
 		}

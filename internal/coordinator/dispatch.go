@@ -188,7 +188,8 @@ func (d *dispatcher) applyResult(batch *shardBatch, result *peerpb.ShardWriteRes
 	}
 	chunk := batch.operations[:batch.chunkSize]
 	if len(result.Versions) != len(chunk) || len(result.Found) != len(chunk) ||
-		slices.ContainsFunc(result.Errors, func(failure *peerpb.OperationError) bool { return int(failure.Index) >= len(chunk) }) {
+		slices.ContainsFunc(result.Errors, func(failure *peerpb.OperationError) bool { return int(failure.Index) >= len(chunk) }) ||
+		slices.ContainsFunc(result.Details, func(detail *peerpb.OperationDetail) bool { return int(detail.Index) >= len(chunk) }) {
 		return apierror.New(apierror.OutcomeUnknown, "the leader's result does not match the %d operations sent", len(chunk))
 	}
 	for _, failure := range result.Errors {
@@ -206,6 +207,9 @@ func (d *dispatcher) applyResult(batch *shardBatch, result *peerpb.ShardWriteRes
 	}
 	for i, pending := range chunk[:batch.chunkSize] {
 		pending.version, pending.found = result.Versions[i], result.Found[i]
+	}
+	for _, detail := range result.Details {
+		chunk[detail.Index].detail = detail
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
 // operation is one write on its way to a shard leader. Operations on one id are
@@ -24,7 +25,9 @@ type operation struct {
 
 	found   bool
 	version uint64
-	err     *apierror.Error
+	// detail is nil for most operations.
+	detail *peerpb.OperationDetail
+	err    *apierror.Error
 }
 
 // fail ends the operation. After an unknown outcome only success is definite,

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
@@ -85,6 +87,11 @@ func (c *Coordinator) RestoreRecords(ctx context.Context, message *lagboundv1.Re
 	if err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(message.Records, func(restored *lagboundv1.Record) bool { return restored.GetSourceVersion() != 0 }) {
+		if err := state.CheckActive(version.SourceVersions); err != nil {
+			return nil, err
+		}
+	}
 	floor := state.Restore.VersionFloor
 	records, err := request.ParseRestoredRecords(state.Schema, message.Records,
 		state.Restore.MinVersion, floor, peerpb.MaxShardWriteBytes)
@@ -142,7 +149,8 @@ func (c *Coordinator) FinishRestore(ctx context.Context, message *lagboundv1.Fin
 func checkRestoredCount(storedCount, expectedCount uint64) error {
 	if storedCount < expectedCount {
 		return apierror.New(apierror.InvalidArgument,
-			"record_count is %d, but the cluster holds only %d records; repeat the restore", expectedCount, storedCount)
+			"record_count is %d, but the cluster holds only %d records, not counting deleted ones; repeat the restore",
+			expectedCount, storedCount)
 	}
 	return nil
 }
@@ -166,6 +174,17 @@ func (c *Coordinator) sealRestore(ctx context.Context, restore metadata.Restore,
 // sealShards makes every shard refuse the records of restore, also delayed ones.
 func (c *Coordinator) sealShards(ctx context.Context, restore metadata.Restore) (*peerpb.RestoreResponse, error) {
 	return c.stepRestore(ctx, record.FullRange, &peerpb.RestoreRequest{VersionFloor: getVersionLimit(restore)}, nil)
+}
+
+// clearDeleteMarkers removes the markers from before restore, also in the shards that get no record.
+// A shard does so at the first command that has the restore's floor and limit.
+func (c *Coordinator) clearDeleteMarkers(ctx context.Context, restore metadata.Restore) error {
+	totals, err := c.readShardTotals(ctx)
+	if err == nil && totals.HasDeleteMarkers {
+		template := &peerpb.RestoreRequest{VersionFloor: restore.VersionFloor, VersionLimit: getVersionLimit(restore)}
+		_, err = c.stepRestore(ctx, record.FullRange, template, nil)
+	}
+	return err
 }
 
 // readShardTotals includes every command that a leader has queued before the call.
@@ -198,6 +217,7 @@ func (c *Coordinator) stepRestore(ctx context.Context, keyRange record.Range, te
 		mutex.Lock()
 		defer mutex.Unlock()
 		totals.RecordCount, totals.MaxVersion = totals.RecordCount+response.RecordCount, max(totals.MaxVersion, response.MaxVersion)
+		totals.HasDeleteMarkers = totals.HasDeleteMarkers || response.HasDeleteMarkers
 		answeredCount, deadline = answeredCount+1, time.Now().Add(restoreStepTimeout)
 		return true, nil, nil
 	}

@@ -71,7 +71,7 @@ func (c *Coordinator) advanceAbort(ctx context.Context, state *metadata.State) e
 	if err != nil {
 		return err
 	}
-	if totals.RecordCount > 0 {
+	if totals.RecordCount > 0 || totals.HasDeleteMarkers {
 		purge.AddUnfilteredJob(state)
 		return nil
 	}

@@ -86,6 +86,9 @@ func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.Begi
 	if err := c.publishRestore(ctx, metadata.ReservationTimeout); err != nil {
 		return nil, err
 	}
+	if err := c.clearDeleteMarkers(ctx, restore); err != nil {
+		return nil, err
+	}
 	return &lagboundv1.BeginRestoreResponse{}, nil
 }
 

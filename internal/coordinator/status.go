@@ -69,6 +69,7 @@ func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequ
 		ClusterVersion: table.State.GetClusterVersion().GetRelease(),
 		PendingUpgrade: table.State.DescribePendingUpgrade(reports),
 	}
+	response.HasSourceVersions = hasSourceVersions(reports)
 	c.addSchemaStatus(ctx, table.State, response)
 	response.Warnings = append(response.Warnings, purge.ListExpiryWarnings(table.State, reports)...)
 	replicaCounts, lacksMajority := map[string]uint32{}, map[uint64]bool{}

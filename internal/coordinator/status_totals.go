@@ -36,6 +36,15 @@ func hasMajorityOfReports(shardID uint64, reports nodeReports) bool {
 	return 2*reportCount > voterCount
 }
 
+func hasSourceVersions(reports nodeReports) bool {
+	for _, report := range reports {
+		if slices.ContainsFunc(report.GetReplicas(), (*peerpb.ReplicaReport).GetHasSourceVersions) {
+			return true
+		}
+	}
+	return false
+}
+
 func isReplicaServing(replica *lagboundv1.ReplicaStatus) bool {
 	return replica.State == lagboundv1.ReplicaState_REPLICA_STATE_SERVING
 }

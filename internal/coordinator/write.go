@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 )
@@ -66,6 +67,7 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 	}
 	operations := c.encodeWithCurrentSchema(ctx, table.State, messages, size)
 	if !table.State.IsActive(version.RecordFormat) {
+		failInactiveFeatures(table.State, messages, operations)
 		c.failOmittedEmbeddings(ctx, messages, operations)
 	}
 	pending := make([]*operation, 0, len(operations))
@@ -82,6 +84,29 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 	return operations, nil
 }
 
+// failInactiveFeatures ends the operations that a node of the previous release could not apply.
+func failInactiveFeatures(state *metadata.State, messages []*lagboundv1.Operation, operations []operation) {
+	for i, message := range messages {
+		var err error
+		if message.GetSourceVersion() != 0 {
+			err = state.CheckActive(version.SourceVersions)
+		} else if len(message.GetIncrement()) > 0 {
+			err = state.CheckActive(version.Increments)
+		}
+		if err != nil {
+			operations[i].fail(apierror.From(err, apierror.InvalidArgument))
+		}
+	}
+}
+
+// setResult describes an operation that has succeeded.
+func (c *Coordinator) setResult(result *lagboundv1.OperationResult, finished *operation) {
+	result.Version, result.Found, result.Applied = finished.version, finished.found, !finished.detail.GetSkipped()
+	if incremented := finished.detail.GetIncremented(); len(incremented) > 0 {
+		result.Fields = request.NewIncrementedFields(c.cluster.GetState().Schema, incremented)
+	}
+}
+
 func getMemoryClass(messages []*lagboundv1.Operation) memory.Class {
 	if slices.ContainsFunc(messages, func(message *lagboundv1.Operation) bool {
 		return message.GetOp() != lagboundv1.OperationKind_OPERATION_KIND_DELETE
@@ -91,7 +116,7 @@ func getMemoryClass(messages []*lagboundv1.Operation) memory.Class {
 	return memory.Deletes
 }
 
-func (c *Coordinator) applyOperation(ctx context.Context, message *lagboundv1.Operation, idempotencyKey string) (*operation, error) {
+func (c *Coordinator) applyOperation(ctx context.Context, message *lagboundv1.Operation, idempotencyKey string) (*lagboundv1.OperationResult, error) {
 	operations, err := c.applyOperations(ctx, []*lagboundv1.Operation{message}, idempotencyKey, false)
 	if err != nil {
 		return nil, err
@@ -99,7 +124,9 @@ func (c *Coordinator) applyOperation(ctx context.Context, message *lagboundv1.Op
 	if operations[0].err != nil {
 		return nil, operations[0].err
 	}
-	return &operations[0], nil
+	result := &lagboundv1.OperationResult{}
+	c.setResult(result, &operations[0])
+	return result, nil
 }
 
 // Write applies a batch of operations, each atomic by itself.
@@ -117,7 +144,7 @@ func (c *Coordinator) Write(ctx context.Context, message *lagboundv1.WriteReques
 		finished, result := &operations[i], &results[i]
 		response.Results[i] = result
 		if finished.err == nil {
-			result.Version, result.Found = finished.version, finished.found
+			c.setResult(result, finished)
 			continue
 		}
 		if finished.err != lastError {
@@ -133,12 +160,12 @@ func (c *Coordinator) Put(ctx context.Context, message *lagboundv1.PutRequest) (
 	result, err := c.applyOperation(ctx, &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: message.Id, IfVersion: message.IfVersion,
 		Fields: message.Fields, Embedding: message.Embedding, Embeddings: message.Embeddings, Payload: message.Payload,
-		ClearEmbedding: message.ClearEmbedding,
+		ClearEmbedding: message.ClearEmbedding, SourceVersion: message.SourceVersion,
 	}, message.IdempotencyKey)
 	if err != nil {
 		return nil, err
 	}
-	return &lagboundv1.PutResponse{Version: result.version}, nil
+	return &lagboundv1.PutResponse{Version: result.Version, Applied: result.Applied}, nil
 }
 
 // Patch changes the named parts of an existing record.
@@ -148,20 +175,22 @@ func (c *Coordinator) Patch(ctx context.Context, message *lagboundv1.PatchReques
 		Fields: message.Fields, Embedding: message.Embedding, Embeddings: message.Embeddings, Payload: message.Payload,
 		ClearEmbedding: message.ClearEmbedding, ClearPayload: message.ClearPayload,
 		Upsert: message.Upsert, ReplaceFields: message.ReplaceFields,
+		SourceVersion: message.SourceVersion, Increment: message.Increment,
 	}, message.IdempotencyKey)
 	if err != nil {
 		return nil, err
 	}
-	return &lagboundv1.PatchResponse{Version: result.version}, nil
+	return &lagboundv1.PatchResponse{Version: result.Version, Applied: result.Applied, Fields: result.Fields}, nil
 }
 
 // Delete removes a record, and succeeds if it is absent.
 func (c *Coordinator) Delete(ctx context.Context, message *lagboundv1.DeleteRequest) (*lagboundv1.DeleteResponse, error) {
 	result, err := c.applyOperation(ctx, &lagboundv1.Operation{
 		Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: message.Id, IfVersion: message.IfVersion,
+		SourceVersion: message.SourceVersion,
 	}, message.IdempotencyKey)
 	if err != nil {
 		return nil, err
 	}
-	return &lagboundv1.DeleteResponse{Version: result.version, Found: result.found}, nil
+	return &lagboundv1.DeleteResponse{Version: result.Version, Found: result.Found, Applied: result.Applied}, nil
 }

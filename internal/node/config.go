@@ -46,6 +46,8 @@ type Config struct {
 	// The change feed keeps changes for ChangeRetention, up to about ChangeRetentionBytes.
 	ChangeRetention      time.Duration
 	ChangeRetentionBytes int64
+	// SourceVersionRetention is how long a deleted id keeps its source version.
+	SourceVersionRetention time.Duration
 	// ShutdownDelay is how long a node that is shutting down serves while it is not ready.
 	ShutdownDelay time.Duration
 	// Version is the program's, for logs and metrics.

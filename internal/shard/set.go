@@ -34,6 +34,8 @@ type Config struct {
 	Host      *host.Host
 	Transport *transport.Transport
 	LagBound  time.Duration
+	// SourceVersionRetention is how long a deleted id keeps its source version. 0 keeps each shard's last value.
+	SourceVersionRetention time.Duration
 	// Proposals holds writes from their submission until they are applied.
 	Proposals *memory.Budget
 	// ApplyLimiter, if not nil, bounds the memory in which all replicas apply their logs.

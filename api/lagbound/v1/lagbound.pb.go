@@ -912,7 +912,11 @@ type Record struct {
 	// Set in the results of a search with text. The highest comes first.
 	Score *float64 `protobuf:"fixed64,30,opt,name=score,proto3,oneof" json:"score,omitempty"`
 	// By name. It never has "default", which is in embedding.
-	Embeddings    map[string]*Embedding `protobuf:"bytes,70,rep,name=embeddings,proto3" json:"embeddings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Embeddings map[string]*Embedding `protobuf:"bytes,70,rep,name=embeddings,proto3" json:"embeddings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The highest source_version that a write of this id has had, or 0.
+	SourceVersion uint64 `protobuf:"varint,80,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	// In a backup only: the id has no record, and still has its source_version. No record count includes it.
+	Deleted       bool `protobuf:"varint,81,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1010,6 +1014,20 @@ func (x *Record) GetEmbeddings() map[string]*Embedding {
 	return nil
 }
 
+func (x *Record) GetSourceVersion() uint64 {
+	if x != nil {
+		return x.SourceVersion
+	}
+	return 0
+}
+
+func (x *Record) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
 type PutRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1023,7 +1041,10 @@ type PutRequest struct {
 	// Removes the stored embedding. Without it, a put that has no embedding is INVALID_ARGUMENT if the record has one.
 	ClearEmbedding bool `protobuf:"varint,7,opt,name=clear_embedding,json=clearEmbedding,proto3" json:"clear_embedding,omitempty"`
 	// By name. The put keeps the named embeddings that it omits, and if one here has values, also an omitted embedding.
-	Embeddings    map[string]*Embedding `protobuf:"bytes,70,rep,name=embeddings,proto3" json:"embeddings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Embeddings map[string]*Embedding `protobuf:"bytes,70,rep,name=embeddings,proto3" json:"embeddings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The write's position in the caller's own database, from 1 to 2^63 - 1. The write applies only if this is
+	// above the id's stored one, which a deleted id keeps for --source-version-retention.
+	SourceVersion *uint64 `protobuf:"varint,80,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1114,9 +1135,18 @@ func (x *PutRequest) GetEmbeddings() map[string]*Embedding {
 	return nil
 }
 
+func (x *PutRequest) GetSourceVersion() uint64 {
+	if x != nil && x.SourceVersion != nil {
+		return *x.SourceVersion
+	}
+	return 0
+}
+
 type PutResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// As in OperationResult.
+	Applied       bool `protobuf:"varint,80,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1158,6 +1188,13 @@ func (x *PutResponse) GetVersion() uint64 {
 	return 0
 }
 
+func (x *PutResponse) GetApplied() bool {
+	if x != nil {
+		return x.Applied
+	}
+	return false
+}
+
 type PatchRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1173,6 +1210,10 @@ type PatchRequest struct {
 	// Clears every field that fields does not name.
 	ReplaceFields bool                  `protobuf:"varint,10,opt,name=replace_fields,json=replaceFields,proto3" json:"replace_fields,omitempty"`
 	Embeddings    map[string]*Embedding `protobuf:"bytes,70,rep,name=embeddings,proto3" json:"embeddings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// As in PutRequest.
+	SourceVersion *uint64 `protobuf:"varint,80,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
+	// Amounts to add to int64 fields. An absent value counts as 0.
+	Increment     map[string]int64 `protobuf:"bytes,81,rep,name=increment,proto3" json:"increment,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1284,9 +1325,26 @@ func (x *PatchRequest) GetEmbeddings() map[string]*Embedding {
 	return nil
 }
 
+func (x *PatchRequest) GetSourceVersion() uint64 {
+	if x != nil && x.SourceVersion != nil {
+		return *x.SourceVersion
+	}
+	return 0
+}
+
+func (x *PatchRequest) GetIncrement() map[string]int64 {
+	if x != nil {
+		return x.Increment
+	}
+	return nil
+}
+
 type PatchResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// As in OperationResult.
+	Applied       bool              `protobuf:"varint,80,opt,name=applied,proto3" json:"applied,omitempty"`
+	Fields        map[string]*Value `protobuf:"bytes,81,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1328,13 +1386,29 @@ func (x *PatchResponse) GetVersion() uint64 {
 	return 0
 }
 
+func (x *PatchResponse) GetApplied() bool {
+	if x != nil {
+		return x.Applied
+	}
+	return false
+}
+
+func (x *PatchResponse) GetFields() map[string]*Value {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
 type DeleteRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	IfVersion      *uint64                `protobuf:"varint,2,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
 	IdempotencyKey string                 `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in PutRequest.
+	SourceVersion *uint64 `protobuf:"varint,80,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteRequest) Reset() {
@@ -1388,10 +1462,19 @@ func (x *DeleteRequest) GetIdempotencyKey() string {
 	return ""
 }
 
+func (x *DeleteRequest) GetSourceVersion() uint64 {
+	if x != nil && x.SourceVersion != nil {
+		return *x.SourceVersion
+	}
+	return 0
+}
+
 type DeleteResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Found         bool                   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Found   bool                   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	// As in OperationResult.
+	Applied       bool `protobuf:"varint,80,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1436,6 +1519,13 @@ func (x *DeleteResponse) GetVersion() uint64 {
 func (x *DeleteResponse) GetFound() bool {
 	if x != nil {
 		return x.Found
+	}
+	return false
+}
+
+func (x *DeleteResponse) GetApplied() bool {
+	if x != nil {
+		return x.Applied
 	}
 	return false
 }
@@ -1543,6 +1633,8 @@ type Operation struct {
 	Upsert         bool                   `protobuf:"varint,9,opt,name=upsert,proto3" json:"upsert,omitempty"`
 	ReplaceFields  bool                   `protobuf:"varint,10,opt,name=replace_fields,json=replaceFields,proto3" json:"replace_fields,omitempty"`
 	Embeddings     map[string]*Embedding  `protobuf:"bytes,70,rep,name=embeddings,proto3" json:"embeddings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	SourceVersion  *uint64                `protobuf:"varint,80,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
+	Increment      map[string]int64       `protobuf:"bytes,81,rep,name=increment,proto3" json:"increment,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1654,6 +1746,20 @@ func (x *Operation) GetEmbeddings() map[string]*Embedding {
 	return nil
 }
 
+func (x *Operation) GetSourceVersion() uint64 {
+	if x != nil && x.SourceVersion != nil {
+		return *x.SourceVersion
+	}
+	return 0
+}
+
+func (x *Operation) GetIncrement() map[string]int64 {
+	if x != nil {
+		return x.Increment
+	}
+	return nil
+}
+
 type WriteRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Operations []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
@@ -1723,8 +1829,12 @@ type OperationResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Whether the record existed before the operation.
-	Found         bool   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
-	Error         *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Found bool   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	Error *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// False if source_version was not above the id's stored one. version is then the record's, or 0 if it is absent.
+	Applied bool `protobuf:"varint,80,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The new value of each field in increment.
+	Fields        map[string]*Value `protobuf:"bytes,81,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1776,6 +1886,20 @@ func (x *OperationResult) GetFound() bool {
 func (x *OperationResult) GetError() *Error {
 	if x != nil {
 		return x.Error
+	}
+	return nil
+}
+
+func (x *OperationResult) GetApplied() bool {
+	if x != nil {
+		return x.Applied
+	}
+	return false
+}
+
+func (x *OperationResult) GetFields() map[string]*Value {
+	if x != nil {
+		return x.Fields
 	}
 	return nil
 }
@@ -4780,8 +4904,10 @@ type StatusResponse struct {
 	ClusterVersion string `protobuf:"bytes,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Unset if cluster_version is the release of the answering node.
 	PendingUpgrade *PendingUpgrade `protobuf:"bytes,41,opt,name=pending_upgrade,json=pendingUpgrade,proto3" json:"pending_upgrade,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A write with a source_version has applied in the cluster.
+	HasSourceVersions bool `protobuf:"varint,80,opt,name=has_source_versions,json=hasSourceVersions,proto3" json:"has_source_versions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -4924,6 +5050,13 @@ func (x *StatusResponse) GetPendingUpgrade() *PendingUpgrade {
 		return x.PendingUpgrade
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetHasSourceVersions() bool {
+	if x != nil {
+		return x.HasSourceVersions
+	}
+	return false
 }
 
 type GetRoutesRequest struct {
@@ -6083,7 +6216,7 @@ type ReadBackupRequest struct {
 	// The call fails with NOT_FOUND if the cursor's snapshot is lost.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// 2 says that the caller keeps values of every type. It is required once the schema has
-	// a type other than keyword, keyword_list and int64. The clients set it.
+	// a type other than keyword, keyword_list and int64, or a write has had a source_version. The clients set it.
 	RecordFormat  uint32 `protobuf:"varint,3,opt,name=record_format,json=recordFormat,proto3" json:"record_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6420,7 +6553,7 @@ func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
 type FinishRestoreRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BackupId string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
-	// The call fails with INVALID_ARGUMENT if the cluster holds fewer records.
+	// The call fails with INVALID_ARGUMENT if the cluster holds fewer records. Those with deleted do not count.
 	RecordCount   uint64 `protobuf:"varint,2,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7455,7 +7588,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\vKeywordList\x12\x1a\n" +
 	"\bkeywords\x18\x01 \x03(\tR\bkeywords\"#\n" +
 	"\tEmbedding\x12\x16\n" +
-	"\x06values\x18\x01 \x03(\x02R\x06values\"\x8a\x04\n" +
+	"\x06values\x18\x01 \x03(\x02R\x06values\"\xcb\x04\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
@@ -7467,7 +7600,9 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x05score\x18\x1e \x01(\x01H\x01R\x05score\x88\x01\x01\x12C\n" +
 	"\n" +
 	"embeddings\x18F \x03(\v2#.lagbound.v1.Record.EmbeddingsEntryR\n" +
-	"embeddings\x1aM\n" +
+	"embeddings\x12%\n" +
+	"\x0esource_version\x18P \x01(\x04R\rsourceVersion\x12\x18\n" +
+	"\adeleted\x18Q \x01(\bR\adeleted\x1aM\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01\x1aU\n" +
@@ -7475,7 +7610,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.EmbeddingR\x05value:\x028\x01B\v\n" +
 	"\t_distanceB\b\n" +
-	"\x06_score\"\x85\x04\n" +
+	"\x06_score\"\xc4\x04\n" +
 	"\n" +
 	"PutRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12;\n" +
@@ -7488,16 +7623,19 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x0fclear_embedding\x18\a \x01(\bR\x0eclearEmbedding\x12G\n" +
 	"\n" +
 	"embeddings\x18F \x03(\v2'.lagbound.v1.PutRequest.EmbeddingsEntryR\n" +
-	"embeddings\x1aM\n" +
+	"embeddings\x12*\n" +
+	"\x0esource_version\x18P \x01(\x04H\x01R\rsourceVersion\x88\x01\x01\x1aM\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01\x1aU\n" +
 	"\x0fEmbeddingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.EmbeddingR\x05value:\x028\x01B\r\n" +
-	"\v_if_version\"'\n" +
+	"\v_if_versionB\x11\n" +
+	"\x0f_source_version\"A\n" +
 	"\vPutResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xef\x04\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
+	"\aapplied\x18P \x01(\bR\aapplied\"\xb4\x06\n" +
 	"\fPatchRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12=\n" +
 	"\x06fields\x18\x02 \x03(\v2%.lagbound.v1.PatchRequest.FieldsEntryR\x06fields\x12\x1c\n" +
@@ -7513,30 +7651,44 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	" \x01(\bR\rreplaceFields\x12I\n" +
 	"\n" +
 	"embeddings\x18F \x03(\v2).lagbound.v1.PatchRequest.EmbeddingsEntryR\n" +
-	"embeddings\x1aM\n" +
+	"embeddings\x12*\n" +
+	"\x0esource_version\x18P \x01(\x04H\x01R\rsourceVersion\x88\x01\x01\x12F\n" +
+	"\tincrement\x18Q \x03(\v2(.lagbound.v1.PatchRequest.IncrementEntryR\tincrement\x1aM\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01\x1aU\n" +
 	"\x0fEmbeddingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.EmbeddingR\x05value:\x028\x01B\r\n" +
-	"\v_if_version\")\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.EmbeddingR\x05value:\x028\x01\x1a<\n" +
+	"\x0eIncrementEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\r\n" +
+	"\v_if_versionB\x11\n" +
+	"\x0f_source_version\"\xd2\x01\n" +
 	"\rPatchResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"{\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
+	"\aapplied\x18P \x01(\bR\aapplied\x12>\n" +
+	"\x06fields\x18Q \x03(\v2&.lagbound.v1.PatchResponse.FieldsEntryR\x06fields\x1aM\n" +
+	"\vFieldsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01\"\xba\x01\n" +
 	"\rDeleteRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\n" +
 	"if_version\x18\x02 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKeyB\r\n" +
-	"\v_if_version\"@\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12*\n" +
+	"\x0esource_version\x18P \x01(\x04H\x01R\rsourceVersion\x88\x01\x01B\r\n" +
+	"\v_if_versionB\x11\n" +
+	"\x0f_source_version\"Z\n" +
 	"\x0eDeleteResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05found\x18\x02 \x01(\bR\x05found\"\x1c\n" +
+	"\x05found\x18\x02 \x01(\bR\x05found\x12\x18\n" +
+	"\aapplied\x18P \x01(\bR\aapplied\"\x1c\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\":\n" +
 	"\vGetResponse\x12+\n" +
-	"\x06record\x18\x01 \x01(\v2\x13.lagbound.v1.RecordR\x06record\"\xe9\x04\n" +
+	"\x06record\x18\x01 \x01(\v2\x13.lagbound.v1.RecordR\x06record\"\xab\x06\n" +
 	"\tOperation\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.lagbound.v1.OperationKindR\x02op\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12:\n" +
@@ -7552,24 +7704,35 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	" \x01(\bR\rreplaceFields\x12F\n" +
 	"\n" +
 	"embeddings\x18F \x03(\v2&.lagbound.v1.Operation.EmbeddingsEntryR\n" +
-	"embeddings\x1aM\n" +
+	"embeddings\x12*\n" +
+	"\x0esource_version\x18P \x01(\x04H\x01R\rsourceVersion\x88\x01\x01\x12C\n" +
+	"\tincrement\x18Q \x03(\v2%.lagbound.v1.Operation.IncrementEntryR\tincrement\x1aM\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01\x1aU\n" +
 	"\x0fEmbeddingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.EmbeddingR\x05value:\x028\x01B\r\n" +
-	"\v_if_version\"\x89\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.EmbeddingR\x05value:\x028\x01\x1a<\n" +
+	"\x0eIncrementEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\r\n" +
+	"\v_if_versionB\x11\n" +
+	"\x0f_source_version\"\x89\x01\n" +
 	"\fWriteRequest\x126\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x16.lagbound.v1.OperationR\n" +
 	"operations\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
-	"\aelastic\x18\x03 \x01(\bR\aelastic\"k\n" +
+	"\aelastic\x18\x03 \x01(\bR\aelastic\"\x96\x02\n" +
 	"\x0fOperationResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12(\n" +
-	"\x05error\x18\x03 \x01(\v2\x12.lagbound.v1.ErrorR\x05error\"G\n" +
+	"\x05error\x18\x03 \x01(\v2\x12.lagbound.v1.ErrorR\x05error\x12\x18\n" +
+	"\aapplied\x18P \x01(\bR\aapplied\x12@\n" +
+	"\x06fields\x18Q \x03(\v2(.lagbound.v1.OperationResult.FieldsEntryR\x06fields\x1aM\n" +
+	"\vFieldsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01\"G\n" +
 	"\rWriteResponse\x126\n" +
 	"\aresults\x18\x01 \x03(\v2\x1c.lagbound.v1.OperationResultR\aresults\"F\n" +
 	"\vReadRequest\x12\x10\n" +
@@ -7883,7 +8046,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\x05 \x01(\tR\tcreatedAt\"3\n" +
 	"\rStatusRequest\x12\"\n" +
-	"\flinearizable\x18\x01 \x01(\bR\flinearizable\"\xce\x05\n" +
+	"\flinearizable\x18\x01 \x01(\bR\flinearizable\"\xfe\x05\n" +
 	"\x0eStatusResponse\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12'\n" +
 	"\x10max_index_lag_ms\x18\x02 \x01(\x04R\rmaxIndexLagMs\x12'\n" +
@@ -7902,7 +8065,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x0emissing_shards\x18\x0e \x03(\x04R\rmissingShards\x12\"\n" +
 	"\flinearizable\x18\x14 \x01(\bR\flinearizable\x12'\n" +
 	"\x0fcluster_version\x18( \x01(\tR\x0eclusterVersion\x12D\n" +
-	"\x0fpending_upgrade\x18) \x01(\v2\x1b.lagbound.v1.PendingUpgradeR\x0ependingUpgrade\"\x12\n" +
+	"\x0fpending_upgrade\x18) \x01(\v2\x1b.lagbound.v1.PendingUpgradeR\x0ependingUpgrade\x12.\n" +
+	"\x13has_source_versions\x18P \x01(\bR\x11hasSourceVersions\"\x12\n" +
 	"\x10GetRoutesRequest\"I\n" +
 	"\x05Route\x12\x1d\n" +
 	"\n" +
@@ -8178,7 +8342,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 130)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 134)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                  // 0: lagbound.v1.ErrorCode
 	(ErrorReason)(0),                // 1: lagbound.v1.ErrorReason
@@ -8300,25 +8464,29 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	nil,                             // 117: lagbound.v1.PutRequest.EmbeddingsEntry
 	nil,                             // 118: lagbound.v1.PatchRequest.FieldsEntry
 	nil,                             // 119: lagbound.v1.PatchRequest.EmbeddingsEntry
-	nil,                             // 120: lagbound.v1.Operation.FieldsEntry
-	nil,                             // 121: lagbound.v1.Operation.EmbeddingsEntry
-	nil,                             // 122: lagbound.v1.Filter.ConditionsEntry
-	nil,                             // 123: lagbound.v1.QueryRequest.FilterEntry
-	nil,                             // 124: lagbound.v1.QueryResponse.CorrectionsEntry
-	nil,                             // 125: lagbound.v1.CountRequest.FilterEntry
-	nil,                             // 126: lagbound.v1.CountResponse.CorrectionsEntry
-	nil,                             // 127: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                             // 128: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                             // 129: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                             // 130: lagbound.v1.FacetsResponse.CorrectionsEntry
-	nil,                             // 131: lagbound.v1.SearchRequest.FilterEntry
-	nil,                             // 132: lagbound.v1.SearchResponse.CorrectionsEntry
-	nil,                             // 133: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                             // 134: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	nil,                             // 135: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                             // 136: lagbound.v1.Schema.FieldsEntry
-	nil,                             // 137: lagbound.v1.Schema.FieldOptionsEntry
-	nil,                             // 138: lagbound.v1.Schema.EmbeddingsEntry
+	nil,                             // 120: lagbound.v1.PatchRequest.IncrementEntry
+	nil,                             // 121: lagbound.v1.PatchResponse.FieldsEntry
+	nil,                             // 122: lagbound.v1.Operation.FieldsEntry
+	nil,                             // 123: lagbound.v1.Operation.EmbeddingsEntry
+	nil,                             // 124: lagbound.v1.Operation.IncrementEntry
+	nil,                             // 125: lagbound.v1.OperationResult.FieldsEntry
+	nil,                             // 126: lagbound.v1.Filter.ConditionsEntry
+	nil,                             // 127: lagbound.v1.QueryRequest.FilterEntry
+	nil,                             // 128: lagbound.v1.QueryResponse.CorrectionsEntry
+	nil,                             // 129: lagbound.v1.CountRequest.FilterEntry
+	nil,                             // 130: lagbound.v1.CountResponse.CorrectionsEntry
+	nil,                             // 131: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                             // 132: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                             // 133: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                             // 134: lagbound.v1.FacetsResponse.CorrectionsEntry
+	nil,                             // 135: lagbound.v1.SearchRequest.FilterEntry
+	nil,                             // 136: lagbound.v1.SearchResponse.CorrectionsEntry
+	nil,                             // 137: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                             // 138: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	nil,                             // 139: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                             // 140: lagbound.v1.Schema.FieldsEntry
+	nil,                             // 141: lagbound.v1.Schema.FieldOptionsEntry
+	nil,                             // 142: lagbound.v1.Schema.EmbeddingsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
@@ -8330,193 +8498,199 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	117, // 6: lagbound.v1.PutRequest.embeddings:type_name -> lagbound.v1.PutRequest.EmbeddingsEntry
 	118, // 7: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
 	119, // 8: lagbound.v1.PatchRequest.embeddings:type_name -> lagbound.v1.PatchRequest.EmbeddingsEntry
-	13,  // 9: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
-	2,   // 10: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	120, // 11: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
-	121, // 12: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
-	22,  // 13: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
-	9,   // 14: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
-	24,  // 15: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
-	13,  // 16: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
-	27,  // 17: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
-	10,  // 18: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
-	10,  // 19: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
-	29,  // 20: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
-	29,  // 21: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
-	10,  // 22: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
-	10,  // 23: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
-	10,  // 24: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
-	10,  // 25: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
-	29,  // 26: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
-	32,  // 27: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
-	31,  // 28: lagbound.v1.Condition.text:type_name -> lagbound.v1.TextQuery
-	3,   // 29: lagbound.v1.TextQuery.match:type_name -> lagbound.v1.TextMatch
-	122, // 30: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
-	123, // 31: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
-	33,  // 32: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
-	4,   // 33: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
-	13,  // 34: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
-	35,  // 35: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 36: lagbound.v1.QueryResponse.text_match:type_name -> lagbound.v1.TextMatch
-	124, // 37: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
-	125, // 38: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
-	4,   // 39: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
-	35,  // 40: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 41: lagbound.v1.CountResponse.text_match:type_name -> lagbound.v1.TextMatch
-	126, // 42: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
-	10,  // 43: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
-	127, // 44: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	128, // 45: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
-	4,   // 46: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
-	10,  // 47: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
-	10,  // 48: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
-	10,  // 49: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
-	41,  // 50: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	129, // 51: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
-	35,  // 52: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 53: lagbound.v1.FacetsResponse.text_match:type_name -> lagbound.v1.TextMatch
-	130, // 54: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
-	131, // 55: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
-	4,   // 56: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
-	44,  // 57: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
-	31,  // 58: lagbound.v1.SearchRequest.text:type_name -> lagbound.v1.TextQuery
-	13,  // 59: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	35,  // 60: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 61: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
-	132, // 62: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
-	133, // 63: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	134, // 64: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	5,   // 65: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 66: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	6,   // 67: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	135, // 68: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
-	7,   // 69: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
-	58,  // 70: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	136, // 71: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
-	63,  // 72: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
-	137, // 73: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
-	138, // 74: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
-	64,  // 75: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
-	5,   // 76: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
-	57,  // 77: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
-	59,  // 78: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
-	61,  // 79: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	98,  // 80: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	110, // 81: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
-	65,  // 82: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	79,  // 83: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
-	69,  // 84: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	61,  // 85: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	82,  // 86: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	13,  // 87: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	86,  // 88: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	35,  // 89: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	13,  // 90: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	61,  // 91: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	13,  // 92: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	8,   // 93: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	63,  // 94: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
-	110, // 95: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	10,  // 96: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 97: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 98: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 99: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 100: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 101: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 102: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 103: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	30,  // 104: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
-	30,  // 105: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 106: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 107: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 108: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 109: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	39,  // 110: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	42,  // 111: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	11,  // 112: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 113: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 114: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 115: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	30,  // 116: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
-	62,  // 117: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
-	60,  // 118: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	14,  // 119: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	16,  // 120: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	18,  // 121: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	20,  // 122: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	23,  // 123: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	26,  // 124: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	34,  // 125: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	37,  // 126: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	40,  // 127: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	45,  // 128: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	47,  // 129: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
-	49,  // 130: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	51,  // 131: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	53,  // 132: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	55,  // 133: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	66,  // 134: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	68,  // 135: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	71,  // 136: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	73,  // 137: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
-	75,  // 138: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	77,  // 139: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
-	80,  // 140: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	83,  // 141: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
-	85,  // 142: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	88,  // 143: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	90,  // 144: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	92,  // 145: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	94,  // 146: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	96,  // 147: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	99,  // 148: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	101, // 149: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	107, // 150: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
-	103, // 151: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
-	105, // 152: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
-	109, // 153: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	112, // 154: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	15,  // 155: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	17,  // 156: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	19,  // 157: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	21,  // 158: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	25,  // 159: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	28,  // 160: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	36,  // 161: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	38,  // 162: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	43,  // 163: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	46,  // 164: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	48,  // 165: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
-	50,  // 166: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	52,  // 167: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	54,  // 168: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	56,  // 169: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	67,  // 170: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	70,  // 171: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	72,  // 172: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	74,  // 173: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
-	76,  // 174: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	78,  // 175: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
-	81,  // 176: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	84,  // 177: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
-	87,  // 178: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	89,  // 179: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	91,  // 180: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	93,  // 181: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	95,  // 182: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	97,  // 183: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	100, // 184: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	102, // 185: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	108, // 186: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
-	104, // 187: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
-	106, // 188: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
-	111, // 189: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	113, // 190: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	155, // [155:191] is the sub-list for method output_type
-	119, // [119:155] is the sub-list for method input_type
-	119, // [119:119] is the sub-list for extension type_name
-	119, // [119:119] is the sub-list for extension extendee
-	0,   // [0:119] is the sub-list for field type_name
+	120, // 9: lagbound.v1.PatchRequest.increment:type_name -> lagbound.v1.PatchRequest.IncrementEntry
+	121, // 10: lagbound.v1.PatchResponse.fields:type_name -> lagbound.v1.PatchResponse.FieldsEntry
+	13,  // 11: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
+	2,   // 12: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
+	122, // 13: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	123, // 14: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
+	124, // 15: lagbound.v1.Operation.increment:type_name -> lagbound.v1.Operation.IncrementEntry
+	22,  // 16: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
+	9,   // 17: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
+	125, // 18: lagbound.v1.OperationResult.fields:type_name -> lagbound.v1.OperationResult.FieldsEntry
+	24,  // 19: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
+	13,  // 20: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
+	27,  // 21: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
+	10,  // 22: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
+	10,  // 23: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
+	29,  // 24: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
+	29,  // 25: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
+	10,  // 26: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
+	10,  // 27: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
+	10,  // 28: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
+	10,  // 29: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
+	29,  // 30: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
+	32,  // 31: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
+	31,  // 32: lagbound.v1.Condition.text:type_name -> lagbound.v1.TextQuery
+	3,   // 33: lagbound.v1.TextQuery.match:type_name -> lagbound.v1.TextMatch
+	126, // 34: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	127, // 35: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	33,  // 36: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
+	4,   // 37: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
+	13,  // 38: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
+	35,  // 39: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 40: lagbound.v1.QueryResponse.text_match:type_name -> lagbound.v1.TextMatch
+	128, // 41: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
+	129, // 42: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	4,   // 43: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
+	35,  // 44: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 45: lagbound.v1.CountResponse.text_match:type_name -> lagbound.v1.TextMatch
+	130, // 46: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
+	10,  // 47: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
+	131, // 48: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	132, // 49: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	4,   // 50: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
+	10,  // 51: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
+	10,  // 52: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
+	10,  // 53: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
+	41,  // 54: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
+	133, // 55: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	35,  // 56: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 57: lagbound.v1.FacetsResponse.text_match:type_name -> lagbound.v1.TextMatch
+	134, // 58: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
+	135, // 59: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	4,   // 60: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
+	44,  // 61: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
+	31,  // 62: lagbound.v1.SearchRequest.text:type_name -> lagbound.v1.TextQuery
+	13,  // 63: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
+	35,  // 64: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 65: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
+	136, // 66: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
+	137, // 67: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	138, // 68: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	5,   // 69: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 70: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	6,   // 71: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
+	139, // 72: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	7,   // 73: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
+	58,  // 74: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
+	140, // 75: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	63,  // 76: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
+	141, // 77: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
+	142, // 78: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
+	64,  // 79: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
+	5,   // 80: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
+	57,  // 81: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
+	59,  // 82: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
+	61,  // 83: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
+	98,  // 84: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	110, // 85: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	65,  // 86: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
+	79,  // 87: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
+	69,  // 88: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	61,  // 89: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	82,  // 90: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	13,  // 91: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	86,  // 92: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	35,  // 93: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	13,  // 94: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	61,  // 95: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	13,  // 96: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	8,   // 97: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	63,  // 98: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
+	110, // 99: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	10,  // 100: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 101: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 102: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 103: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 104: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 105: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 106: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
+	10,  // 107: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 108: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 109: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
+	30,  // 110: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	30,  // 111: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 112: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 113: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 114: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 115: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	39,  // 116: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	42,  // 117: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	11,  // 118: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 119: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 120: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 121: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	30,  // 122: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
+	62,  // 123: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
+	60,  // 124: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	14,  // 125: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	16,  // 126: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	18,  // 127: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	20,  // 128: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	23,  // 129: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	26,  // 130: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	34,  // 131: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	37,  // 132: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	40,  // 133: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	45,  // 134: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	47,  // 135: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
+	49,  // 136: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	51,  // 137: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	53,  // 138: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	55,  // 139: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	66,  // 140: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	68,  // 141: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	71,  // 142: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	73,  // 143: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
+	75,  // 144: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	77,  // 145: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
+	80,  // 146: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	83,  // 147: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
+	85,  // 148: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	88,  // 149: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	90,  // 150: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	92,  // 151: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	94,  // 152: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	96,  // 153: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	99,  // 154: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	101, // 155: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	107, // 156: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
+	103, // 157: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
+	105, // 158: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
+	109, // 159: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	112, // 160: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	15,  // 161: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	17,  // 162: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	19,  // 163: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	21,  // 164: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	25,  // 165: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	28,  // 166: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	36,  // 167: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	38,  // 168: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	43,  // 169: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	46,  // 170: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	48,  // 171: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
+	50,  // 172: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	52,  // 173: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	54,  // 174: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	56,  // 175: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	67,  // 176: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	70,  // 177: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	72,  // 178: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	74,  // 179: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
+	76,  // 180: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	78,  // 181: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
+	81,  // 182: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	84,  // 183: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
+	87,  // 184: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	89,  // 185: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	91,  // 186: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	93,  // 187: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	95,  // 188: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	97,  // 189: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	100, // 190: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	102, // 191: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	108, // 192: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
+	104, // 193: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
+	106, // 194: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
+	111, // 195: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	113, // 196: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	161, // [161:197] is the sub-list for method output_type
+	125, // [125:161] is the sub-list for method input_type
+	125, // [125:125] is the sub-list for extension type_name
+	125, // [125:125] is the sub-list for extension extendee
+	0,   // [0:125] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -8559,7 +8733,7 @@ func file_lagbound_v1_lagbound_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   130,
+			NumMessages:   134,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

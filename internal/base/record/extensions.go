@@ -12,6 +12,7 @@ const (
 	hasSourceVersionFlag
 	hasTextVersionFlag
 	hasProtectedPartFlag
+	hasIncrementsFlag
 	extensionFlagLimit
 )
 
@@ -30,11 +31,14 @@ type Extensions struct {
 	TextVersion uint64
 	// ProtectedPart is the embedding to which Operation.ProtectEmbedding refers.
 	ProtectedPart PartID
+	// Increments holds the amounts that a Patch adds to Int64 fields, none of which is in Operation.Fields.
+	Increments Fields
 }
 
 func (e *Extensions) getFlags() uint64 {
 	return uint64(getFlag(len(e.Parts) > 0, hasPartsFlag) | getFlag(e.SourceVersion != 0, hasSourceVersionFlag) |
-		getFlag(e.TextVersion != 0, hasTextVersionFlag) | getFlag(e.ProtectedPart != EmbeddingPart, hasProtectedPartFlag))
+		getFlag(e.TextVersion != 0, hasTextVersionFlag) | getFlag(e.ProtectedPart != EmbeddingPart, hasProtectedPartFlag) |
+		getFlag(len(e.Increments) > 0, hasIncrementsFlag))
 }
 
 func (e *Extensions) appendMembers(buffer []byte) []byte {
@@ -49,6 +53,9 @@ func (e *Extensions) appendMembers(buffer []byte) []byte {
 	}
 	if e.ProtectedPart != EmbeddingPart {
 		buffer = binary.AppendUvarint(buffer, uint64(e.ProtectedPart))
+	}
+	if len(e.Increments) > 0 {
+		buffer = wire.AppendBytes(buffer, e.Increments)
 	}
 	return buffer
 }
@@ -69,5 +76,8 @@ func (e *Extensions) readMembers(decoder *wire.Decoder, flags uint64) {
 	}
 	if flags&hasProtectedPartFlag != 0 {
 		e.ProtectedPart = PartID(decoder.ReadUvarint())
+	}
+	if flags&hasIncrementsFlag != 0 {
+		e.Increments = decoder.ReadBytes()
 	}
 }

@@ -21,6 +21,7 @@ func TestExtensionsSurviveEncoding(t *testing.T) {
 	parts := Parts{}.Append(TextPart, nil).Append(NewPartID(1<<28-1, Float16Embedding), []byte{1, 2})
 	for _, extensions := range []Extensions{
 		{Parts: parts}, {SourceVersion: 1<<63 - 1}, {Parts: parts, SourceVersion: 1, TextVersion: 2, ProtectedPart: 35},
+		{ProtectedPart: 35, Increments: Fields{}.Append(1, NewInt64(-1))},
 	} {
 		stored := Record{Version: 5, ID: []byte("a"), Payload: []byte("1"), Extensions: extensions}
 		decoded, err := DecodeRecord(stored.Append(nil))

@@ -22,6 +22,9 @@ const (
 	MaxIdempotencyKeyBytes = 256
 )
 
+// MaxSourceVersion keeps a source version within the signed integers of files and databases.
+const MaxSourceVersion = 1<<63 - 1
+
 // MaxDecodedRequestBytes limits the heap size of a request, of which a short value takes tens of times its encoding.
 const MaxDecodedRequestBytes = 2 * MaxRequestBytes
 

@@ -18,6 +18,12 @@ var (
 	// SuspendedExpiry stores a schedule that starts no purge until it is set again.
 	SuspendedExpiry = Feature{"a suspended expiry schedule", Current}
 
+	// SourceVersions orders the writes of an id by the caller's own versions, and remembers those of deleted ids.
+	SourceVersions = Feature{"source_version", Current}
+
+	// Increments adds to int64 fields.
+	Increments = Feature{"increment", Current}
+
 	// RecordFormat adds logical field types and a list of parts to records and operations.
 	RecordFormat = Feature{"the field types of release 0.6.0", Current}
 

@@ -189,6 +189,7 @@ func (w *writer) addSnapshot(ctx context.Context, copied *snapshotCopy) error {
 	manifest.Parts = append(manifest.Parts, copied.parts...)
 	manifest.RecordCount += uint64(copied.recordCount)
 	manifest.MaxVersion = max(manifest.MaxVersion, copied.maxVersion)
+	manifest.HasSourceVersions = manifest.HasSourceVersions || copied.hasSourceVersions
 	// A field may have been added after the schema was read.
 	maps.Copy(manifest.Fields, copied.fields)
 	w.CopiedRanges = append(w.CopiedRanges, copied.keyRange)
@@ -204,6 +205,8 @@ type snapshotCopy struct {
 	fields      map[string]string
 	recordCount int64
 	maxVersion  uint64
+
+	hasSourceVersions bool
 
 	buffer        bytes.Buffer
 	bufferedCount uint64
@@ -221,7 +224,7 @@ func (c *snapshotCopy) run(ctx context.Context) error {
 			return err
 		}
 		isDone := page.GetNextCursor() == ""
-		if c.buffer.Len() >= cmp.Or(config.PartBytes, defaultPartBytes) || isDone && c.bufferedCount > 0 {
+		if c.buffer.Len() >= cmp.Or(config.PartBytes, defaultPartBytes) || isDone && c.buffer.Len() > 0 {
 			if err := c.flushPart(ctx, request); err != nil {
 				return err
 			}
@@ -259,9 +262,11 @@ func (c *snapshotCopy) addRecords(records []*lagboundv1.Record) error {
 	records = slices.DeleteFunc(records, func(message *lagboundv1.Record) bool {
 		return !c.keyRange.Contains(record.NewKey(message.GetId()).Hash())
 	})
-	c.recordCount, c.bufferedCount = c.recordCount+int64(len(records)), c.bufferedCount+uint64(len(records))
-	c.writer.progress.add(int64(len(records)))
+	count := countLiveRecords(records)
+	c.recordCount, c.bufferedCount = c.recordCount+count, c.bufferedCount+uint64(count)
+	c.writer.progress.add(count)
 	for _, message := range records {
+		c.hasSourceVersions = c.hasSourceVersions || message.GetSourceVersion() != 0
 		if _, err := protodelim.MarshalTo(&c.buffer, message); err != nil {
 			return err
 		}
@@ -270,4 +275,14 @@ func (c *snapshotCopy) addRecords(records []*lagboundv1.Record) error {
 		}
 	}
 	return nil
+}
+
+// countLiveRecords omits the deleted ids, which a backup lists for their source versions.
+func countLiveRecords(records []*lagboundv1.Record) (count int64) {
+	for _, message := range records {
+		if !message.GetDeleted() {
+			count++
+		}
+	}
+	return count
 }

@@ -31,7 +31,7 @@ const (
 	expiryFormatVersion = 2
 	// unconfirmedFormatVersion adds IsMetadataUnconfirmed and BuildingFields.
 	unconfirmedFormatVersion = 3
-	// formatVersion adds Expiry.Suspended.
+	// formatVersion adds Expiry.Suspended and HasSourceVersions.
 	formatVersion = 4
 	// maxObjectBytes bounds what is read of a part or a manifest.
 	maxObjectBytes = 256 << 20
@@ -59,6 +59,9 @@ type Manifest struct {
 	Expiry         *Expiry  `json:"expiry,omitempty"`
 	// IsMetadataUnconfirmed means that UnindexedFields and Expiry may be out of date, and Fields may lack unused ones.
 	IsMetadataUnconfirmed bool `json:"metadata_unconfirmed,omitempty"`
+
+	// HasSourceVersions means that some records have a source version, which release 0.5.0 would not restore.
+	HasSourceVersions bool `json:"has_source_versions,omitempty"`
 
 	// MaxVersion is at or above every version given out, also to deletes.
 	MaxVersion  uint64 `json:"max_version"`
@@ -92,7 +95,7 @@ func (m *Manifest) getRestoredExpiry() *Expiry {
 // selectFormatVersion returns the lowest version that has the fields of m.
 func (m *Manifest) selectFormatVersion() int {
 	switch {
-	case m.Expiry != nil && m.Expiry.Suspended:
+	case m.Expiry != nil && m.Expiry.Suspended || m.HasSourceVersions:
 		return formatVersion
 	case m.IsMetadataUnconfirmed || len(m.BuildingFields) > 0:
 		return unconfirmedFormatVersion

@@ -148,7 +148,7 @@ func restorePart(ctx context.Context, connection *client.Client, backupID string
 			_, err := connection.RestoreRecords(ctx, &lagboundv1.RestoreRecordsRequest{BackupId: backupID, Records: batch[:count]})
 			switch {
 			case err == nil:
-				counter.add(int64(count))
+				counter.add(countLiveRecords(batch[:count]))
 				batch = batch[count:]
 			case isCapacityRefusal(err) && count > 1:
 				// A request is judged as if all its keywords were new, so a smaller one may fit.

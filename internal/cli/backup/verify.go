@@ -20,6 +20,9 @@ func Verify(ctx context.Context, config Config, manifest *Manifest) error {
 	declaredTypes := maps.Clone(manifest.Fields)
 	manifest.HashRangeCounts = make([]uint64, record.MaxHashRangeCount)
 	checkRecord := func(message *lagboundv1.Record) error {
+		if message.GetDeleted() {
+			return nil
+		}
 		rangeIndex, _ := bits.Mul64(record.NewKey(message.GetId()).Hash(), record.MaxHashRangeCount)
 		atomic.AddUint64(&manifest.HashRangeCounts[rangeIndex], 1)
 		for name, value := range message.GetFields() {

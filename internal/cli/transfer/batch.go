@@ -32,8 +32,10 @@ type batch struct {
 	updates    []*update
 	rejections []Rejection
 	rowCount   int64
-	end        inputMark
-	fraction   float64
+	// skippedCount counts the rows whose source version is not above that of an earlier row in the batch.
+	skippedCount int64
+	end          inputMark
+	fraction     float64
 	// mayBeTruncated is that of the batch's only row.
 	mayBeTruncated bool
 	// firstDigest and firstID are those of the input's first row. Only the first batch has them. An invalid row has no id.
@@ -106,6 +108,10 @@ func (r *batchReader) readBatch() *batch {
 		if r.err = row.readError; r.err != nil || row.mayBeTruncated && result.rowCount > 0 {
 			break
 		}
+		earlier := updatesByID[row.Operation.GetId()]
+		if earlier != nil && row.Err == nil && !canCombine(earlier.operation, row.Operation, r.input.mergesPayload) {
+			break
+		}
 		r.queuedRows = slices.Delete(r.queuedRows, 0, 1)
 		result.mayBeTruncated = row.mayBeTruncated
 		result.rowCount++
@@ -123,7 +129,9 @@ func (r *batchReader) readBatch() *batch {
 		}
 		if row.Err != nil {
 			result.rejections = append(result.rejections, Rejection{row.Position, apierror.From(row.Err, apierror.InvalidArgument).Message})
-		} else if earlier := updatesByID[row.Operation.Id]; earlier != nil {
+		} else if earlier != nil && isOutdated(earlier.operation, row.Operation) {
+			result.skippedCount++
+		} else if earlier != nil {
 			earlier.operation = combineOperations(earlier.operation, row.Operation, r.input.mergesPayload)
 			earlier.positions = append(earlier.positions, row.Position)
 		} else {
@@ -139,6 +147,17 @@ func (r *batchReader) readBatch() *batch {
 	r.rowCount += result.rowCount
 	result.end.RowCount, result.end.Digest, result.fraction = r.rowCount, r.digest.Sum(nil), r.input.getFraction(r.rowCount)
 	return result
+}
+
+// countSkippedRows returns the number of rows that their source version has kept from applying.
+func (b *batch) countSkippedRows() int64 {
+	count := b.skippedCount
+	for _, finished := range b.updates {
+		if finished.isSkipped {
+			count += int64(len(finished.positions))
+		}
+	}
+	return count
 }
 
 func (b *batch) countEarlierRows() int64 { return b.end.RowCount - b.rowCount }

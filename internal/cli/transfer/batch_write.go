@@ -39,6 +39,8 @@ type update struct {
 	// rejectionCause is set if the update cannot be applied.
 	rejectionCause string
 	outcome        updateOutcome
+	// isSkipped says that the cluster had the same or a higher source version.
+	isSkipped bool
 	// keyIndex counts the idempotency keys under which another merge of the payload has failed.
 	keyIndex int
 	// isKeyIndexUnknown says that an earlier run may have applied a merge under a later key. A repeat of a failed
@@ -151,6 +153,7 @@ func (u *update) recordResult(result *lagboundv1.OperationResult) error {
 	// them, with a payload that was merged from an earlier version.
 	case result.GetError() == nil || reason == lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED:
 		u.outcome = outcomeApplied
+		u.isSkipped = result.GetError() == nil && u.operation.SourceVersion != nil && !result.GetApplied()
 	case reason == lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED_AFTER_FAILURE:
 		u.keyIndex++
 	case u.isKeyIndexUnknown && (code == client.VersionConflict || code == client.NotFound):

@@ -48,6 +48,8 @@ type ImportConfig struct {
 type ImportSummary struct {
 	ImportedCount int64 `json:"imported_count"`
 	RejectedCount int64 `json:"rejected_count"`
+	// SkippedCount is the part of ImportedCount whose source version was not above the id's.
+	SkippedCount int64 `json:"skipped_count,omitempty"`
 	// ResumedCount is the number of rows that earlier runs finished.
 	ResumedCount int64 `json:"resumed_count"`
 	// UncertainCount is the number of rows after LastPosition that were sent and may be applied.
@@ -98,6 +100,7 @@ func Import(ctx context.Context, config ImportConfig) (ImportSummary, error) {
 	summary := ImportSummary{
 		ImportedCount: i.state.Finished.RowCount - i.state.RejectedCount, RejectedCount: i.state.RejectedCount,
 		ResumedCount: i.resumed.Finished.RowCount, LastPosition: i.state.Finished.Position, IsComplete: err == nil,
+		SkippedCount: i.state.SkippedCount,
 	}
 	if last := i.truncated; last != nil {
 		summary.RejectedCount += int64(len(last.rejections))
@@ -264,6 +267,7 @@ func (i *importer) finishBatches(remainingCount int) error {
 		i.state.Finished = oldest.end
 		delete(i.state.Sent, oldest.countEarlierRows())
 		i.state.RejectedCount += int64(len(oldest.rejections))
+		i.state.SkippedCount += oldest.countSkippedRows()
 		if len(oldest.updates) >= sampleIDCount || len(i.state.SampleIDs) == 0 {
 			i.state.SampleIDs = listIDs(oldest.updates[:min(len(oldest.updates), sampleIDCount)])
 		}

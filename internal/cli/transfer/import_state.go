@@ -31,6 +31,7 @@ type importState struct {
 	InputIdentity string    `json:"input_identity"`
 	Finished      inputMark `json:"finished"`
 	RejectedCount int64     `json:"rejected_count"`
+	SkippedCount  int64     `json:"skipped_count,omitempty"`
 	// SampleIDs are recently imported ids, by which a resumed run recognizes the cluster.
 	SampleIDs []string `json:"sample_ids"`
 

@@ -23,6 +23,35 @@ const minUnusedVersion = 1 << 62
 var errNotObject = errors.New("the stored payload is not a JSON object, so --payload-columns cannot add to it: " +
 	"clear the payload, or use --mode replace")
 
+// canCombine reports whether combineOperations is exact for every stored source version. If that lies between
+// those of earlier and later, only later applies, so it must replace all that earlier sets.
+func canCombine(earlier, later *lagboundv1.Operation, mergesPayload bool) bool {
+	if earlier.SourceVersion == nil || later.SourceVersion == nil {
+		return earlier.SourceVersion == later.SourceVersion
+	}
+	if isOutdated(earlier, later) {
+		return true
+	}
+	if lagboundv1.IsUnreadEmbedding(later.Embedding) || later.Payload == lagboundv1.UnreadPayload || mergesPayload {
+		return false
+	}
+	if later.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT {
+		return true
+	}
+	for name := range earlier.Fields {
+		if later.Fields[name] == nil {
+			return false
+		}
+	}
+	return (len(later.Embedding) > 0 || later.ClearEmbedding || len(earlier.Embedding) == 0 && !earlier.ClearEmbedding) &&
+		(later.Payload != "" || later.ClearPayload || earlier.Payload == "" && !earlier.ClearPayload)
+}
+
+// isOutdated reports whether the cluster would skip later after earlier.
+func isOutdated(earlier, later *lagboundv1.Operation) bool {
+	return later.SourceVersion != nil && later.GetSourceVersion() <= earlier.GetSourceVersion()
+}
+
 // combineOperations returns one operation with the effect of earlier and then later. It may modify both.
 func combineOperations(earlier, later *lagboundv1.Operation, mergesPayload bool) *lagboundv1.Operation {
 	if lagboundv1.IsUnreadEmbedding(later.Embedding) {
@@ -34,6 +63,7 @@ func combineOperations(earlier, later *lagboundv1.Operation, mergesPayload bool)
 	if later.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT {
 		return later
 	}
+	earlier.SourceVersion = later.SourceVersion
 	maps.Copy(earlier.Fields, later.Fields)
 	if later.ClearEmbedding || len(later.Embedding) > 0 {
 		earlier.Embedding, earlier.ClearEmbedding = later.Embedding, later.ClearEmbedding

@@ -57,6 +57,10 @@ func NewEncodedRecord(schema *record.Schema, base record.Record, embedding recor
 	var scratch [512]byte
 	head := appendDelimited(scratch[:0], idTag, base.ID)
 	head = protowire.AppendVarint(append(head, versionTag), base.Version)
+	if base.SourceVersion != 0 {
+		const sourceVersionNumber = 80
+		head = protowire.AppendVarint(protowire.AppendTag(head, sourceVersionNumber, protowire.VarintType), base.SourceVersion)
+	}
 	for id, value := range base.AllFields() {
 		if int(id) >= len(schema.Fields) {
 			return nil, newUnknownFieldError(base.ID, id)

@@ -19,7 +19,7 @@ func MeasureOperations(operations []*lagboundv1.Operation) (int, error) {
 	for _, operation := range operations {
 		size += len(operation.GetId()) + 4*len(operation.GetEmbedding()) + len(operation.GetPayload()) +
 			lagboundv1.MeasureEmbeddings(operation.GetEmbeddings())
-		fieldCount += len(operation.GetFields())
+		fieldCount += len(operation.GetFields()) + len(operation.GetIncrement())
 	}
 	if size > record.MaxRequestBytes {
 		return 0, newTooLargeError("operations", size, record.MaxRequestBytes)
@@ -36,6 +36,7 @@ type OperationEncoder struct {
 	id           [record.MaxIDBytes]byte
 	keywords     []byte
 	fields, text record.Fields
+	increments   record.Fields
 	parts        record.Parts
 	embedding    record.Embedding
 	payload      []byte
@@ -76,7 +77,18 @@ func (e *OperationEncoder) appendVerbatim(
 		Key: key, ID: append(e.id[:0], message.Id...), Upsert: message.Upsert, ReplaceFields: message.ReplaceFields,
 		HasIfVersion: message.IfVersion != nil, IfVersion: message.GetIfVersion(), ProtectEmbedding: protectsEmbedding,
 	}
+	operation.SourceVersion = message.GetSourceVersion()
+	if message.SourceVersion != nil && (operation.SourceVersion == 0 || operation.SourceVersion > record.MaxSourceVersion) {
+		return buffer, newInvalidError("source_version is %d, expected 1 to %d",
+			operation.SourceVersion, int64(record.MaxSourceVersion))
+	}
 	var err error
+	if len(message.Increment) > 0 {
+		if e.increments, err = appendIncrements(e.increments[:0], schema, message); err != nil {
+			return buffer, err
+		}
+		operation.Increments = e.increments
+	}
 	switch message.Op {
 	case lagboundv1.OperationKind_OPERATION_KIND_PUT:
 		operation.Kind = record.Put
@@ -87,7 +99,7 @@ func (e *OperationEncoder) appendVerbatim(
 	case lagboundv1.OperationKind_OPERATION_KIND_DELETE:
 		operation.Kind = record.Delete
 		if len(message.Fields) > 0 || len(message.Embedding)+len(message.Embeddings) > 0 || message.Payload != "" {
-			err = newInvalidError("op is delete with fields, embedding or payload, expected only id and if_version")
+			err = newInvalidError("op is delete with fields, embedding or payload, expected only id, if_version and source_version")
 		}
 	default:
 		err = newInvalidError("op is missing or unknown (%d), expected put, patch or delete", message.Op)

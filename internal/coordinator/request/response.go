@@ -35,7 +35,7 @@ func (f *fieldMessage) encodeValue(field *record.Field, value record.Value) *lag
 // newer than schema.
 func NewRecordMessage(schema *record.Schema, base record.Record, embedding record.Embedding) (*lagboundv1.Record, error) {
 	message := &lagboundv1.Record{
-		Id: string(base.ID), Version: base.Version, Payload: string(base.Payload),
+		Id: string(base.ID), Version: base.Version, Payload: string(base.Payload), SourceVersion: base.SourceVersion,
 	}
 	err := visitEmbeddings(schema, &base, embedding, func(declared record.EmbeddingSpec, value []byte) {
 		setEmbeddingMessage(message, declared.Name, record.DecodeEmbedding(nil, declared.PartID.GetElementType(), value))

@@ -94,10 +94,10 @@ func TestPathHeaderAndQueryReachService(t *testing.T) {
 	for _, id := range []string{"a/b", ".", "..", "../status", "a b?#%2F+", "é", "/"} {
 		actual := sendRequest(t, servers, "PUT", "/v1/records/"+url.PathEscape(id), `{"payload": [1, 2]}`,
 			"Idempotency-Key", "k", "Content-Type", "application/x-www-form-urlencoded")
-		requireReply(t, actual, 200, `{"version":1}`)
+		requireReply(t, actual, 200, `{"version":1,`)
 		service.requireRequest(t, &lagboundv1.PutRequest{Id: id, Payload: "[1, 2]", IdempotencyKey: "k"})
 	}
-	requireReply(t, sendRequest(t, servers, "DELETE", "/v1/records/%2E%2E?if_version=0", ""), 200, `{"version":2,"found":false}`)
+	requireReply(t, sendRequest(t, servers, "DELETE", "/v1/records/%2E%2E?if_version=0", ""), 200, `{"version":2,"found":false,"applied":false}`)
 	service.requireRequest(t, &lagboundv1.DeleteRequest{Id: "..", IfVersion: new(uint64(0))})
 	servers.WaitUntilIdle(t)
 }
@@ -151,7 +151,7 @@ func TestErrorStatuses(t *testing.T) {
 func TestInvalidOperationFailsAlone(t *testing.T) {
 	servers := edgetest.Start(t, httpapi.Config{Service: &edgetest.Service{}})
 	actual := sendRequest(t, servers, "POST", "/v1/write", `{"operations":[{"op":"put","id":"a"},{"op":"put","id":"b","embedding":[]}]}`)
-	requireReply(t, actual, 200, `{"results":[{"version":1,"found":false},{"error":{"code":"INVALID_ARGUMENT","message":"operations[1].embedding is an empty`)
+	requireReply(t, actual, 200, `{"results":[{"version":1,"found":false,"applied":false},{"error":{"code":"INVALID_ARGUMENT","message":"operations[1].embedding is an empty`)
 }
 
 func TestRequestSizeLimit(t *testing.T) {

@@ -65,17 +65,29 @@ func parsePatch(e *exchange) (*lagboundv1.PatchRequest, error) {
 	return request, err
 }
 
+// parseVersion returns nil if the query lacks key.
+func (e *exchange) parseVersion(key string) (*uint64, error) {
+	if !e.query.Has(key) {
+		return nil, nil
+	}
+	version, err := strconv.ParseUint(e.query.Get(key), 10, 64)
+	if err != nil {
+		return nil, apierror.New(apierror.InvalidArgument,
+			"%s is %.100q, expected an integer that is not negative", key, e.query.Get(key))
+	}
+	return &version, nil
+}
+
 func parseDelete(e *exchange) (*lagboundv1.DeleteRequest, error) {
 	request, err := parseEmpty[lagboundv1.DeleteRequest](e)
 	if err != nil {
 		return nil, err
 	}
-	if e.query.Has("if_version") {
-		version, err := strconv.ParseUint(e.query.Get("if_version"), 10, 64)
-		if err != nil {
-			return nil, apierror.New(apierror.InvalidArgument, "if_version is %.100q, expected an integer that is not negative", e.query.Get("if_version"))
-		}
-		request.IfVersion = &version
+	if request.IfVersion, err = e.parseVersion("if_version"); err != nil {
+		return nil, err
+	}
+	if request.SourceVersion, err = e.parseVersion("source_version"); err != nil {
+		return nil, err
 	}
 	request.Id, request.IdempotencyKey, err = e.getIDAndKey()
 	return request, err

@@ -19,7 +19,7 @@ const (
 
 func listRPCRoutes(service lagboundv1.LagboundServer) []route {
 	deleteRoute := newRPCRoute(http.MethodDelete, recordPath, "Delete", parseDelete, service.Delete)
-	deleteRoute.queryKeys = []string{"if_version"}
+	deleteRoute.queryKeys = []string{"if_version", "source_version"}
 	statusRoute := newRPCRoute(http.MethodGet, "/v1/status", "Status", parseStatus, service.Status)
 	statusRoute.queryKeys = []string{"linearizable"}
 	return []route{

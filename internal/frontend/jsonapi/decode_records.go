@@ -17,10 +17,12 @@ const (
 )
 
 var (
-	putKeys       = []string{"fields", "embedding", "embeddings", "payload", "if_version", "clear_embedding"}
-	patchKeys     = slices.Concat(putKeys, []string{"upsert", "replace_fields"})
+	putKeys       = []string{"fields", "embedding", "embeddings", "payload", "if_version", "clear_embedding", "source_version"}
+	patchKeys     = slices.Concat(putKeys, []string{"upsert", "replace_fields", "increment"})
 	operationKeys = slices.Concat([]string{"op", "id"}, patchKeys)
-	recordKeys    = []string{"id", "version", "fields", "embedding", "embeddings", "payload", "distance", "score"}
+	recordKeys    = []string{
+		"id", "version", "fields", "embedding", "embeddings", "payload", "distance", "score", "source_version", "deleted",
+	}
 
 	operationKinds = map[string]lagboundv1.OperationKind{
 		"put": putKind, "patch": patchKind, "delete": lagboundv1.OperationKind_OPERATION_KIND_DELETE,
@@ -36,6 +38,10 @@ func (d *decoder) readRecord(result *lagboundv1.Record) error {
 			result.Version, err = readUnsigned[uint64](d)
 		case "score":
 			result.Score, err = d.readOptionalFloat64()
+		case "source_version":
+			result.SourceVersion, err = readUnsigned[uint64](d)
+		case "deleted":
+			result.Deleted, err = d.readBool()
 		case "distance":
 			result.Distance, err = d.readDistance()
 		default:
@@ -74,7 +80,7 @@ func DecodePutRequest(input Input) (*lagboundv1.PutRequest, error) {
 	}
 	return &lagboundv1.PutRequest{
 		Fields: operation.Fields, Embedding: operation.Embedding, Payload: operation.Payload, IfVersion: operation.IfVersion,
-		Embeddings: operation.Embeddings, ClearEmbedding: operation.ClearEmbedding,
+		Embeddings: operation.Embeddings, ClearEmbedding: operation.ClearEmbedding, SourceVersion: operation.SourceVersion,
 	}, nil
 }
 
@@ -89,6 +95,7 @@ func DecodePatchRequest(input Input) (*lagboundv1.PatchRequest, error) {
 		Fields: operation.Fields, Embedding: operation.Embedding, Payload: operation.Payload, IfVersion: operation.IfVersion,
 		Embeddings: operation.Embeddings, ClearEmbedding: operation.ClearEmbedding, ClearPayload: operation.ClearPayload,
 		Upsert: operation.Upsert, ReplaceFields: operation.ReplaceFields,
+		SourceVersion: operation.SourceVersion, Increment: operation.Increment,
 	}, nil
 }
 
@@ -117,7 +124,7 @@ func (d *decoder) readChangeValue(key string, change *change) error {
 	}
 	isNull, err := d.skipNull()
 	switch {
-	case isNull && key == "if_version":
+	case isNull && (key == "if_version" || key == "source_version"):
 		err = d.newError(" is null, expected an integer: omit the key for an unconditional write")
 	case isNull && key == "embeddings":
 		change.hasNullEmbeddings = true
@@ -143,6 +150,10 @@ func (d *decoder) readChangeValue(key string, change *change) error {
 		change.Upsert, err = d.readBool()
 	case key == "replace_fields":
 		change.ReplaceFields, err = d.readBool()
+	case key == "increment":
+		change.Increment, err = readFieldMap(d, (*decoder).readAmount)
+	case key == "source_version":
+		change.SourceVersion, err = readOptionalUnsigned[uint64](d)
 	case key == "if_version":
 		change.IfVersion, err = readOptionalUnsigned[uint64](d)
 	}
@@ -150,6 +161,21 @@ func (d *decoder) readChangeValue(key string, change *change) error {
 		change.disabledKey = key
 	}
 	return err
+}
+
+func (d *decoder) readAmount() (int64, error) {
+	if err := d.charge(valueHeapBytes); err != nil {
+		return 0, err
+	}
+	text, err := d.readRaw('0', "an integer")
+	if err != nil {
+		return 0, err
+	}
+	amount, err := strconv.ParseInt(string(text), 10, 64)
+	if err != nil {
+		return 0, d.newError(" is %s, expected an integer in the int64 range", truncateText(text))
+	}
+	return amount, nil
 }
 
 func readEnum[T any](d *decoder, values map[string]T, expected string) (value T, err error) {
@@ -182,7 +208,8 @@ func (d *decoder) readNullableValue() (*lagboundv1.Value, error) {
 func (c *change) resolveNulls() error {
 	switch {
 	case c.Op == lagboundv1.OperationKind_OPERATION_KIND_DELETE && c.contentKey != "":
-		return apierror.New(apierror.InvalidArgument, "op is delete with %s, expected only id and if_version", c.contentKey)
+		return apierror.New(apierror.InvalidArgument, "op is delete with %s, expected only id, if_version and source_version",
+			c.contentKey)
 	case c.Op == putKind && c.disabledKey != "":
 		return apierror.New(apierror.InvalidArgument, "op is put with %s false, expected patch", c.disabledKey)
 	}

@@ -73,6 +73,12 @@ func AppendRecord(buffer []byte, record *lagboundv1.Record) []byte {
 	}
 	buffer = appendString(append(buffer, `{"id":`...), record.Id)
 	buffer = strconv.AppendUint(append(buffer, `,"version":`...), record.Version, 10)
+	if record.SourceVersion != 0 {
+		buffer = appendUint64(append(buffer, `,"source_version":`...), record.SourceVersion)
+	}
+	if record.Deleted {
+		buffer = append(buffer, `,"deleted":true`...)
+	}
 	buffer = appendFields(append(buffer, `,"fields":`...), record.Fields)
 	if record.HasEmbedding() {
 		buffer = appendEmbedding(append(buffer, `,"embedding":`...), record.Embedding)
@@ -204,6 +210,9 @@ func (e *encoder) encodeResponse(response proto.Message) {
 	case *lagboundv1.GetResponse:
 		e.buffer = AppendRecord(e.buffer, response.GetRecord())
 		return
+	case *lagboundv1.PatchResponse:
+		e.buffer = appendUint64(append(e.buffer, `{"version":`...), response.GetVersion())
+		e.buffer = appendEffect(e.buffer, response.GetApplied(), response.GetFields())
 	case *lagboundv1.WriteResponse:
 		encodeList(e, `{"results":`, response.GetResults(), appendOperationResult)
 	case *lagboundv1.ReadResponse:
@@ -247,5 +256,14 @@ func appendOperationResult(buffer []byte, result *lagboundv1.OperationResult) []
 		return appendError(buffer, result.GetError())
 	}
 	buffer = appendUint64(append(buffer, `{"version":`...), result.GetVersion())
-	return append(strconv.AppendBool(append(buffer, `,"found":`...), result.GetFound()), '}')
+	buffer = strconv.AppendBool(append(buffer, `,"found":`...), result.GetFound())
+	return append(appendEffect(buffer, result.GetApplied(), result.GetFields()), '}')
+}
+
+func appendEffect(buffer []byte, isApplied bool, incremented map[string]*lagboundv1.Value) []byte {
+	buffer = strconv.AppendBool(append(buffer, `,"applied":`...), isApplied)
+	if len(incremented) == 0 {
+		return buffer
+	}
+	return appendFields(append(buffer, `,"fields":`...), incremented)
 }

@@ -234,9 +234,9 @@ func TestChargeErrorEndsBatch(t *testing.T) {
 func TestResponses(t *testing.T) {
 	conflict := apierror.New(apierror.VersionConflict, "m").ToProto()
 	for expected, response := range map[string]proto.Message{
-		`{"version":7,"found":false}`:           &lagboundv1.DeleteResponse{Version: 7},
-		`{"count":0,"missing_shards":[]}`:       &lagboundv1.CountResponse{},
-		`{"records":[],"missing_shards":[2,3]}`: &lagboundv1.QueryResponse{MissingShards: []uint64{2, 3}},
+		`{"version":7,"found":false,"applied":false}`: &lagboundv1.DeleteResponse{Version: 7},
+		`{"count":0,"missing_shards":[]}`:             &lagboundv1.CountResponse{},
+		`{"records":[],"missing_shards":[2,3]}`:       &lagboundv1.QueryResponse{MissingShards: []uint64{2, 3}},
 		`{"count":0,"missing_shards":[2],"missing_shards_unconfirmed":true}`: &lagboundv1.CountResponse{
 			MissingShards: []uint64{2}, MissingShardsUnconfirmed: true,
 		},
@@ -245,7 +245,7 @@ func TestResponses(t *testing.T) {
 		`{"state":"canceled","deleted_count":0,"filter":null,"created_at":""}`: &lagboundv1.GetPurgeResponse{State: lagboundv1.PurgeState_PURGE_STATE_CANCELED},
 		`{"records":[null]}`:                 &lagboundv1.ReadResponse{Records: []*lagboundv1.ReadResult{{}}},
 		`{"id":"a","version":0,"fields":{}}`: &lagboundv1.GetResponse{Record: &lagboundv1.Record{Id: "a"}},
-		`{"results":[{"version":1,"found":false},{"error":{"code":"VERSION_CONFLICT","message":"m"}}]}`: &lagboundv1.WriteResponse{
+		`{"results":[{"version":1,"found":false,"applied":false},{"error":{"code":"VERSION_CONFLICT","message":"m"}}]}`: &lagboundv1.WriteResponse{
 			Results: []*lagboundv1.OperationResult{{Version: 1}, {Error: conflict}},
 		},
 	} {

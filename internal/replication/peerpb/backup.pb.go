@@ -24,9 +24,11 @@ const (
 type OpenSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The snapshot is of the shard that contains range.first.
-	Range         *Range `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Range *Range `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	// Refuses the call if the shard has stored a source version.
+	RefusesSourceVersions bool `protobuf:"varint,2,opt,name=refuses_source_versions,json=refusesSourceVersions,proto3" json:"refuses_source_versions,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *OpenSnapshotRequest) Reset() {
@@ -64,6 +66,13 @@ func (x *OpenSnapshotRequest) GetRange() *Range {
 		return x.Range
 	}
 	return nil
+}
+
+func (x *OpenSnapshotRequest) GetRefusesSourceVersions() bool {
+	if x != nil {
+		return x.RefusesSourceVersions
+	}
+	return false
 }
 
 type OpenSnapshotResponse struct {
@@ -191,7 +200,7 @@ func (x *ReadSnapshotRequest) GetAfterKey() []byte {
 
 type ReadSnapshotResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In key order, with embeddings and full payloads.
+	// In key order, with embeddings, full payloads and delete markers.
 	Records       []*StoredRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	Done          bool            `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -316,10 +325,11 @@ type RestoreResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The shard's values after the command.
-	RecordCount   uint64 `protobuf:"varint,2,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
-	MaxVersion    uint64 `protobuf:"varint,3,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecordCount      uint64 `protobuf:"varint,2,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	MaxVersion       uint64 `protobuf:"varint,3,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	HasDeleteMarkers bool   `protobuf:"varint,4,opt,name=has_delete_markers,json=hasDeleteMarkers,proto3" json:"has_delete_markers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RestoreResponse) Reset() {
@@ -373,13 +383,21 @@ func (x *RestoreResponse) GetMaxVersion() uint64 {
 	return 0
 }
 
+func (x *RestoreResponse) GetHasDeleteMarkers() bool {
+	if x != nil {
+		return x.HasDeleteMarkers
+	}
+	return false
+}
+
 var File_lagbound_peer_v1_backup_proto protoreflect.FileDescriptor
 
 const file_lagbound_peer_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1dlagbound/peer/v1/backup.proto\x12\x10lagbound.peer.v1\x1a\x1blagbound/peer/v1/data.proto\"D\n" +
+	"\x1dlagbound/peer/v1/backup.proto\x12\x10lagbound.peer.v1\x1a\x1blagbound/peer/v1/data.proto\"|\n" +
 	"\x13OpenSnapshotRequest\x12-\n" +
-	"\x05range\x18\x01 \x01(\v2\x17.lagbound.peer.v1.RangeR\x05range\"\xb6\x01\n" +
+	"\x05range\x18\x01 \x01(\v2\x17.lagbound.peer.v1.RangeR\x05range\x126\n" +
+	"\x17refuses_source_versions\x18\x02 \x01(\bR\x15refusesSourceVersions\"\xb6\x01\n" +
 	"\x14OpenSnapshotResponse\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.lagbound.peer.v1.RefusalR\arefusal\x12\x19\n" +
 	"\blease_id\x18\x02 \x01(\x06R\aleaseId\x12-\n" +
@@ -398,12 +416,13 @@ const file_lagbound_peer_v1_backup_proto_rawDesc = "" +
 	"operations\x18\x02 \x01(\fR\n" +
 	"operations\x12#\n" +
 	"\rversion_floor\x18\x03 \x01(\x04R\fversionFloor\x12#\n" +
-	"\rversion_limit\x18\x04 \x01(\x04R\fversionLimit\"\x8a\x01\n" +
+	"\rversion_limit\x18\x04 \x01(\x04R\fversionLimit\"\xb8\x01\n" +
 	"\x0fRestoreResponse\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.lagbound.peer.v1.RefusalR\arefusal\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\x04R\vrecordCount\x12\x1f\n" +
 	"\vmax_version\x18\x03 \x01(\x04R\n" +
-	"maxVersion2\x96\x02\n" +
+	"maxVersion\x12,\n" +
+	"\x12has_delete_markers\x18\x04 \x01(\bR\x10hasDeleteMarkers2\x96\x02\n" +
 	"\x06Backup\x12]\n" +
 	"\fOpenSnapshot\x12%.lagbound.peer.v1.OpenSnapshotRequest\x1a&.lagbound.peer.v1.OpenSnapshotResponse\x12]\n" +
 	"\fReadSnapshot\x12%.lagbound.peer.v1.ReadSnapshotRequest\x1a&.lagbound.peer.v1.ReadSnapshotResponse\x12N\n" +

@@ -144,6 +144,10 @@ type LoggedChange struct {
 	Epoch uint64 `protobuf:"fixed64,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The record.PartID of each embedding without a fixed slot that the change has set or removed.
 	ChangedEmbeddingParts []uint32 `protobuf:"varint,70,rep,packed,name=changed_embedding_parts,json=changedEmbeddingParts,proto3" json:"changed_embedding_parts,omitempty"`
+	SourceVersion         uint64   `protobuf:"varint,80,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	Created               bool     `protobuf:"varint,81,opt,name=created,proto3" json:"created,omitempty"`
+	JobId                 uint64   `protobuf:"varint,82,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	CommittedAtMicros     int64    `protobuf:"varint,83,opt,name=committed_at_micros,json=committedAtMicros,proto3" json:"committed_at_micros,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -262,6 +266,34 @@ func (x *LoggedChange) GetChangedEmbeddingParts() []uint32 {
 	return nil
 }
 
+func (x *LoggedChange) GetSourceVersion() uint64 {
+	if x != nil {
+		return x.SourceVersion
+	}
+	return 0
+}
+
+func (x *LoggedChange) GetCreated() bool {
+	if x != nil {
+		return x.Created
+	}
+	return false
+}
+
+func (x *LoggedChange) GetJobId() uint64 {
+	if x != nil {
+		return x.JobId
+	}
+	return 0
+}
+
+func (x *LoggedChange) GetCommittedAtMicros() int64 {
+	if x != nil {
+		return x.CommittedAtMicros
+	}
+	return 0
+}
+
 type ScanChangesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -347,7 +379,7 @@ const file_lagbound_peer_v1_changelog_proto_rawDesc = "" +
 	"\vafter_epoch\x18\a \x01(\x06R\n" +
 	"afterEpoch\x124\n" +
 	"\x16default_embedding_part\x18F \x01(\rR\x14defaultEmbeddingPartB\x11\n" +
-	"\x0f_after_sequence\"\xef\x02\n" +
+	"\x0f_after_sequence\"\xf7\x03\n" +
 	"\fLoggedChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
@@ -363,7 +395,11 @@ const file_lagbound_peer_v1_changelog_proto_rawDesc = "" +
 	"\x05parts\x18\n" +
 	" \x01(\fR\x05parts\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\x06R\x05epoch\x126\n" +
-	"\x17changed_embedding_parts\x18F \x03(\rR\x15changedEmbeddingParts\"\xc8\x01\n" +
+	"\x17changed_embedding_parts\x18F \x03(\rR\x15changedEmbeddingParts\x12%\n" +
+	"\x0esource_version\x18P \x01(\x04R\rsourceVersion\x12\x18\n" +
+	"\acreated\x18Q \x01(\bR\acreated\x12\x15\n" +
+	"\x06job_id\x18R \x01(\x04R\x05jobId\x12.\n" +
+	"\x13committed_at_micros\x18S \x01(\x03R\x11committedAtMicros\"\xc8\x01\n" +
 	"\x13ScanChangesResponse\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.lagbound.peer.v1.RefusalR\arefusal\x128\n" +
 	"\achanges\x18\x02 \x03(\v2\x1e.lagbound.peer.v1.LoggedChangeR\achanges\x12#\n" +

@@ -1,7 +1,7 @@
 package dataservice
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -21,6 +22,11 @@ const (
 	leaseDuration = time.Minute
 	maxLeaseCount = 16
 )
+
+var errSourceVersionsRefused = apierror.New(apierror.InvalidArgument,
+	"record_format is below %d, but the cluster holds source versions, which a client before release 0.6.0 "+
+		"would drop from a backup; upgrade the client", lagboundv1.RecordFormat,
+).WithReason(lagboundv1.ErrorReason_ERROR_REASON_RECORD_FORMAT_REQUIRED)
 
 // BackupServer implements peerpb.BackupServer. It is safe for concurrent use.
 type BackupServer struct {
@@ -92,7 +98,7 @@ func (b *BackupServer) OpenSnapshot(ctx context.Context, request *peerpb.OpenSna
 	var response *peerpb.OpenSnapshotResponse
 	_, err := replica.ReadBarrier(ctx)
 	if err == nil {
-		response, err = b.startLease(ctx, replica.GetState().ID, keyRange)
+		response, err = b.startLease(ctx, replica.GetState().ID, keyRange, request.GetRefusesSourceVersions())
 	}
 	if err != nil {
 		return &peerpb.OpenSnapshotResponse{Refusal: b.service.refuse(keyRange, err)}, nil
@@ -101,7 +107,7 @@ func (b *BackupServer) OpenSnapshot(ctx context.Context, request *peerpb.OpenSna
 }
 
 func (b *BackupServer) startLease(
-	ctx context.Context, shardID uint64, keyRange record.Range,
+	ctx context.Context, shardID uint64, keyRange record.Range, refusesSourceVersions bool,
 ) (*peerpb.OpenSnapshotResponse, error) {
 	select {
 	case b.openToken <- struct{}{}:
@@ -124,6 +130,9 @@ func (b *BackupServer) startLease(
 	}
 	if !snapshot.State.Range.Contains(keyRange.First) {
 		return nil, errors.Join(fmt.Errorf("shard %d was split", shardID), snapshot.Close())
+	}
+	if refusesSourceVersions && snapshot.State.Markers.HasSourceVersions {
+		return nil, cmp.Or(snapshot.Close(), error(errSourceVersionsRefused))
 	}
 	keyRange.Last = min(keyRange.Last, snapshot.State.Range.Last)
 	id := rand.Uint64()
@@ -169,19 +178,7 @@ func (l *lease) readPage(after record.Key) (*peerpb.ReadSnapshotResponse, error)
 		return nil, errLeaseEnded
 	}
 	l.expiry.Reset(leaseDuration)
-	page := &peerpb.ReadSnapshotResponse{Done: true}
-	size := 0
-	//nolint:unparam // ScanParts determines the signature.
-	addRecord := func(_ record.Key, stored *record.Record, embedding record.Embedding) (bool, error) {
-		element := &peerpb.StoredRecord{Record: stored.Append(nil), Embedding: bytes.Clone(embedding)}
-		page.Records = append(page.Records, element)
-		size += len(element.Record) + len(element.Embedding) + stored.MeasureMessageOverhead()
-		page.Done = size < peerpb.SnapshotPageBytes && len(page.Records) < record.MaxBatchSize
-		return page.Done, nil
-	}
-	return page, l.snapshot.WithView(func(view *store.View) error {
-		return view.ScanParts(l.keyRange, after, store.SelectAllParts, addRecord)
-	})
+	return readSnapshotPage(l.snapshot, l.keyRange, after)
 }
 
 // Restore implements peerpb.BackupServer.
@@ -208,5 +205,8 @@ func (b *BackupServer) Restore(ctx context.Context, request *peerpb.RestoreReque
 		// After a split, the result would not hold for all of the requested range.
 		refusal = s.refuseRange(keyRange)
 	}
-	return &peerpb.RestoreResponse{Refusal: refusal, RecordCount: state.RecordCount, MaxVersion: state.Version}, nil
+	return &peerpb.RestoreResponse{
+		Refusal: refusal, RecordCount: state.RecordCount, MaxVersion: state.Version,
+		HasDeleteMarkers: len(state.Markers.Generations) > 0,
+	}, nil
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // loggedChangeBytes is the size of a peerpb.LoggedChange without its byte fields.
-const loggedChangeBytes = 192
+const loggedChangeBytes = 224
 
 // ChangeLogServer implements peerpb.ChangeLogServer. It keeps no state for a consumer.
 type ChangeLogServer struct {
@@ -97,6 +97,8 @@ func (c *changeScan) run(view *store.View, shardID uint64) error {
 		logged := &peerpb.LoggedChange{
 			Id: bytes.Clone(change.ID), Version: change.Version,
 			Deleted: change.Deleted, Fields: bytes.Clone(change.Fields), EmbeddingChanged: change.EmbeddingChanged,
+			SourceVersion: change.SourceVersion, Created: change.Created, JobId: change.JobID,
+			CommittedAtMicros: int64(change.CommittedAtMicros),
 		}
 		logged.Sequence, logged.Epoch = getFeedPosition(state, change.Sequence)
 		if text := change.Parts.GetText(); len(text) > 0 {

@@ -102,7 +102,8 @@ func (s *Service) newReport() *peerpb.NodeReport {
 		limits := stats.ComputeShardLimits(share, isRestoring, int(state.RecordCount)+freeCount)
 		report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{
 			Shard: describeShard(replica), Serving: status.Serving, IndexLagMs: uint64(status.Lag.Milliseconds()), RecordCount: state.RecordCount,
-			IndexedWeight: status.IndexedWeight, WeightWindow: admission.ComputeWindow(load), DrainRate: load.DrainRate,
+			HasSourceVersions: state.Markers.HasSourceVersions,
+			IndexedWeight:     status.IndexedWeight, WeightWindow: admission.ComputeWindow(load), DrainRate: load.DrainRate,
 			IndexFull: status.IndexFull, EntryVersion: statemachine.EntryVersion, WorkWindows: workWindow[:],
 			Diverged: replica.GetVerdict() == divergence.Diverged, Disputed: replica.GetVerdict() == divergence.Disputed,
 			RecordLimit: limits.RecordLimit, KeywordWindow: limits.KeywordWindow, KeywordBytes: limits.KeywordBytes,

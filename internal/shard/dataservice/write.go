@@ -48,6 +48,11 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 		var applied statemachine.Result
 		applied, result.Refusal = s.waitForWrite(ctx, writes[i], proposal)
 		result.Versions, result.Found = applied.Versions, applied.Found
+		for _, detail := range applied.Details {
+			result.Details = append(result.Details, &peerpb.OperationDetail{
+				Index: uint32(detail.Index), Skipped: detail.IsSkipped, Incremented: detail.Incremented,
+			})
+		}
 		for _, failure := range applied.Errors {
 			result.Errors = append(result.Errors, &peerpb.OperationError{
 				Index: uint32(failure.Index), Error: failure.Error.ToProto(),

@@ -41,6 +41,7 @@ const (
 func NewSample(state *store.ShardState, digest store.Digest) *peerpb.DigestSample {
 	counters := wire.AppendUvarints(make([]byte, 0, 64),
 		state.Range.First, state.Range.Last, state.RecordCount, state.Version, state.Sequence)
+	counters = state.Markers.Append(counters)
 	sample := &peerpb.DigestSample{Index: state.AppliedIndex, Term: state.ClockTerm, CountersHash: xxhash.Sum64(counters)}
 	if digest.IsComplete {
 		sample.ContentHash = xxhash.Sum64(wire.AppendUvarints(counters, digest.Sum))

@@ -49,8 +49,12 @@ type Header struct {
 	KeywordsFull, DiskFull bool
 	// ResultSeed is from NewResultSeed. The first that is not 0 becomes the shard's. Only Version4 holds it.
 	ResultSeed uint64
-	// Epoch is the same in all entries of one leadership. Entries before Version5 omit it.
+	// Epoch is the same in all entries of one leadership. Entries before Version5 omit it and the following.
 	Epoch Epoch
+	// UnixMicros is the leader's wall clock. No decision depends on it.
+	UnixMicros uint64
+	// MarkerRetentionMillis is how long a deleted id keeps its source version. 0 keeps the shard's last one.
+	MarkerRetentionMillis uint64
 }
 
 // Command is one request in a log entry: *Write, *Purge, *DropEmbeddings, *Restore, *Recovery, *Split or *Checksum.
@@ -105,7 +109,7 @@ func FindDeletes(command Command) (hasDelete, isDeleteOnly bool) {
 // EncodeEntry returns the log entry that Machine.Apply reads. Its version is at least
 // the one that commands require, so a replica that is too old stops at the entry.
 func EncodeEntry(header Header, commands []Command) []byte {
-	size, version := 64, cmp.Or(header.Version, Version4)
+	size, version := 80, cmp.Or(header.Version, Version4)
 	for _, command := range commands {
 		size += command.GetSize()
 		version = max(version, GetRequiredVersion(command))
@@ -115,6 +119,7 @@ func EncodeEntry(header Header, commands []Command) []byte {
 	buffer = wire.AppendBool(wire.AppendBool(buffer, header.KeywordsFull), header.DiskFull)
 	if version >= Version5 {
 		buffer = wire.AppendUvarints(binary.BigEndian.AppendUint64(buffer, header.Epoch.ID), header.Epoch.VersionGap)
+		buffer = wire.AppendUvarints(buffer, header.UnixMicros, header.MarkerRetentionMillis)
 	}
 	if header.ResultSeed != 0 && header.Version >= Version4 {
 		buffer = wire.AppendUvarints(append(buffer, resultSeedKind), header.ResultSeed)
@@ -137,6 +142,7 @@ func decodeEntry(data []byte) (Header, []Command, error) {
 	}
 	if version >= Version5 {
 		header.Epoch = Epoch{ID: decoder.ReadUint64(), VersionGap: decoder.ReadUvarint()}
+		header.UnixMicros, header.MarkerRetentionMillis = decoder.ReadUvarint(), decoder.ReadUvarint()
 	}
 	var commands []Command
 	for decoder.HasMore() {

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -10,6 +11,7 @@ import (
 // A value of a seeded generation is a sequence of results in the compact form. One has 11 bytes: 53 bits of the hash
 // of its operationID, 3 flags and the fingerprint. Its version follows that of the previous applied operation,
 // unless hasVersionFlag is set. Then a varint follows: 0 for a failed operation, or else the signed difference.
+// A result with a detail has detailMarker there, and then its version, isSkipped and the incremented fields.
 //
 // Two operations of one idempotency key have the same hash with a probability of 2^-53, whoever chose their ids,
 // because no client knows the seed. Their fingerprints still differ, so one is refused as a reuse of the key.
@@ -18,6 +20,9 @@ const (
 	hasSuccessorFlag
 	hasVersionFlag
 	flagMask = 1<<iota - 1
+
+	// detailMarker is a difference that is otherwise never stored.
+	detailMarker = 1
 
 	compactIDBytes     = 7
 	compactResultBytes = compactIDBytes + 4
@@ -31,7 +36,7 @@ func (id operationID) computeHash(seed uint64, idempotencyKey []byte) uint64 {
 	return binary.BigEndian.Uint64(digest[:]) >> (64 - 8*compactIDBytes) &^ flagMask
 }
 
-// appendCompactForm appends r to a value whose last applied operation has previousVersion. That is never r's version.
+// appendCompactForm appends r to a value whose last version other than 0 is previousVersion.
 func (r savedResult) appendCompactForm(value []byte, idHash, previousVersion uint64) []byte {
 	if r.found {
 		idHash |= foundFlag
@@ -39,12 +44,18 @@ func (r savedResult) appendCompactForm(value []byte, idHash, previousVersion uin
 	if r.hasSuccessor {
 		idHash |= hasSuccessorFlag
 	}
-	if r.version != previousVersion+1 {
+	// A skipped operation has the version of an earlier one.
+	hasDetail := r.hasDetail() || r.version != 0 && r.version == previousVersion
+	if r.version != previousVersion+1 || hasDetail {
 		idHash |= hasVersionFlag
 	}
 	var encoded [8]byte
 	binary.BigEndian.PutUint64(encoded[:], idHash)
 	value = binary.BigEndian.AppendUint32(append(value, encoded[8-compactIDBytes:]...), r.fingerprint)
+	if hasDetail {
+		value = binary.AppendUvarint(binary.AppendVarint(value, detailMarker), r.version)
+		return wire.AppendBytes(wire.AppendBool(value, r.isSkipped), r.incremented)
+	}
 	switch r.version {
 	case previousVersion + 1:
 		return value
@@ -55,7 +66,7 @@ func (r savedResult) appendCompactForm(value []byte, idHash, previousVersion uin
 	}
 }
 
-// decodeCompactValue adds the results in value, and returns the version of the last applied operation.
+// decodeCompactValue adds the results in value, and returns its last version other than 0.
 func (s *savedResults) decodeCompactValue(value []byte, isInOpenGeneration bool) (lastVersion uint64, err error) {
 	if len(value) > 0 && s.compact == nil {
 		s.compact = make(map[uint64]savedResult, len(value)/compactResultBytes)
@@ -76,10 +87,13 @@ func (s *savedResults) decodeCompactValue(value []byte, isInOpenGeneration bool)
 		if flaggedHash&hasVersionFlag != 0 {
 			difference = decoder.ReadVarint()
 		}
-		if difference != 0 {
-			lastVersion += uint64(difference)
-			result.version = lastVersion
+		if flaggedHash&hasVersionFlag != 0 && difference == detailMarker {
+			result.version, result.isSkipped = decoder.ReadUvarint(), decoder.ReadBool()
+			result.incremented = append(result.incremented, decoder.ReadBytes()...)
+		} else if difference != 0 {
+			result.version = lastVersion + uint64(difference)
 		}
+		lastVersion = cmp.Or(result.version, lastVersion)
 		s.compact[flaggedHash&^flagMask] = result
 	}
 	return lastVersion, decoder.Err()

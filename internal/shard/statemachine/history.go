@@ -67,10 +67,8 @@ func (t *transaction) loadHistory(write *Write) (*history, error) {
 
 // loadValue adds the results under key to saved. The value is valid until the next call.
 func (h *history) loadValue(t *transaction, key resultKey) (value []byte, err error) {
-	if value = t.results[key]; value == nil {
-		if value, err = t.getView().GetResults(key.generation, key.key); err != nil {
-			return nil, err
-		}
+	if value, err = t.readResults(key); err != nil {
+		return nil, err
 	}
 	decodeValue := (*savedResults).decodeValue
 	if getSeed(key.generation) != 0 {
@@ -122,7 +120,7 @@ func (h *history) applyOnce(t *transaction, i int) (outcome, *apierror.Error) {
 		h.recordFailure(operation.Key, idFailure{cause: failure, isReusedKey: true})
 		return outcome{}, failure
 	}
-	if result.version != 0 {
+	if result.hasSucceeded() {
 		// Every abandoned attempt was sent before this one succeeded, so the retention starts again.
 		if write.savesFullResults && !result.isInOpenGeneration {
 			h.addResult(t, id, result)
@@ -148,7 +146,7 @@ func (h *history) checkReuse(i int) *apierror.Error {
 	saved, isSaved := h.saved.findResult(id)
 	switch {
 	case isSaved && saved.fingerprint == h.write.computeFingerprint(i):
-	case isSaved && saved.version != 0:
+	case isSaved && saved.hasSucceeded():
 		message, reason = apierror.ReusedKeyMessage, lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED
 	case isSaved:
 		message, reason = apierror.ReusedFailedKeyMessage, lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED_AFTER_FAILURE
@@ -202,6 +200,7 @@ func (h *history) appendResult(value []byte, id operationID, result savedResult,
 	case h.saved.seed != 0:
 		result.hasSuccessor = result.hasSuccessor || !h.write.savesFullResults
 		return result.appendCompactForm(value, h.saved.getHash(id), previousVersion), cmp.Or(result.version, previousVersion)
+	// Only the compact form holds a detail. A leader that may log such an operation has logged a seed.
 	case h.write.savesFullResults:
 		return result.appendFullForm(value, id, previousVersion), result.version
 	default:
@@ -217,7 +216,22 @@ func (h *history) save(t *transaction) {
 
 // setResults buffers the value of key in the open generation.
 func (t *transaction) setResults(key record.Key, value []byte) {
-	openKey := resultKey{getOpenGeneration(t.state), key}
-	t.resultBytes += cap(value) - cap(t.results[openKey])
-	t.results[openKey] = value
+	t.bufferResults(resultKey{getOpenGeneration(t.state), key}, value)
+}
+
+func (t *transaction) bufferResults(key resultKey, value []byte) {
+	const entryBytes = 96
+	previous, exists := t.results[key]
+	if t.resultBytes += cap(value) - cap(previous); !exists {
+		t.resultBytes += entryBytes
+	}
+	t.results[key] = value
+}
+
+// readResults returns the buffered or stored value of key, or nil. It is valid until the next call.
+func (t *transaction) readResults(key resultKey) ([]byte, error) {
+	if value := t.results[key]; value != nil {
+		return value, nil
+	}
+	return t.getView().GetResults(key.generation, key.key)
 }

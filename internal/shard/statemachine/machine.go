@@ -32,6 +32,16 @@ type Result struct {
 	Versions []uint64
 	Found    []bool
 	Errors   []OperationError
+	Details  []OperationDetail
+}
+
+// OperationDetail is the further result of the operation at Index in a Write, which most operations lack.
+type OperationDetail struct {
+	Index int
+	// IsSkipped says that the operation's source version was not above the stored one.
+	IsSkipped bool
+	// Incremented holds the new values of the fields in record.Operation.Increments.
+	Incremented record.Fields
 }
 
 // OperationError is the failure of the operation at Index in a Write.
@@ -117,6 +127,7 @@ func (t *transaction) applyEntry(entry Entry) ([]Result, error) {
 	t.inferEpoch()
 	t.advanceBranch(commands)
 	t.advanceClock()
+	t.expireMarkers()
 	t.prefetchRows(commands...)
 	results := make([]Result, len(commands))
 	for i, command := range commands {

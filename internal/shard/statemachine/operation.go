@@ -20,10 +20,32 @@ var ErrOmittedEmbedding = apierror.New(apierror.InvalidArgument,
 type outcome struct {
 	version uint64
 	found   bool
+	// isSkipped says that the operation's source version was not above the stored one. version is then the record's, or 0.
+	isSkipped bool
+	// incremented holds the new values of the fields in Operation.Increments.
+	incremented record.Fields
+}
+
+func (o *outcome) hasSucceeded() bool { return o.version != 0 || o.isSkipped }
+
+func (o *outcome) hasDetail() bool { return o.isSkipped || len(o.incremented) > 0 }
+
+// prepareOperation loads all that applyOperation reads.
+func (t *transaction) prepareOperation(operation *record.Operation) error {
+	if err := t.accessRow(operation.Key); err != nil {
+		return err
+	}
+	if err := t.loadSourceVersion(operation.Key); err != nil {
+		return err
+	}
+	return t.loadPatchedText(operation)
 }
 
 func (t *transaction) applyOperation(operation *record.Operation) (outcome, *apierror.Error) {
 	target := t.getRow(operation.Key)
+	if operation.SourceVersion != 0 && operation.SourceVersion <= target.sourceVersion {
+		return outcome{version: target.record.Version, found: target.exists, isSkipped: true}, nil
+	}
 	if failure := checkCondition(operation, target); failure != nil {
 		return outcome{}, failure
 	}
@@ -36,7 +58,11 @@ func (t *transaction) applyOperation(operation *record.Operation) (outcome, *api
 	if failure := t.checkCapacity(operation, target); failure != nil {
 		return outcome{}, failure
 	}
-	fields := t.computeFields(operation, target)
+	incremented, failure := computeIncremented(operation, target)
+	if failure != nil {
+		return outcome{}, failure
+	}
+	fields := t.computeFields(operation, target, incremented)
 	if len(fields) > record.MaxFieldsBytes {
 		t.arena = t.arena[:len(t.arena)-len(fields)]
 		return outcome{}, apierror.New(apierror.InvalidArgument,
@@ -48,12 +74,14 @@ func (t *transaction) applyOperation(operation *record.Operation) (outcome, *api
 		return outcome{}, failure
 	}
 	t.advanceVersion()
-	applied := outcome{version: t.state.Version, found: target.exists}
+	applied := outcome{version: t.state.Version, found: target.exists, incremented: incremented}
 	switch {
 	case operation.Kind != record.Delete:
 		t.updateRow(target, operation, fields, changedParts)
 	case target.exists:
-		t.deleteRow(target)
+		t.deleteRow(target, cmp.Or(operation.SourceVersion, target.sourceVersion))
+	default:
+		t.writeMarker(target.key, operation.ID, operation.SourceVersion)
 	}
 	return applied, nil
 }
@@ -79,10 +107,11 @@ func NewDiskFullError(shardID uint64) *apierror.Error {
 
 func (t *transaction) checkCapacity(operation *record.Operation, target *row) *apierror.Error {
 	switch {
+	// A delete marker for an absent record takes space, and frees none.
+	case t.header.DiskFull && (operation.Kind != record.Delete || !target.exists && operation.SourceVersion != 0):
+		return NewDiskFullError(t.state.ID)
 	case operation.Kind == record.Delete:
 		return nil
-	case t.header.DiskFull:
-		return NewDiskFullError(t.state.ID)
 	case !target.exists && t.state.RecordCount >= t.header.RecordLimit:
 		return apierror.New(apierror.CapacityExceeded, "shard %d holds %d records, and --memory-limit leaves room for %d; delete records or add nodes",
 			t.state.ID, t.state.RecordCount, t.header.RecordLimit)
@@ -108,10 +137,13 @@ func addsKeyword(requested, current record.Fields) bool {
 }
 
 // computeFields returns the fields of target after operation, from the end of the arena.
-func (t *transaction) computeFields(operation *record.Operation, target *row) record.Fields {
+func (t *transaction) computeFields(operation *record.Operation, target *row, incremented record.Fields) record.Fields {
 	var base record.Fields
 	if operation.KeepsFields() {
 		base = target.record.Fields
+	}
+	if len(incremented) > 0 {
+		base = make(record.Fields, 0, len(base)+len(incremented)).AppendPatched(base, incremented)
 	}
 	start := len(t.arena)
 	if size := len(base) + len(operation.Fields); start+size > cap(t.arena) {
@@ -124,8 +156,8 @@ func (t *transaction) computeFields(operation *record.Operation, target *row) re
 
 // updateRow applies a put or a patch, which results in fields and changes parts.
 func (t *transaction) updateRow(target *row, operation *record.Operation, fields record.Fields, parts record.Parts) {
-	isPut := operation.Kind == record.Put
-	if !target.exists {
+	isPut, isCreated := operation.Kind == record.Put, !target.exists
+	if isCreated {
 		t.state.RecordCount++
 	}
 	t.addRemovalWeight(target.record.Fields, fields)
@@ -135,9 +167,12 @@ func (t *transaction) updateRow(target *row, operation *record.Operation, fields
 	if isPut || operation.ClearPayload || len(operation.Payload) > 0 {
 		target.setPayload(operation.Payload)
 	}
-	stored.SourceVersion = cmp.Or(operation.SourceVersion, stored.SourceVersion)
+	if stored.SourceVersion = cmp.Or(operation.SourceVersion, target.sourceVersion); stored.SourceVersion != 0 {
+		t.enableSourceVersions()
+	}
 	t.setParts(target, parts)
 	change := store.Change{Key: target.key, ID: stored.ID, Version: stored.Version, Fields: stored.Fields, Parts: parts}
+	change.SourceVersion, change.Created = stored.SourceVersion, isCreated
 	change.KeepsText = stored.TextVersion != 0 && stored.TextVersion != stored.Version
 	if isPut || operation.ClearEmbedding || len(operation.Embedding) > 0 {
 		target.setEmbedding(operation.Embedding)
@@ -146,10 +181,14 @@ func (t *transaction) updateRow(target *row, operation *record.Operation, fields
 	t.logChange(&change)
 }
 
-func (t *transaction) deleteRow(target *row) {
+// deleteRow leaves a marker with sourceVersion, unless that is 0.
+func (t *transaction) deleteRow(target *row, sourceVersion uint64) {
 	t.state.RecordCount--
 	t.addRemovalWeight(target.record.Fields, nil)
-	t.logChange(&store.Change{Key: target.key, ID: target.record.ID, Version: t.state.Version, Deleted: true})
+	t.logChange(&store.Change{
+		Key: target.key, ID: target.record.ID, Version: t.state.Version, Deleted: true, SourceVersion: sourceVersion,
+	})
+	t.writeMarker(target.key, target.record.ID, sourceVersion)
 	target.removeParts()
 	target.record, target.exists, target.recordChanged = record.Record{}, false, true
 }
@@ -165,7 +204,10 @@ func (t *transaction) addRemovalWeight(previous, current record.Fields) {
 
 func (t *transaction) logChange(change *store.Change) {
 	t.advanceSequence()
-	change.Sequence = t.state.Sequence
+	change.Sequence, change.CommittedAtMicros, change.JobID = t.state.Sequence, t.header.UnixMicros, t.jobID
+	if t.header.Version < Version5 {
+		change.Origin = store.Origin{}
+	}
 	t.changes.Append(change)
 }
 

@@ -80,6 +80,8 @@ func (p *Purge) applyTo(t *transaction) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	t.jobID = p.ID
+	defer func() { t.jobID = 0 }()
 	for i, key := range p.Keys {
 		if !t.state.Range.Contains(key.Hash()) {
 			continue
@@ -93,14 +95,17 @@ func (p *Purge) applyTo(t *transaction) (Result, error) {
 		}
 		if target := t.getRow(key); target.exists && filter.Matches(key, &target.record) {
 			t.advanceVersion()
-			t.deleteRow(target)
+			t.deleteRow(target, target.record.SourceVersion)
 			progress.DeletedCount++
 		}
 		if key.Compare(progress.Cursor) > 0 {
 			progress.Cursor = key
 		}
 	}
-	progress.Done = p.Done
+	// Only the abort of a restore purges without a filter. It must leave nothing of the backup.
+	if progress.Done = p.Done; p.Done && len(filter) == 0 {
+		t.clearMarkers()
+	}
 	savePurge(t.state, progress)
 	return Result{}, nil
 }

@@ -124,13 +124,12 @@ func TestPatchCannotExceedThePartLimits(t *testing.T) {
 
 // partsModel is the expected extensions of one record.
 type partsModel struct {
-	texts         map[record.FieldID]record.Value
-	image         []byte
-	sourceVersion uint64
+	texts map[record.FieldID]record.Value
+	image []byte
 }
 
 func (m *partsModel) encodeExtensions() record.Extensions {
-	extensions := record.Extensions{SourceVersion: m.sourceVersion}
+	var extensions record.Extensions
 	var text record.Fields
 	for _, id := range slices.Sorted(maps.Keys(m.texts)) {
 		text = text.Append(id, m.texts[id])
@@ -176,8 +175,6 @@ func generatePartsOperation(random *rand.Rand, models map[record.Key]*partsModel
 		model.image = bytes.Repeat([]byte{1, byte(random.Int())}, random.IntN(3))
 		operation.Parts = operation.Parts.Append(imagePart, model.image)
 	}
-	operation.SourceVersion = random.Uint64N(3)
-	model.sourceVersion = cmp.Or(operation.SourceVersion, model.sourceVersion)
 	return operation
 }
 

@@ -53,6 +53,7 @@ func CollectFieldTypes(entry []byte, types map[uint32]uint32) error {
 		}
 		for i := 0; write != nil && i < len(write.operations); i++ {
 			write.operations[i].Fields.CollectTypes(types)
+			write.operations[i].Increments.CollectTypes(types)
 			write.operations[i].Parts.CollectTypes(types)
 		}
 	}

@@ -4,13 +4,14 @@ import (
 	"encoding/binary"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
 )
 
 // Restore creates records with the versions that they have in a backup. It
 // leaves existing records alone, so it may be repeated.
 type Restore struct {
-	// Records, if not nil, holds puts whose IfVersion is the version to store.
+	// Records, if not nil, holds puts whose IfVersion is the version to store, and a delete for each delete marker.
 	Records *Write
 	// VersionFloor raises the shard's version, so that later versions are above it.
 	VersionFloor uint64
@@ -75,6 +76,10 @@ func (r *Restore) applyTo(t *transaction) (Result, error) {
 	if r.Records != nil && !t.state.Range.Covers(r.Records.GetRange()) {
 		return Result{OutOfRange: true}, nil
 	}
+	// The markers from before a restore would drop the events that its caller repeats since the backup.
+	if r.VersionLimit != 0 && t.state.Version < r.VersionFloor {
+		t.clearMarkers()
+	}
 	t.state.Version = max(t.state.Version, r.VersionFloor)
 	if r.Records == nil {
 		return Result{}, nil
@@ -97,10 +102,15 @@ func (r *Restore) applyTo(t *transaction) (Result, error) {
 		if failure := t.checkCapacity(operation, target); failure != nil {
 			return Result{Errors: []OperationError{{Index: i, Error: failure}}}, nil //nolint:nilerr // A refusal is a result.
 		}
+		if operation.Kind == record.Delete {
+			t.writeMarker(operation.Key, operation.ID, operation.SourceVersion)
+			continue
+		}
+		target.sourceVersion = 0
 		// updateRow stores the shard's version.
 		maxVersion := max(t.state.Version, operation.IfVersion)
 		t.state.Version = operation.IfVersion
-		t.updateRow(target, operation, t.computeFields(operation, target), computeChangedParts(operation, target))
+		t.updateRow(target, operation, t.computeFields(operation, target, nil), computeChangedParts(operation, target))
 		t.state.Version = maxVersion
 	}
 	return Result{}, nil

@@ -23,7 +23,7 @@ func (id operationID) getShortID() uint64 { return id.key.Hash() + uint64(id.ord
 // That varint is never 0. The full form has the first half of the record's key, the fingerprint, a 0, the second
 // half, a varint of twice the ordinal plus hasSuccessor, and the version as before, but signed.
 type savedResult struct {
-	// The version is 0 if the operation failed.
+	// The outcome is zero if the operation failed.
 	outcome
 	// fingerprint is a CRC of the operation's encoding.
 	fingerprint uint32
@@ -69,7 +69,7 @@ func (s *savedResults) getHash(id operationID) uint64 {
 func (s *savedResults) findResult(id operationID) (savedResult, bool) {
 	earlier, exists := s.findUnseededResult(id)
 	if len(s.compact) > 0 {
-		if result, isCompact := s.compact[s.getHash(id)]; result.version != 0 || isCompact && earlier.version == 0 {
+		if result, isCompact := s.compact[s.getHash(id)]; result.hasSucceeded() || isCompact && earlier.version == 0 {
 			return result, true
 		}
 	}
@@ -98,14 +98,14 @@ func (s *savedResults) decodeValue(value []byte, isInOpenGeneration bool) (lastV
 		}
 		result := savedResult{fingerprint: binary.BigEndian.Uint32(fingerprint), isInOpenGeneration: isInOpenGeneration}
 		if packed != 0 {
-			result.outcome, result.hasSuccessor = outcome{lastVersion + packed>>1, packed&1 != 0}, true
+			result.outcome, result.hasSuccessor = outcome{version: lastVersion + packed>>1, found: packed&1 != 0}, true
 			s.short[prefix] = result
 		} else {
 			var key record.Key
 			binary.BigEndian.PutUint64(key[:], prefix)
 			binary.BigEndian.PutUint64(key[8:], decoder.ReadUint64())
 			position, difference := decoder.ReadUvarint(), decoder.ReadVarint()
-			result.outcome = outcome{lastVersion + uint64(difference>>1), difference&1 != 0}
+			result.outcome = outcome{version: lastVersion + uint64(difference>>1), found: difference&1 != 0}
 			result.hasSuccessor = position&1 != 0
 			s.full[operationID{key, uint32(position >> 1)}] = result
 		}

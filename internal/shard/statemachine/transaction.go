@@ -21,6 +21,8 @@ type row struct {
 	changedParts partValues
 	// text is the current record.TextPart, or nil if it was neither loaded nor set.
 	text record.Fields
+	// sourceVersion is that of the id before the current operation, also if the record is absent.
+	sourceVersion uint64
 
 	recordChanged, embeddingChanged, payloadChanged bool
 	// isRewritten says that the record is stored again even without recordChanged, which implies a logged change.
@@ -38,6 +40,8 @@ type transaction struct {
 	header Header
 	// entryTerm is the Raft term of the entry. header.Term may be older.
 	entryTerm uint64
+	// jobID is the ID of the Purge that is being applied, or 0.
+	jobID uint64
 	// entryFieldBytes is the sum of countFieldBytes in the current entry.
 	entryFieldBytes int
 	view            *store.View
@@ -58,8 +62,9 @@ type transactionBuffers struct {
 	// arena holds the fields of patched records.
 	arena   []byte
 	changes store.ChangeWriter
+	// results holds saved results and delete markers.
 	results map[resultKey][]byte
-	// resultBytes sums the capacities of the values in results.
+	// resultBytes is the memory of results.
 	resultBytes int
 	// partBytes is the memory of the changedParts and the text of rows.
 	partBytes int

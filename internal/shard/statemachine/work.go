@@ -180,6 +180,9 @@ func (e *estimator) addOperation(operation *record.Operation, stored record.Fiel
 			e.longKeywordBytes += previousLongBytes + admission.SumLongKeywordBytes(value)
 		}
 	}
+	for range operation.Increments.All() {
+		e.changedCount += 2
+	}
 	if keepsFields {
 		e.unchangedCount += omittedCount
 		e.DiskBytes += uint64(len(stored))

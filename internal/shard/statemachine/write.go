@@ -179,10 +179,7 @@ func (w *Write) applyTo(t *transaction) (Result, error) {
 			result.Errors = append(result.Errors, OperationError{Index: i, Error: errTermChanged})
 			continue
 		}
-		if err := t.accessRow(operation.Key); err != nil {
-			return Result{}, err
-		}
-		if err := t.loadPatchedText(operation); err != nil {
+		if err := t.prepareOperation(operation); err != nil {
 			return Result{}, err
 		}
 		applied, failure := history.applyOnce(t, i)
@@ -195,13 +192,16 @@ func (w *Write) applyTo(t *transaction) (Result, error) {
 			result.Errors = append(result.Errors, OperationError{Index: i, Error: failure})
 		}
 		result.Versions[i], result.Found[i] = applied.version, applied.found
+		if applied.hasDetail() {
+			result.Details = append(result.Details, OperationDetail{i, applied.isSkipped, applied.incremented})
+		}
 	}
 	history.save(t)
 	return result, nil
 }
 
 func computeWeight(operation *record.Operation) uint64 {
-	weight := admission.ComputeWeight(operation.Kind == record.Delete, len(operation.Embedding) > 0, len(operation.Fields))
+	weight := admission.ComputeWeight(operation.Kind == record.Delete, len(operation.Embedding) > 0, len(operation.Fields)+len(operation.Increments))
 	weight += admission.ComputePartsWeight(operation.Parts)
 	for _, value := range operation.Fields.All() {
 		if value.Type == record.KeywordList {

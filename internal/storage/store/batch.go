@@ -130,7 +130,7 @@ func (b *Batch) SetPayload(key record.Key, payload []byte) {
 	b.SetPart(key, record.PayloadPart, payload)
 }
 
-// SetResults saves the results of an idempotency key, which must not be empty.
+// SetResults saves the results of an idempotency key, or the encoded DeleteMarker of a record. They must not be empty.
 func (b *Batch) SetResults(generation Generation, key record.Key, results []byte) {
 	b.edit.results = append(b.edit.results, savedResult{generation.getResultKey(key), bytes.Clone(results)})
 }

@@ -16,6 +16,12 @@ const (
 	// With changedPartsFlag, the ID and the content of each of Change.Parts follow, and then the ID 0.
 	changedPartsFlag
 	keepsTextFlag
+	createdFlag
+	// With each of these, a uvarint follows the embedding. A change without commitTimeFlag has the
+	// time of the previous one in its chunk, or 0.
+	sourceVersionFlag
+	commitTimeFlag
+	jobIDFlag
 	changeFlagLimit
 )
 
@@ -36,6 +42,19 @@ type Change struct {
 	Parts record.Parts
 	// KeepsText says that the record has a record.TextPart from an earlier change.
 	KeepsText bool
+	// SourceVersion is that of the id after the change, or 0.
+	SourceVersion uint64
+	Origin
+}
+
+// Origin says how a change came about. It is zero for a log entry before version 5.
+type Origin struct {
+	// Created says that the record was absent before the change.
+	Created bool
+	// CommittedAtMicros is the Unix time at which the leader logged the change.
+	CommittedAtMicros uint64
+	// JobID is the purge or update that made the change, or 0.
+	JobID uint64
 }
 
 // GetPart returns the new value of part id, which is empty if the change has removed it.
@@ -69,7 +88,22 @@ func (c *chunk) appendChange(buffer []byte, change *Change) []byte {
 	if change.KeepsText {
 		flags |= keepsTextFlag
 	}
+	if change.Created {
+		flags |= createdFlag
+	}
+	numbers := make([]uint64, 0, 3)
+	if change.SourceVersion != 0 {
+		flags, numbers = flags|sourceVersionFlag, append(numbers, change.SourceVersion)
+	}
+	if change.CommittedAtMicros != c.committedAtMicros {
+		c.committedAtMicros = change.CommittedAtMicros
+		flags, numbers = flags|commitTimeFlag, append(numbers, change.CommittedAtMicros)
+	}
+	if change.JobID != 0 {
+		flags, numbers = flags|jobIDFlag, append(numbers, change.JobID)
+	}
 	buffer = c.appendPart(buffer, change.Key, record.EmbeddingPart, flags, embeddingPointerFlag, change.Embedding)
+	buffer = wire.AppendUvarints(buffer, numbers...)
 	if len(change.Parts) == 0 {
 		return buffer
 	}
@@ -107,8 +141,15 @@ type changeReader struct {
 	partValues                  record.Parts
 }
 
+// startChunk returns the sequence of the chunk's first change.
+func (r *changeReader) startChunk(decoder *wire.Decoder) uint64 {
+	r.change.CommittedAtMicros = 0
+	return decoder.ReadUvarint()
+}
+
 func (r *changeReader) readChange(decoder *wire.Decoder, sequence uint64) {
 	r.change = Change{
+		Origin:   Origin{CommittedAtMicros: r.change.CommittedAtMicros},
 		Sequence: sequence,
 		Key:      record.ReadKey(decoder),
 		ID:       decoder.ReadBytes(),
@@ -121,11 +162,20 @@ func (r *changeReader) readChange(decoder *wire.Decoder, sequence uint64) {
 		decoder.Fail()
 	}
 	r.change.EmbeddingChanged, r.parts = flags&embeddingChangedFlag != 0, r.parts[:0]
-	r.change.KeepsText = flags&keepsTextFlag != 0
+	r.change.KeepsText, r.change.Created = flags&keepsTextFlag != 0, flags&createdFlag != 0
 	if r.hasBlob = flags&embeddingPointerFlag != 0; r.hasBlob {
 		r.embedding = part{pointer: datalog.ReadPointer(decoder)}
 	} else {
 		r.embedding = part{value: decoder.ReadBytes()}
+	}
+	if flags&sourceVersionFlag != 0 {
+		r.change.SourceVersion = decoder.ReadUvarint()
+	}
+	if flags&commitTimeFlag != 0 {
+		r.change.CommittedAtMicros = decoder.ReadUvarint()
+	}
+	if flags&jobIDFlag != 0 {
+		r.change.JobID = decoder.ReadUvarint()
 	}
 	if flags&changedPartsFlag == 0 {
 		return

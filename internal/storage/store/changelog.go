@@ -30,6 +30,8 @@ type chunk struct {
 	start, end                  int
 	firstSequence, lastSequence uint64
 	parts                       []loggedPart
+	// committedAtMicros is that of the last change.
+	committedAtMicros uint64
 }
 
 type pendingChunk struct {
@@ -134,7 +136,7 @@ func (v *View) ScanChanges(state *ShardState, after uint64, visit func(*Change) 
 		}
 		for _, chunk := range slices.Backward(chunks) {
 			decoder := wire.NewDecoder(chunk)
-			for sequence := decoder.ReadUvarint(); decoder.HasMore() && sequence <= log.LastSequence; sequence++ {
+			for sequence := reader.startChunk(&decoder); decoder.HasMore() && sequence <= log.LastSequence; sequence++ {
 				reader.readChange(&decoder, sequence)
 				if decoder.Err() != nil || sequence > after+1 {
 					break

@@ -282,7 +282,7 @@ func (s *StagedSnapshot) Install() error {
 
 // loadInstalledResults replaces the saved results of a shard whose install is
 // durable. Generations that it shares with another replica are closed, so they
-// are already equal, and must stay readable.
+// are already equal, and must stay readable. That replica reads no marker in this shard's range.
 func (s *Store) loadInstalledResults(installed install) error {
 	states, err := s.listStatesAndUnpin(s.pinCurrent())
 	if err != nil {
@@ -293,6 +293,11 @@ func (s *Store) loadInstalledResults(installed install) error {
 		return fmt.Errorf("the installed shard %d has no state", installed.shardID)
 	}
 	groups := listResultGroups(states[index])
+	for _, generation := range states[index].Markers.Generations {
+		if err := s.results.DeleteSpan(generation.getSpan(states[index].Range)); err != nil {
+			return err
+		}
+	}
 	if err := s.results.DeleteGroups(removeReferencedGroups(groups, slices.Delete(states, index, index+1))); err != nil {
 		return err
 	}

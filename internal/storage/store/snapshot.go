@@ -143,9 +143,11 @@ func (s *Snapshot) Encode(destination io.Writer) error {
 }
 
 func (s *Snapshot) encodeResults(stream *messageWriter) error {
-	writeResult := func(key resultstore.Key, value []byte) error { return stream.write(resultMessage, key[:], value) }
-	for _, group := range listResultGroups(s.State) {
-		if err := s.results.Scan(group, writeResult); err != nil {
+	writeResult := func(key resultstore.Key, value []byte) (bool, error) {
+		return true, stream.write(resultMessage, key[:], value)
+	}
+	for _, span := range s.State.listResultSpans() {
+		if err := s.results.ScanSpan(span, writeResult); err != nil {
 			return err
 		}
 	}

@@ -44,7 +44,7 @@ func (s *StagedSnapshot) stageChanges(stream *messageReader) error {
 	var lastSequence uint64
 	for stream.kind == changesMessage {
 		decoder := wire.NewDecoder(stream.fields[0])
-		sequence := decoder.ReadUvarint()
+		sequence := reader.startChunk(&decoder)
 		if sequence == 0 || !decoder.HasMore() || lastSequence != 0 && sequence != lastSequence+1 {
 			return fmt.Errorf("a snapshot's chunk at sequence %d is empty or does not follow sequence %d", sequence, lastSequence)
 		}

@@ -47,6 +47,7 @@ type ShardState struct {
 	Epochs        EpochTable
 	VersionEpoch  uint64
 	EmbeddingDrop EmbeddingDrop
+	Markers       MarkerTable
 }
 
 // SplitEntry identifies a Raft log entry that split a shard.
@@ -55,7 +56,7 @@ type SplitEntry struct{ Index, Term uint64 }
 // splitsTag starts version 1 of an encoded SplitEntry. It differs from every digestVersion.
 const splitsTag = 0x81
 
-// Generation is a group of saved results that expire together. The halves of a
+// Generation is a group of saved results or delete markers that expire together. The halves of a
 // split share the generations that were closed by it.
 type Generation struct {
 	ShardID, Number uint64
@@ -70,11 +71,23 @@ func (g Generation) getResultKey(key record.Key) (result resultstore.Key) {
 	return result
 }
 
-// listResultGroups returns the groups that hold the saved results of states.
+// listResultSpans returns the keys of the shard's saved results and delete markers. Of a generation that is shared with
+// other shards, it has all saved results, and the markers in the shard's range.
+func (s *ShardState) listResultSpans() (spans []resultstore.Span) {
+	for _, generation := range s.Generations {
+		spans = append(spans, generation.getResultKey(record.Key{}).GetGroup().GetSpan())
+	}
+	for _, generation := range s.Markers.Generations {
+		spans = append(spans, generation.getSpan(s.Range))
+	}
+	return spans
+}
+
+// listResultGroups returns the groups that hold the saved results and delete markers of states.
 func listResultGroups(states ...*ShardState) (groups []resultstore.Group) {
 	for _, state := range states {
-		for _, generation := range state.Generations {
-			groups = append(groups, generation.getResultKey(record.Key{}).GetGroup())
+		for _, span := range state.listResultSpans() {
+			groups = append(groups, span.First.GetGroup())
 		}
 	}
 	return groups
@@ -105,6 +118,7 @@ func (s *ShardState) Clone() *ShardState {
 	clone.Purges = slices.Clone(s.Purges)
 	clone.Splits = slices.Clone(s.Splits)
 	clone.Branches = slices.Clone(s.Branches)
+	clone.Markers.Generations = slices.Clone(s.Markers.Generations)
 	return &clone
 }
 
@@ -162,6 +176,7 @@ func (s *ShardState) encodeWithoutEpochs() []byte {
 		buffer = wire.AppendUvarints(append(buffer, branchTag), branch.AfterSequence, branch.Offset, branch.VersionGap)
 	}
 	buffer = s.EmbeddingDrop.appendTo(buffer)
+	buffer = s.Markers.Append(buffer)
 	if s.VersionEpoch != 0 {
 		buffer = binary.BigEndian.AppendUint64(append(buffer, versionEpochTag), s.VersionEpoch)
 	}
@@ -202,6 +217,7 @@ func readShardState(decoder *wire.Decoder) (*ShardState, error) {
 		state.Branches = append(state.Branches, Branch{decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()})
 	}
 	state.EmbeddingDrop = readEmbeddingDrop(decoder)
+	state.Markers = readMarkerTable(decoder)
 	if skipTag(decoder, versionEpochTag) {
 		state.VersionEpoch = decoder.ReadUint64()
 	}

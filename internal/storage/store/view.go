@@ -156,7 +156,7 @@ func (v *View) GetEmbedding(key record.Key) (record.Embedding, error) {
 	return v.GetPart(key, record.EmbeddingPart)
 }
 
-// GetResults returns the results saved under an idempotency key, or nil. Except
+// GetResults returns the value of Batch.SetResults, or nil. Except
 // in a view of a Snapshot, it sees the latest commit.
 func (v *View) GetResults(generation Generation, key record.Key) ([]byte, error) {
 	if v.snapshot != nil {

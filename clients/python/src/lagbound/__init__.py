@@ -31,6 +31,7 @@ from lagbound._results import (
     Schema,
     Status,
     Verification,
+    Version,
 )
 from lagbound._values import UNCHANGED, Consistency, Fields, Filter
 
@@ -70,6 +71,7 @@ __all__ = [
     "UnauthenticatedError",
     "UnavailableError",
     "Verification",
+    "Version",
     "VersionConflictError",
     "WriteResult",
 ]

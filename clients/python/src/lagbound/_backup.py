@@ -23,13 +23,19 @@ class BackupPage:
     """One response of `read_backup`.
 
     `records` holds the JSON text of each record. `next_cursor` is None at the end of the
-    snapshot, and the next snapshot starts at `last_hash + 1` unless that is 2**64.
+    snapshot, and the next snapshot starts at `last_hash + 1` unless that is 2**64. `records` also
+    lists the deleted ids that still have a source version, which `record_count` leaves out.
     """
 
     records: list[str]
     next_cursor: str | None
     last_hash: int
     max_version: int
+
+    @property
+    def record_count(self) -> int:
+        """The share of this page in the `record_count` of `finish_restore`."""
+        return sum(not _SCANNER.decode(record).get("deleted") for record in self.records)
 
 
 def parse_backup_page(data: bytes) -> dict[str, Any]:

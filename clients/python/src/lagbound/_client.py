@@ -19,6 +19,7 @@ from lagbound._results import (
     Purge,
     Record,
     Records,
+    Version,
     decode_changes,
     decode_missing_shards,
     decode_page,
@@ -123,8 +124,9 @@ class Client(Administration):
         payload: object = None,
         if_version: int | None = None,
         clear_embedding: bool = False,
+        source_version: int | None = None,
         idempotency_key: str | None = None,
-    ) -> int:
+    ) -> Version:
         """Create or replace a record, and return its version. `if_version=0` only creates.
 
         The stored embedding is kept if `embedding` is UNCHANGED, or is that of a record that was
@@ -133,7 +135,9 @@ class Client(Administration):
         """
         put = Put(id, fields=fields, embedding=embedding, payload=payload, if_version=if_version)
         put.clear_embedding = clear_embedding
-        return self._write_one(put, idempotency_key).version
+        put.source_version = source_version
+        result = self._write_one(put, idempotency_key)
+        return Version(result.version, result.applied)
 
     def put_many(
         self,
@@ -187,20 +191,32 @@ class Client(Administration):
         if_version: int | None = None,
         idempotency_key: str | None = None,
         upsert: bool = False,
-    ) -> int:
+        source_version: int | None = None,
+        increment: Mapping[str, int] | None = None,
+    ) -> Version:
         """Change the given parts of a record, and return its version. None clears.
 
-        The record must exist, unless `upsert` is set.
+        The record must exist, unless `upsert` is set. `increment` adds to int64 fields, and
+        the result's `fields` has their new values.
         """
         edit = Patch(id, fields=fields, embedding=embedding, payload=payload, if_version=if_version)
         edit.upsert = upsert
-        return self._write_one(edit, idempotency_key).version
+        edit.source_version, edit.increment = source_version, increment
+        result = self._write_one(edit, idempotency_key)
+        return Version(result.version, result.applied, result.fields)
 
     def delete(
-        self, id: str, *, if_version: int | None = None, idempotency_key: str | None = None
+        self,
+        id: str,
+        *,
+        if_version: int | None = None,
+        source_version: int | None = None,
+        idempotency_key: str | None = None,
     ) -> bool:
-        """Remove a record, and return whether it existed."""
-        return self._write_one(Delete(id, if_version=if_version), idempotency_key).found
+        """Remove a record, and return whether it existed and was removed."""
+        delete = Delete(id, if_version=if_version, source_version=source_version)
+        result = self._write_one(delete, idempotency_key)
+        return result.found and result.applied
 
     def get(self, id: str) -> Record:
         """Read a record with its embedding, linearizably, or raise NotFoundError."""

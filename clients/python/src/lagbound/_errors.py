@@ -1,7 +1,7 @@
 """One exception class for each error code of the API."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, ClassVar
 
 
@@ -92,13 +92,16 @@ _CLASSES_BY_CODE = {subclass.code: subclass for subclass in LagboundError.__subc
 class WriteResult:
     """The outcome of one operation: its `error`, or else the new `version`.
 
-    `found` says whether the record existed before the operation.
+    `found` says whether the record existed before the operation. `applied` is False if its
+    `source_version` was not above the stored one. `fields` has the new values of `increment`.
     """
 
     id: str
     version: int = 0
     found: bool = False
     error: LagboundError | None = None
+    applied: bool = field(default=False, compare=False)
+    fields: dict[str, int] = field(default_factory=dict, compare=False)
 
 
 class BatchError(LagboundError):

@@ -1,5 +1,6 @@
 """The operations of a batch."""
 
+from collections.abc import Mapping
 from dataclasses import KW_ONLY, dataclass
 from typing import TypeAlias
 
@@ -37,13 +38,14 @@ class Put:
     payload: object = None
     if_version: int | None = None
     clear_embedding: bool = False
+    source_version: int | None = None
 
 
 @dataclass(slots=True)
 class Patch:
     """Change the given parts of a record. None clears a field, embedding or payload.
 
-    The record must exist, unless `upsert` is set.
+    The record must exist, unless `upsert` is set. `increment` adds to int64 fields.
     """
 
     id: str
@@ -53,6 +55,8 @@ class Patch:
     payload: object = UNCHANGED
     if_version: int | None = None
     upsert: bool = False
+    source_version: int | None = None
+    increment: Mapping[str, int] | None = None
 
 
 @dataclass(slots=True)
@@ -62,6 +66,7 @@ class Delete:
     id: str
     _: KW_ONLY
     if_version: int | None = None
+    source_version: int | None = None
 
 
 Operation: TypeAlias = Put | Patch | Delete
@@ -85,6 +90,8 @@ def _convert_content(operation: Put | Patch) -> dict[str, object]:
     if not (isinstance(operation.payload, str) and operation.payload == UNCHANGED):
         content["payload"] = operation.payload
     if isinstance(operation, Patch):
+        if operation.increment:
+            content["increment"] = convert_fields(operation.increment)
         if operation.upsert:
             content["upsert"] = True
         return content
@@ -101,11 +108,13 @@ def _convert_content(operation: Put | Patch) -> dict[str, object]:
 def encode_operation(operation: Operation) -> bytes:
     """Return the JSON form of `operation`, or raise InvalidArgumentError."""
     body: dict[str, object] = {"op": "delete", "id": operation.id}
-    if operation.if_version is not None:
+    for name in "if_version", "source_version":
+        if (version := getattr(operation, name)) is None:
+            continue
         # NaN would be encoded as null, which makes the write unconditional.
-        if not isinstance(operation.if_version, (int, np.integer)):
-            raise InvalidArgumentError(f"if_version is {operation.if_version!r}, expected an int")
-        body["if_version"] = operation.if_version
+        if not isinstance(version, (int, np.integer)):
+            raise InvalidArgumentError(f"{name} is {version!r}, expected an int")
+        body[name] = version
     if not isinstance(operation, Delete):
         body.update(_convert_content(operation))
     encoded = encode_json(body)

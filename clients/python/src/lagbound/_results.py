@@ -33,6 +33,7 @@ class Record:
     embedding: NDArray[np.float32] | None = None
     payload: Any = None
     distance: float | None = None
+    source_version: int | None = field(default=None, kw_only=True)
 
 
 class HashRange(NamedTuple):
@@ -88,6 +89,20 @@ class Records(list[Record]):
         if not self:
             return np.empty((0, 0), dtype=np.float32)
         return np.array([record.embedding for record in self])
+
+
+class Version(int):
+    """The version that a put or patch returns. The attributes are those of WriteResult."""
+
+    applied: bool
+    fields: dict[str, int]
+
+    def __new__(
+        cls, version: int, applied: bool = True, fields: dict[str, int] | None = None
+    ) -> Self:
+        result = super().__new__(cls, version)
+        result.applied, result.fields = applied, fields or {}
+        return result
 
 
 class Count(int):
@@ -236,6 +251,7 @@ class Status(TypedDict):
     expiry: Expiry | None
     purges: list[PurgeStatus]
     restoring_backup_id: str
+    has_source_versions: bool
     cluster_version: str
     pending_upgrade: PendingUpgrade | None
     missing_shards: list[int]
@@ -276,6 +292,7 @@ def decode_records(
             next(embeddings) if "embedding" in item else omitted,
             item.get("payload"),
             item.get("distance"),
+            source_version=item.get("source_version"),
         )
         for item in objects
     ]

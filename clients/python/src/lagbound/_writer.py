@@ -206,6 +206,8 @@ class Writer:
                 continue
             if "version" in outcome:
                 result.version, result.found = outcome["version"], outcome["found"]
+                result.applied = outcome.get("applied", True)  # Release 0.5.0 omits it.
+                result.fields = outcome.get("fields", {})
                 result.error, entry.is_applied = None, True
             else:
                 result.error = request_error or decode_error(outcome["error"])

@@ -74,6 +74,8 @@ func (b *rowBuilder) setCell(destination column, value cell) {
 		var number int64
 		number, err = parseInt64(value.text)
 		b.operation.Fields[destination.name] = client.Int64(number)
+	case sourceVersionRole:
+		b.operation.SourceVersion, err = parseSourceVersion(value.text)
 	case embeddingRole:
 		b.operation.Embedding, err = parseEmbedding(value.text)
 	case payloadRole:

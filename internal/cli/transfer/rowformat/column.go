@@ -25,6 +25,7 @@ const (
 	embeddingRole
 	payloadRole
 	payloadMemberRole
+	sourceVersionRole
 	// keywordRole includes text fields.
 	keywordRole
 	listRole
@@ -122,6 +123,9 @@ func (o *ReadOptions) resolveColumnWith(findIndex func([]string, string) int, na
 			return column{}, fmt.Errorf("column %q conflicts with --payload-columns: add it to that flag or to --ignore-columns", name)
 		}
 		return column{role: role, name: normalizeName(name)}, nil
+	}
+	if isSourceVersionColumn(o.Schema, name) {
+		return column{role: sourceVersionRole, name: sourceVersionName}, nil
 	}
 	fieldName := strings.TrimPrefix(strings.TrimSpace(name), fieldPrefix)
 	if field, found := o.Schema.FindField(fieldName); found {

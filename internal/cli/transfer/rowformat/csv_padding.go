@@ -79,7 +79,7 @@ func (r *csvReader) hasSplitNumber(cells []string) bool {
 				return true
 			}
 		}
-		isNumeric := current.role == int64Role || current.fieldType == fieldtype.Float64
+		isNumeric := current.role == int64Role || current.role == sourceVersionRole || current.fieldType == fieldtype.Float64
 		if isNumeric && groupedNumberPattern.MatchString(cells[index]+string(r.rows.Comma)+cells[index+1]) {
 			return true
 		}

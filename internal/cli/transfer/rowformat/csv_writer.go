@@ -42,6 +42,9 @@ func (w *CSVWriter) WriteHeader() error {
 // WriteRecords writes one row for each record.
 func (w *CSVWriter) WriteRecords(records []*lagboundv1.Record) error {
 	for _, source := range records {
+		if err := setSourceVersionCell(w.schema, source); err != nil {
+			return err
+		}
 		if err := checkFields(w.schema, source); err != nil {
 			return err
 		}

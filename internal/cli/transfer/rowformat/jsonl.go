@@ -141,6 +141,9 @@ func (r *jsonLinesReader) decodeLine(line []byte, builder *rowBuilder) error {
 		if isNested && (member.key == "version" || member.key == "distance" || member.key == "score") {
 			continue
 		}
+		if isNested && member.key == sourceVersionName {
+			member.key = getSourceVersionColumn(r.options.Schema)
+		}
 		// Only in a patch does null clear a value.
 		if member.value == jsonNull && r.options.Mode == Replace {
 			continue

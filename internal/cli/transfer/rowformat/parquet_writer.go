@@ -77,6 +77,9 @@ func NewParquetWriter(output io.Writer, schema *record.Schema) Writer {
 
 func (w *parquetWriter) WriteRecords(records []*lagboundv1.Record) error {
 	for _, source := range records {
+		if err := setSourceVersionCell(w.schema, source); err != nil {
+			return err
+		}
 		if err := checkFields(w.schema, source); err != nil {
 			return err
 		}

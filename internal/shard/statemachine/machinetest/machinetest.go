@@ -83,16 +83,33 @@ func GenerateLog(t testing.TB, seed uint64, entryCount, idCount int) []statemach
 		for j := range operations {
 			operations[j] = generateOperation(random, idCount)
 		}
+		// A separate source leaves the other values of a seed independent of these.
+		addSourceVersions(rand.New(rand.NewPCG(seed, uint64(i))), i, operations)
 		writes = append(writes, NewWrite(t, fmt.Sprint("request-", i), operations...))
 		commands := []statemachine.Command{writes[i]}
 		if random.IntN(5) == 0 {
 			commands = append(commands, writes[random.IntN(len(writes))])
 		}
 		header := Unlimited
+		header.ResultSeed, header.ElapsedMillis, header.MarkerRetentionMillis = 1, 1, 24
+		header.UnixMicros = uint64(1 + i)
 		header.Epoch = statemachine.Epoch{ID: uint64(1 + i/entriesPerEpoch), VersionGap: 1 << 31}
 		entries[i] = statemachine.Entry{Index: uint64(i + 1), Data: statemachine.EncodeEntry(header, commands)}
 	}
 	return entries
+}
+
+// addSourceVersions gives some operations a source version near entryIndex, and some patches an increment.
+func addSourceVersions(random *rand.Rand, entryIndex int, operations []record.Operation) {
+	for i := range operations {
+		operation := &operations[i]
+		if random.IntN(4) == 0 {
+			operation.SourceVersion = uint64(1 + entryIndex + random.IntN(20))
+		}
+		if operation.Kind == record.Patch && operation.Fields.Get(0).Type == record.Null {
+			operation.Increments = record.Fields{}.Append(0, record.NewInt64(random.Int64N(3)))
+		}
+	}
 }
 
 func generateOperation(random *rand.Rand, idCount int) record.Operation {
