@@ -39,10 +39,7 @@ func (c *Coordinator) SetText(ctx context.Context, message *lagboundv1.SetTextRe
 	if err != nil {
 		return nil, err
 	}
-	var synonyms [][]string
-	for _, group := range message.GetText().GetSynonyms() {
-		synonyms = append(synonyms, group.GetPhrases())
-	}
+	synonyms := textschema.ListSynonyms(message.GetText())
 	if err := c.schemaChanges.SetTextSettings(ctx, message.GetText().GetLanguage(), synonyms); err != nil {
 		return nil, err
 	}

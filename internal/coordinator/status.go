@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/purge"
 	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -95,7 +96,7 @@ func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequ
 }
 
 func describeSchema(schema *record.Schema) *lagboundv1.Schema {
-	message := &lagboundv1.Schema{Fields: map[string]string{}}
+	message := &lagboundv1.Schema{Fields: map[string]string{}, Text: textschema.DescribeSettings(schema)}
 	metadata.DescribeEmbeddings(message, schema)
 	for _, field := range schema.Fields {
 		message.Fields[field.Name] = field.GetTypeName()

@@ -36,9 +36,10 @@ func ListTypeNames() (names []string) {
 	return names
 }
 
-// HasLogicalTypes reports whether releases before 0.6.0 would misread some field.
+// HasLogicalTypes reports whether releases before 0.6.0 would misread some field, or lose the text settings.
 func (s *Schema) HasLogicalTypes() bool {
-	return slices.ContainsFunc(s.Fields, func(field Field) bool { return field.LogicalType != "" })
+	return slices.ContainsFunc(s.Fields, func(field Field) bool { return field.LogicalType != "" }) ||
+		s.Text.Language != "" || len(s.Text.Synonyms) > 0
 }
 
 // textTypeCode stands for Text in the results of CollectTypes, which are otherwise FieldTypes.

@@ -126,7 +126,7 @@ func (w *writer) confirmMetadata(ctx context.Context) error {
 	switch {
 	case err == nil:
 		current := newManifest(status)
-		manifest.Fields = current.Fields
+		manifest.Fields, manifest.Text = current.Fields, current.Text
 		manifest.UnindexedFields, manifest.BuildingFields = current.UnindexedFields, current.BuildingFields
 		manifest.Expiry = current.Expiry
 	case client.GetCode(err) == client.Unavailable && ctx.Err() == nil:
@@ -144,6 +144,7 @@ func newManifest(status *lagboundv1.StatusResponse) *Manifest {
 		Dimensions: schema.GetDimensions(), Metric: schema.GetMetric(), Fields: map[string]string{}, LagBoundMs: status.GetLagBoundMs(),
 	}
 	maps.Copy(manifest.Fields, schema.GetFields())
+	manifest.Text = newTextSettings(status)
 	if expiry := status.GetExpiry(); expiry != nil {
 		manifest.Expiry = &Expiry{
 			Field: expiry.GetField(), IntervalSeconds: expiry.GetIntervalSeconds(), DailyAt: expiry.GetDailyAt(),

@@ -51,6 +51,7 @@ type Manifest struct {
 	Metric     string `json:"metric"`
 	// Fields maps each field's name to its type.
 	Fields map[string]string `json:"fields"`
+	Text   *TextSettings     `json:"text,omitempty"`
 	// UnindexedFields are those whose index was dropped.
 	UnindexedFields []string `json:"unindexed_fields,omitempty"`
 	// BuildingFields are those whose index was not ready, and so may have had no memory.
@@ -97,6 +98,8 @@ func (m *Manifest) selectFormatVersion() int {
 	switch {
 	case m.Expiry != nil && m.Expiry.Suspended || m.HasSourceVersions:
 		return formatVersion
+	case m.Text != nil:
+		return formatVersion
 	case m.IsMetadataUnconfirmed || len(m.BuildingFields) > 0:
 		return unconfirmedFormatVersion
 	case m.Expiry != nil:
@@ -122,7 +125,9 @@ func (m Manifest) computeDigest() (string, error) {
 
 // GetSchema returns the schema of the cluster that was backed up.
 func (m *Manifest) GetSchema() *lagboundv1.Schema {
-	return &lagboundv1.Schema{Dimensions: m.Dimensions, Metric: m.Metric, Fields: m.Fields}
+	schema := &lagboundv1.Schema{Dimensions: m.Dimensions, Metric: m.Metric, Fields: m.Fields}
+	m.Text.addTo(schema)
+	return schema
 }
 
 func newBackupExistsError(storage Storage) error {

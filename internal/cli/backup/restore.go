@@ -86,7 +86,10 @@ func loadBackup(ctx context.Context, config Config, manifest *Manifest) error {
 		return fmt.Errorf("restore the expiry schedule: %w", err)
 	}
 	for _, field := range manifest.BuildingFields {
-		_, err := config.Client.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: field, Type: manifest.Fields[field]})
+		options := manifest.Text.getField(field)
+		_, err := config.Client.AddIndex(ctx, &lagboundv1.AddIndexRequest{
+			Field: field, Type: manifest.Fields[field], Weight: options.Weight, MeanLength: options.MeanLength,
+		})
 		// The records matter more than an index that their source did not have either.
 		if err != nil && !isCapacityRefusal(err) {
 			return fmt.Errorf("start the backfill of %q: %w", field, err)

@@ -16,6 +16,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/placement"
+	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
 )
 
 const (
@@ -91,7 +92,8 @@ func parseSchema(message *lagboundv1.Schema) (*record.Schema, error) {
 		fieldTypes = record.DefaultFieldTypes
 	}
 	schema := &record.Schema{}
-	return schema, cmp.Or(schema.SetInitialEmbeddings(embeddings), schema.AddFields(fieldTypes))
+	return schema, cmp.Or(schema.SetInitialEmbeddings(embeddings), schema.AddFields(fieldTypes),
+		textschema.ParseSchema(schema, message))
 }
 
 // Init creates a cluster from the nodes that it can reach, once there are at

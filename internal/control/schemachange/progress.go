@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -156,6 +157,10 @@ func (m *Manager) DescribeIndexes(ctx context.Context, state *metadata.State) (i
 			status.State, status.Progress = lagboundv1.IndexState_INDEX_STATE_BUILDING, collected.computeProgress(field.ID)
 		} else if next := schema.Text.NextIndex; next != nil && field.LogicalType == record.Text {
 			status.State, status.Progress = lagboundv1.IndexState_INDEX_STATE_BUILDING, collected.computeComponentProgress(next.ID)
+		}
+		if field.LogicalType == record.Text {
+			weight, meanLength := textschema.GetFieldParameters(field)
+			status.Weight, status.MeanLength = &weight, &meanLength
 		}
 		indexes = append(indexes, status)
 	}

@@ -55,6 +55,9 @@ func (s *Service) GetTermStatistics(
 				return index.ErrRepeatAsLong
 			}
 			statistics, isExact, err := text.BuildStatistics(ctx, scope, storedTexts{s.config.Store})
+			if maxBytes := int(request.GetMaxBytes()); err == nil && maxBytes > 0 {
+				statistics, err = statistics.Truncate(maxBytes)
+			}
 			if err == nil {
 				response.Statistics, response.IsExact = statistics.GetEncoding(), isExact
 			}
