@@ -36,6 +36,7 @@ func (s *search) scanInParallel() error {
 		s.groups.reader.ClearMaxGroupCount()
 	}
 	for _, part := range parts {
+		s.work.Add(part.work)
 		for _, candidate := range part.results.Compact() {
 			if s.results.Accepts(candidate) {
 				s.results.Add(candidate)

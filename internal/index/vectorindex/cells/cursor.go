@@ -21,6 +21,8 @@ const (
 type Progress struct {
 	// CellCount cells have been scanned. They had RowCount rows, and the tags of MatchCount of those matched.
 	CellCount, RowCount, MatchCount int
+	// The distances of RankedCellCount centroids were bounded, and those of MeasuredCellCount were computed.
+	RankedCellCount, MeasuredCellCount int
 	// IsUnresolved says that rounding errors have decided the order of the cells so far.
 	IsUnresolved bool
 }
@@ -164,7 +166,10 @@ func (c *Cursor) Prefer(rows []uint32) {
 }
 
 // GetProgress returns what the cursor has read so far.
-func (c *Cursor) GetProgress() Progress { return c.progress }
+func (c *Cursor) GetProgress() Progress {
+	c.progress.RankedCellCount, c.progress.MeasuredCellCount = len(c.ranking.ids), c.ranking.measuredCount
+	return c.progress
+}
 
 // Advance scans the next few cells for the rows that may be within maxDistance, and reports false if there are no
 // more cells. The partition must not change until PopCandidates has returned the last of those rows.

@@ -35,6 +35,8 @@ type ranking struct {
 	measured    entryHeap
 	measuring   []uint32
 	sums        []int32
+	// measuredCount counts the cells of all calls of measureCells.
+	measuredCount int
 }
 
 // begin ranks the cells for which isEligible reports true and whose summaries admit conditions.
@@ -63,7 +65,7 @@ func (r *ranking) begin(p *Partition, query *point, conditions []tags.Condition,
 		r.cutoffs = append(r.cutoffs, r.bounds[i])
 	}
 	slices.Sort(r.cutoffs)
-	r.cutoff, r.cutoffIndex = float32(math.Inf(-1)), 0
+	r.cutoff, r.cutoffIndex, r.measuredCount = float32(math.Inf(-1)), 0, 0
 }
 
 // pop returns the next cell with its score.
@@ -94,6 +96,7 @@ func (r *ranking) measureNextGroup(p *Partition) {
 
 func (r *ranking) measureCells(p *Partition, ids []uint32, visit func(entry)) {
 	r.sums = slices.Grow(r.sums[:0], len(ids))[:len(ids)]
+	r.measuredCount += len(ids)
 	vector.PrefetchRows(p.cells, 1, ids)
 	vector.MultiplyComponents(r.query.components, p.centroidComponents.Items, ids, r.sums)
 	for i, id := range ids {

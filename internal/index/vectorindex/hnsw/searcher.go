@@ -38,7 +38,7 @@ func (g *Graph) AcquireSearcher(query []float32) *Searcher {
 	if err := g.codes.EncodeQuery(&s.query, query); err != nil {
 		panic(fmt.Sprintf("invalid query: %v", err))
 	}
-	s.epoch = g.readers.enter()
+	s.epoch, s.traversal.visitCount = g.readers.enter(), 0
 	return s
 }
 
@@ -88,6 +88,9 @@ func (t *traversal) appendResults(results []Neighbor) (neighbors []Neighbor, com
 	}
 	return results, t.isComplete()
 }
+
+// GetVisitCount returns the number of distances that the searcher's traversals have computed.
+func (s *Searcher) GetVisitCount() int { return s.traversal.visitCount }
 
 // CountSingleLinks returns how many of the first count slots of beam are the target of at most one edge from
 // beam. A search misses about as many slots as it finds by only one way.
