@@ -70,6 +70,8 @@ type collector struct {
 	// takenCandidates holds the candidate of each key of the current batch.
 	takenCandidates []rank
 	distanceErrors  distanceErrors
+	// copyDistances holds the current distance of each matching record that was a candidate in a copy set.
+	copyDistances map[record.Key]float64
 	// hits are sorted, and at most resultLimit.
 	hits []hit
 	// matchCount counts all hits, including those displaced by better ones.
@@ -82,7 +84,7 @@ type collector struct {
 func (c *collector) collect(ctx context.Context, assignments []routing.Assignment) (err error) {
 	defer func() { c.requirePermitIfRefused(err) }()
 	c.seen, c.hits, c.matchCount = make(map[record.Key]struct{}, c.firstBatchSize), make([]hit, 0, c.resultLimit), 0
-	c.distanceErrors = newDistanceErrors()
+	c.distanceErrors, c.copyDistances = newDistanceErrors(), nil
 	c.firstSourceCount, c.takenCount = len(assignments), 0
 	c.deferredScans, c.isDivided, c.hasDroppedCandidates = nil, false, false
 	c.groups.resetCounts()
@@ -121,6 +123,9 @@ func (c *collector) advanceSources(ctx context.Context) (isDone bool, _ error) {
 		}
 	}
 	if hasAsked, err := c.fetchMissingSpares(ctx); hasAsked || err != nil {
+		return false, err
+	}
+	if hasAsked, err := c.fetchOmittedCopies(ctx); hasAsked || err != nil {
 		return false, err
 	}
 	if len(c.deferredScans) == 0 {
@@ -217,6 +222,7 @@ func (c *collector) validateCandidates(ctx context.Context, keys []record.Key) e
 		current, matches := c.ranking.rankRecord(keys[index], base, stored)
 		if matches && c.text.matchesFilter(c.textFilter, &base) {
 			c.distanceErrors.addRecord(c.takenCandidates[index], current.distance)
+			c.recordCopyDistance(c.takenCandidates[index], current.distance)
 			return c.insertHit(ctx, hit{rank: current, candidateIndex: c.takenCount - len(keys) + index}, base, stored)
 		}
 		return nil

@@ -105,7 +105,11 @@ func (s *fakeServer) Search(ctx context.Context, message *peerpb.SearchRequest) 
 			}
 		})
 		slices.SortFunc(candidates, compareRanks)
+		if s.data.omitsCopies && !message.Exact {
+			candidates = omitCopies(candidates, int(message.CopyLimit))
+		}
 		for _, candidate := range candidates[:min(len(candidates), int(message.Limit))] {
+			response.CopySets = append(response.CopySets, candidate.copySet)
 			response.Keys = append(response.Keys, candidate.Key[:]...)
 			response.Distances = append(response.Distances, float32(candidate.distance))
 		}

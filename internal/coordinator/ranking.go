@@ -13,7 +13,9 @@ type rank struct {
 	distance float64
 	// errorMargin is peerpb.SearchResponse.ErrorMargin for a candidate.
 	errorMargin float32
-	group       record.Group
+	// copySet is the element of peerpb.SearchResponse.CopySets for a candidate.
+	copySet uint32
+	group   record.Group
 }
 
 // scan is what one node is asked for.
@@ -25,6 +27,8 @@ type scan struct {
 	maxLength int
 	// spareShift multiplies the spare candidates of each group by that power of two.
 	spareShift int
+	// copyLimit is peerpb.SearchRequest.CopyLimit.
+	copyLimit int
 	// expectedSpareCount sizes the memory that is reserved for the reply.
 	expectedSpareCount int
 }

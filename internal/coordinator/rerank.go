@@ -23,6 +23,8 @@ const (
 	// Errors beyond maxMarginFactor indicate aligned rounding if one in maxReadsPerLargeError records has one.
 	// Rarer ones are those of stale embeddings.
 	maxReadsPerLargeError = 32
+	// A distance that exceeds its candidate's by more than maxRoundingMargins is that of an edited embedding.
+	maxRoundingMargins = 4
 )
 
 // errUnranked ends an approximate search whose codes cannot rank the records. An exact search follows.
@@ -43,7 +45,6 @@ func newDistanceErrors() distanceErrors {
 }
 
 func (e *distanceErrors) addRecord(candidate rank, distance float64) {
-	const maxRoundingMargins = 4
 	value := distance - candidate.distance
 	e.count, e.lowest, e.secondLowest = e.count+1, min(e.lowest, value), min(e.secondLowest, max(e.lowest, value))
 	if value <= maxRoundingMargins*float64(candidate.errorMargin) {

@@ -8,4 +8,4 @@
 
 **Why both cannot hold.** A 128 MiB node has memory for one at a time, and one takes about 0.5 s. With a wait of 500 ms, nearly all would lose their position in the queue, and repeat their work.
 
-**Test.** `r112_tied_searches_wait_for_memory.py`, which is expected to fail.
+**Test.** `r112_tied_searches_wait_for_memory.py`, which is expected to fail. Since the fix of [H204](H204-search-reads-every-copy.md), only an exact search shows it.

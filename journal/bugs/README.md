@@ -502,6 +502,7 @@
 - [T14: a test read the key directory while the cleaner changed it](T14-test-races-with-cleaner.md)
 - [Lead: an empty or null feed cursor silently started at the present](lead-empty-feed-cursor.md)
 - [H203: a log that was not read stopped a node's replicas](H203-blocked-log.md)
+- [H204: a search near a stock photo read every copy](H204-search-reads-every-copy.md)
 - [R200: eight seconds of S3 throttling ended a backup](R200-throttled-backup.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](lead-slow-commit.md)

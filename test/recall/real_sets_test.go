@@ -26,7 +26,7 @@ func listRealSets() (sets []dataSet) {
 	for _, metric := range []vector.Metric{vector.Cosine, vector.L2, vector.Dot} {
 		sets = append(sets,
 			dataSet{"fashion_mnist", metric, [2]int{15_000, workload.FashionMNISTRecordCount}, true, loadImages},
-			dataSet{"lsa", metric, [2]int{20_000, 100_000}, true, analyzeComments})
+			dataSet{"lsa", metric, [2]int{15_000, 60_000}, true, analyzeComments})
 	}
 	return sets
 }

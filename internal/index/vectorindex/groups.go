@@ -123,16 +123,11 @@ func (g *groupSelector) getMaxDistance(group record.Group) float32 {
 	return math.MaxFloat32
 }
 
-func (s *search) offerGroupedRow(row uint32, distance float32) {
-	g := s.groups
+// assignGroup gives candidate the group of row, and reports whether that may have room for it.
+func (g *groupSelector) assignGroup(row uint32, candidate *Candidate) bool {
 	g.groups = g.reader.AppendGroups(g.groups[:0], []uint32{row})
-	if distance > g.getMaxDistance(g.groups[0]) {
-		return
-	}
-	candidate := Candidate{Key: s.index.table.GetKey(row), Distance: distance, Group: g.groups[0]}
-	if s.results.Accepts(candidate) {
-		s.results.Add(candidate)
-	}
+	candidate.Group = g.groups[0]
+	return candidate.Distance <= g.getMaxDistance(candidate.Group)
 }
 
 // offerGroupedBeam offers the rows of matches, and makes beam count only those that are within their group's limit.
@@ -141,14 +136,13 @@ func (s *search) offerGroupedBeam(beam *planner.Beam, neighbors, matches []hnsw.
 	rows := s.listFirstRows(matches[:min(len(matches), 2*s.request.Limit)])
 	s.index.table.PrefetchKeys(rows)
 	s.groups.groups = s.groups.reader.AppendGroups(s.groups.groups[:0], rows) // This fills the reader's cache.
-	remainingRows := s.LimitStepRows(MaxSharedRows) + len(matches)
+	remainingRows := s.getMaxSharedRows() + len(matches)
 	for _, match := range matches {
 		if match.Distance > s.getMaxDistance() {
 			break
 		}
 		isExhaustive := s.visitSharedRows(s.index.links.getFirstRow(match.Slot), &remainingRows, func(row uint32) bool {
-			s.offerGroupedRow(row, match.Distance)
-			return true
+			return s.offerRow(row, match.Slot, match.Distance)
 		})
 		if !isExhaustive {
 			return false

@@ -28,6 +28,7 @@ type slotLinks struct {
 	firstRows                     linkArray // by slot
 	// slotLimit is the accessible length of firstRows.
 	slotLimit int
+	copies    copyTable
 }
 
 // getMaxRowLink leaves room for the generations that previousRows holds during a load.
@@ -35,6 +36,7 @@ func (l *layout) getMaxRowLink() uint32 { return uint32(max(l.maxRows, math.MaxU
 
 func (l *slotLinks) initialize(sizes *layout) error {
 	budget, maxRowLink := sizes.budget, sizes.getMaxRowLink()
+	l.copies.initialize(sizes.maxRows)
 	var errs [4]error
 	l.slots.PackedArray, errs[0] = memory.NewPackedArray(budget, sizes.maxRows, uint32(sizes.maxSlots))
 	l.previousRows.PackedArray, errs[1] = memory.NewPackedArray(budget, sizes.maxRows, maxRowLink)
@@ -128,6 +130,7 @@ func (l *slotLinks) setSlot(row, slot uint32) {
 		if next != noRow {
 			l.previousRows.setTarget(next, previous)
 		}
+		l.copies.removeRow(oldSlot, row, previous, next)
 	}
 	next := noRow
 	if slot != noSlot {
@@ -135,6 +138,7 @@ func (l *slotLinks) setSlot(row, slot uint32) {
 			l.previousRows.setTarget(next, row)
 		}
 		l.firstRows.setTarget(slot, row)
+		l.copies.addRow(slot, row)
 	}
 	l.slots.setTarget(row, slot)
 	l.previousRows.setTarget(row, noRow)

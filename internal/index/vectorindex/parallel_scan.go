@@ -37,8 +37,9 @@ func (s *search) scanInParallel() error {
 	}
 	for _, part := range parts {
 		s.work.Add(part.work)
+		s.copies.mergeOmissions(&part.copies)
 		for _, candidate := range part.results.Compact() {
-			if s.results.Accepts(candidate) {
+			if s.results.Accepts(candidate) && s.admitMergedCopy(candidate) {
 				s.results.Add(candidate)
 			}
 		}

@@ -1,4 +1,4 @@
-"""Concurrent searches that end in a tie of thousands of records wait 3 s for memory before they get OVERLOADED.
+"""Concurrent exact searches that end in a tie of thousands of records wait 3 s for memory, and get OVERLOADED.
 
 --control gives each record its own embedding."""
 
@@ -23,7 +23,7 @@ def generate_embedding() -> list[int]:
 def measure_refusal(_: int) -> float:
     """Returns the seconds until a search got OVERLOADED, or 0 after any other outcome."""
     start = time.monotonic()
-    body = cluster.send_request("POST", "/v1/search", {"embedding": [1] * DIMENSIONS})[1]
+    body = cluster.send_request("POST", "/v1/search", {"embedding": [1] * DIMENSIONS, "exact": True})[1]
     return time.monotonic() - start if body.get("error", {}).get("code") == "OVERLOADED" else 0
 
 

@@ -12,10 +12,13 @@ func (p *Partition) RenumberRow(from, to uint32) {
 	}
 }
 
-// MarkRowChanged makes the next checkpoint save row, whose embedding has a new ID.
+// MarkRowChanged makes the next checkpoint save row, whose code has a new ID. All rows with that code follow it.
 func (p *Partition) MarkRowChanged(row uint32) {
-	if _, exists := p.findPosition(row); exists {
+	if position, exists := p.findPosition(row); exists {
 		p.changedRows.Add(row)
+		if c := &p.cells[p.owners.Items[position/blockRows]]; c.isInPrefix(position) {
+			c.shared.codeID = p.config.Host.GetCodeID(row)
+		}
 	}
 }
 

@@ -39,6 +39,9 @@ type Cursor struct {
 	// errorCount standard errors are subtracted from the estimate of each row's score.
 	errorCount float32
 
+	// isSkipped is the argument of SkipCodes, or nil.
+	isSkipped func(codeID uint32) bool
+
 	// preferred holds the cells that precede the ranking.
 	preferred   entryHeap
 	visited     []uint64
@@ -93,7 +96,7 @@ func (p *Partition) NewCursor(query []float32, conditions []tags.Condition) *Cur
 
 // Release ends the use of the cursor. It may be called at any time.
 func (c *Cursor) Release() {
-	c.partition, c.conditions = nil, nil
+	c.partition, c.conditions, c.isSkipped = nil, nil, nil
 	cursors.Put(c)
 }
 
@@ -198,10 +201,14 @@ func (c *Cursor) selectStep() {
 		selected := &c.partition.cells[scored.getNumber()]
 		c.step = append(c.step, newEntry(c.examineScore(selected, scored.getScore()), scored.getNumber()))
 		vector.PrefetchRows(selected.blocks, len(selected.blocks), joinedPositions[:1])
-		blockCount += len(selected.blocks)
-		c.progress.CellCount++
-		c.progress.RowCount += int(selected.rowCount)
-		c.scannedScales.bitSum += selected.scales.bitSum
+		skippedCount := c.countSkippedRows(selected)
+		blockCount += max(1, len(selected.blocks)-skippedCount/blockRows)
+		// The skipped rows say nothing about the rows that remain to be found.
+		if skippedCount == 0 {
+			c.progress.CellCount++
+			c.progress.RowCount += int(selected.rowCount)
+			c.scannedScales.bitSum += selected.scales.bitSum
+		}
 	}
 	for _, scored := range c.step {
 		selected := &c.partition.cells[scored.getNumber()]
@@ -211,6 +218,12 @@ func (c *Cursor) selectStep() {
 			masks[i] = math.MaxUint32
 		}
 		masks[len(masks)-1] >>= -selected.rowCount & (blockRows - 1)
+		if skippedCount := c.countSkippedRows(selected); skippedCount > 0 {
+			clear(masks[:skippedCount/blockRows])
+			if skippedCount%blockRows != 0 {
+				masks[skippedCount/blockRows] &= math.MaxUint32 << (skippedCount % blockRows)
+			}
+		}
 	}
 }
 

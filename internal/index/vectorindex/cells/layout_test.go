@@ -16,6 +16,8 @@ type randomHost struct{ Host }
 
 func (randomHost) PrefetchEmbeddings([]uint32)                     {}
 func (randomHost) RecordAssignment(uint32, bool)                   {}
+func (randomHost) GetCodeID(row uint32) uint32 { return row }
+
 func (randomHost) RunExclusive(change func() error) error          { return change() }
 func (randomHost) AppendNearRows(rows []uint32, _ uint32) []uint32 { return rows }
 

@@ -138,12 +138,7 @@ func (p *Partition) restorePositions(
 	}
 	for row, link := range links {
 		if link != 0 {
-			c := &p.cells[link-1]
-			position := c.getPosition(c.rowCount)
-			p.rows.Set(position, uint32(row))
-			p.positions.Set(uint32(row), position+1)
-			c.rowCount++
-			p.rowCount++
+			p.setRow(p.addPosition(&p.cells[link-1], uint32(row)), uint32(row))
 		}
 	}
 	return ages, nil

@@ -31,7 +31,7 @@ const (
 	splitFactor, minSplitRows = 0.46, 128
 )
 
-// Host is the index whose rows are partitioned. Several goroutines may call its first three methods at a time.
+// Host is the index whose rows are partitioned. Several goroutines may call its first four methods at a time.
 type Host interface {
 	// PrefetchEmbeddings starts loading what DecodeEmbedding reads.
 	PrefetchEmbeddings(rows []uint32)
@@ -39,6 +39,8 @@ type Host interface {
 	DecodeEmbedding(row uint32, values []float32)
 	// AppendNearRows appends some rows whose embeddings are near that of row.
 	AppendNearRows(rows []uint32, row uint32) []uint32
+	// GetCodeID returns a number that the rows with the same code share.
+	GetCodeID(row uint32) uint32
 	// GatherTags stores the tag of each of rows in the column at columnIndex. Calls for different columns may overlap.
 	GatherTags(columnIndex int, rows []uint32, tags []uint16)
 	// AppendElementTags appends the tags of the elements that row has in a column with HasElements. Calls may overlap.
@@ -72,6 +74,7 @@ type cell struct {
 	removedCount, staleTagCount int32
 	// minSplitCount defers the next split of rows that the last one failed to divide.
 	minSplitCount int32
+	shared        sharedPrefix
 	// isOpen is false for a cell that is unused, or whose rows are moving out.
 	isOpen, isQueued bool
 }
@@ -309,8 +312,7 @@ func (p *Partition) moveRow(row, id uint32, record []byte) error {
 		p.layout.dueCount += sweptBlocksPerAllocation
 		p.enqueue(id)
 	}
-	position := c.getPosition(c.rowCount)
-	c.rowCount, p.rowCount = c.rowCount+1, p.rowCount+1
+	position := p.addPosition(c, row)
 	p.records.setRecord(position, record)
 	c.scales.addScale(p.records.getScale(position), 1)
 	p.setRow(position, row)
@@ -343,7 +345,7 @@ func (p *Partition) Remove(row uint32) bool {
 	c.rowCount, p.rowCount = c.rowCount-1, p.rowCount-1
 	c.scales.addScale(p.records.getScale(position), -1)
 	last := c.getPosition(c.rowCount)
-	if last != position {
+	if position = p.removeFromPrefix(c, position); last != position {
 		p.copyPosition(last, position)
 	}
 	p.positions.Set(row, 0)

@@ -1,0 +1,62 @@
+package cells
+
+import "slices"
+
+// A prefix of at least minSharedRows keeps its code, and a Cursor may skip it.
+const minSharedRows = 8
+
+// sharedPrefix describes the first rows of a cell, which have one code. The copies of a stock photo can fill hundreds
+// of cells, each with a few other rows that a search must not miss.
+type sharedPrefix struct {
+	// codeID is Host.GetCodeID of the rowCount rows.
+	codeID   uint32
+	rowCount int32
+	// lastCodeID is that of the row that was added last.
+	lastCodeID uint32
+}
+
+// addPosition adds a position for row to c, which has the block for it.
+func (p *Partition) addPosition(c *cell, row uint32) uint32 {
+	position, shared, codeID := c.getPosition(c.rowCount), &c.shared, p.config.Host.GetCodeID(row)
+	c.rowCount, p.rowCount = c.rowCount+1, p.rowCount+1
+	if codeID == shared.lastCodeID && codeID != shared.codeID && shared.rowCount < minSharedRows {
+		shared.codeID, shared.rowCount = codeID, 0
+	}
+	if shared.lastCodeID = codeID; codeID != shared.codeID {
+		return position
+	}
+	prefixEnd := c.getPosition(shared.rowCount)
+	if shared.rowCount++; prefixEnd != position {
+		p.copyPosition(prefixEnd, position)
+	}
+	return prefixEnd
+}
+
+func (c *cell) isInPrefix(position uint32) bool {
+	blockIndex := slices.Index(c.blocks[:(c.shared.rowCount+blockRows-1)/blockRows], position/blockRows)
+	return blockIndex >= 0 && blockIndex*blockRows+int(position%blockRows) < int(c.shared.rowCount)
+}
+
+// removeFromPrefix takes the position of a row that leaves c, and returns the position that is vacant afterwards.
+func (p *Partition) removeFromPrefix(c *cell, position uint32) uint32 {
+	if !c.isInPrefix(position) {
+		return position
+	}
+	c.shared.rowCount--
+	prefixEnd := c.getPosition(c.shared.rowCount)
+	if prefixEnd != position {
+		p.copyPosition(prefixEnd, position)
+	}
+	return prefixEnd
+}
+
+// SkipCodes lets the cursor omit the rows for whose Host.GetCodeID isSkipped reports true.
+func (c *Cursor) SkipCodes(isSkipped func(codeID uint32) bool) { c.isSkipped = isSkipped }
+
+// countSkippedRows returns the number of rows at the start of selected that the scan omits.
+func (c *Cursor) countSkippedRows(selected *cell) int {
+	if shared := &selected.shared; shared.rowCount >= minSharedRows && c.isSkipped != nil && c.isSkipped(shared.codeID) {
+		return int(shared.rowCount)
+	}
+	return 0
+}
