@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -181,6 +182,9 @@ func formatChangedContent(changed *lagboundv1.Record) string {
 	}
 	if changed.HasEmbedding() {
 		text.WriteString(" embedding " + formatEmbedding(changed.GetEmbedding()))
+	}
+	for _, name := range listEmbeddingNames(changed) {
+		fmt.Fprintf(&text, " embeddings.%s %s", name, cmp.Or(formatEmbedding(changed.GetEmbeddingValues(name)), "null"))
 	}
 	if changed.HasPayload() {
 		text.WriteString(" payload " + changed.GetPayload())

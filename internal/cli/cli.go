@@ -47,6 +47,7 @@ type commands struct {
 	Status       statusCommand       `cmd:"" group:"Operate" help:"Show the nodes, shards and schema."`
 	Verify       verifyCommand       `cmd:"" group:"Operate" help:"Check every index and replica against the base data." set:"timeout=0"`
 	Index        indexCommand        `cmd:"" group:"Operate" help:"Add or drop the index of a field."`
+	Embedding    embeddingCommand    `cmd:"" group:"Operate" help:"Add or drop a named embedding."`
 	Expiry       expiryCommand       `cmd:"" group:"Operate" help:"Schedule purges of expired records."`
 	Backup       backupCommand       `cmd:"" group:"Operate" help:"Copy all records to a directory or an S3 bucket." set:"timeout=1m"`
 	Restore      restoreCommand      `cmd:"" group:"Operate" help:"Load a backup into an empty cluster." set:"timeout=2m" set:"connect_timeout=15s"` //nolint:staticcheck // Kong reads repeated set tags.

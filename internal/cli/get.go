@@ -30,8 +30,14 @@ func (c *getCommand) Run(ctx context.Context, streams *streams) error {
 	for _, name := range slices.Sorted(maps.Keys(stored.GetFields())) {
 		rows.addRow(name, formatValue(stored.GetFields()[name]))
 	}
-	if embedding := stored.GetEmbedding(); len(embedding) > 0 {
-		rows.addRow("EMBEDDING", fmt.Sprintf("%s (%d dimensions)", truncateCell(formatEmbedding(embedding)), len(embedding)))
+	addEmbedding := func(header string, embedding []float32) {
+		if len(embedding) > 0 {
+			rows.addRow(header, fmt.Sprintf("%s (%d dimensions)", truncateCell(formatEmbedding(embedding)), len(embedding)))
+		}
+	}
+	addEmbedding("EMBEDDING", stored.GetEmbedding())
+	for _, name := range listEmbeddingNames(stored) {
+		addEmbedding("EMBEDDING "+name, stored.GetEmbeddingValues(name))
 	}
 	if stored.GetPayload() != "" {
 		rows.addRow("PAYLOAD", stored.GetPayload())

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -100,6 +102,10 @@ func confirmSchema(ctx context.Context, connection *client.Client, known *lagbou
 	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
 	if err == nil && !maps.Equal(status.GetSchema().GetFields(), known.GetFields()) {
 		return apierror.New(apierror.Unavailable, "the current schema has other fields")
+	}
+	isEqual := func(a, b *lagboundv1.EmbeddingParameters) bool { return proto.Equal(a, b) }
+	if err == nil && !maps.EqualFunc(status.GetSchema().GetEmbeddings(), known.GetEmbeddings(), isEqual) {
+		return apierror.New(apierror.Unavailable, "the current schema has other embeddings")
 	}
 	return err
 }

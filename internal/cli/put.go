@@ -11,7 +11,7 @@ import (
 
 type putCommand struct {
 	changeFlags
-	ClearEmbedding bool `help:"Remove the stored embedding. Otherwise a put without an embedding is refused if the record has one."`
+	ClearEmbedding bool `help:"Remove the default embedding. Otherwise a put without any embedding is refused if the record has that one."`
 }
 
 func (c *putCommand) Run(ctx context.Context, streams *streams) error {
@@ -22,15 +22,19 @@ func (c *putCommand) Run(ctx context.Context, streams *streams) error {
 	if err != nil {
 		return err
 	}
-	change := &lagboundv1.PatchRequest{Fields: body.Fields, Embedding: body.Embedding, Payload: body.Payload, IfVersion: body.IfVersion}
-	change.SourceVersion = body.SourceVersion
+	change := &lagboundv1.PatchRequest{
+		Fields: body.Fields, Embedding: body.Embedding, Embeddings: body.Embeddings, Payload: body.Payload,
+		IfVersion: body.IfVersion, SourceVersion: body.SourceVersion,
+	}
 	if err := c.overrideChange(ctx, streams, change); err != nil {
 		return err
 	}
+	// As in JSON, null removes the default embedding only beside a named one.
+	isNulled := change.ClearEmbedding && (&lagboundv1.Operation{Embeddings: change.Embeddings}).CarriesNamedEmbedding()
 	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Put, &lagboundv1.PutRequest{
-		Id: change.Id, Fields: change.Fields, Embedding: change.Embedding, Payload: change.Payload,
+		Id: change.Id, Fields: change.Fields, Embedding: change.Embedding, Embeddings: change.Embeddings, Payload: change.Payload,
 		IfVersion: change.IfVersion, IdempotencyKey: change.IdempotencyKey, SourceVersion: change.SourceVersion,
-		ClearEmbedding: c.ClearEmbedding || body.ClearEmbedding,
+		ClearEmbedding: c.ClearEmbedding || body.ClearEmbedding || isNulled,
 	})
 	if err != nil {
 		return err

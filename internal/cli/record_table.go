@@ -38,6 +38,11 @@ func selectColumns(records []*lagboundv1.Record) []recordColumn {
 	if hasEmbedding {
 		columns = append(columns, recordColumn{"EMBEDDING", func(r *lagboundv1.Record) any { return truncateCell(formatEmbedding(r.GetEmbedding())) }})
 	}
+	for _, name := range listEmbeddingNames(records...) {
+		columns = append(columns, recordColumn{"EMBEDDING " + name, func(r *lagboundv1.Record) any {
+			return truncateCell(formatEmbedding(r.GetEmbeddingValues(name)))
+		}})
+	}
 	if hasPayload {
 		columns = append(columns, recordColumn{"PAYLOAD", func(r *lagboundv1.Record) any { return truncateCell(r.GetPayload()) }})
 	}

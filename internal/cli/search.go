@@ -14,6 +14,7 @@ type searchCommand struct {
 	clientFlags
 	Embedding     *string `xor:"target" placeholder:"NUMBERS" help:"Comma-separated numbers or a JSON array, or @FILE, or - for standard input."`
 	LikeID        string  `once:"one id" xor:"target" placeholder:"ID" help:"Search near this record's embedding, and leave the record out."`
+	Using         string  `once:"one embedding" placeholder:"NAME" help:"The embedding to search (default: the one named default)."`
 	K             *uint32 `short:"k" placeholder:"N" help:"Number of results (default 10, at most 1000)."`
 	EF            *uint32 `name:"ef" placeholder:"N" help:"Effort of the search (default: 64). Larger values raise recall and cost."`
 	Exact         *bool   `help:"Return the true nearest records instead of searching the graph."`
@@ -47,6 +48,7 @@ func (c *searchCommand) buildRequest(streams *streams) (*lagboundv1.SearchReques
 		}
 	}
 	overrideWith(&request.LikeId, c.LikeID)
+	overrideWith(&request.Using, c.Using)
 	if len(request.Embedding) == 0 && request.LikeId == "" {
 		return nil, newInvalidArgument("the search has no target, expected --embedding or --like-id")
 	}

@@ -54,7 +54,11 @@ func formatSchema(schema *lagboundv1.Schema) string {
 	for _, name := range slices.Sorted(maps.Keys(schema.GetFields())) {
 		fields = append(fields, fmt.Sprintf("%s (%s)", name, schema.GetFields()[name]))
 	}
-	return fmt.Sprintf("%d dimensions, %s; %s", schema.GetDimensions(), schema.GetMetric(), cmp.Or(strings.Join(fields, ", "), "no fields"))
+	embedding := formatEmbeddingParameters(schema.GetDimensions(), schema.GetMetric(), schema.GetElementType())
+	if schema.GetNoDefaultEmbedding() {
+		embedding = "no default embedding"
+	}
+	return embedding + "; " + cmp.Or(strings.Join(fields, ", "), "no fields")
 }
 
 func formatNodes(nodes []*lagboundv1.NodeStatus) string {
@@ -96,8 +100,9 @@ func formatShards(status *lagboundv1.StatusResponse) string {
 	return rows.String()
 }
 
-// addSchemaRows adds the indexes that are not ready, and the expiry schedule.
+// addSchemaRows adds the named embeddings, the indexes that are not ready, and the expiry schedule.
 func addSchemaRows(summary *table, status *lagboundv1.StatusResponse) {
+	addEmbeddingRows(summary, status)
 	for _, index := range status.GetIndexes() {
 		if index.GetState() != lagboundv1.IndexState_INDEX_STATE_READY {
 			summary.addRow("Index", formatIndex(index))

@@ -42,14 +42,15 @@ type writeResponse interface {
 // changeFlags are the flags that put and patch share.
 type changeFlags struct {
 	writeFlags
-	Body      string   `arg:"" optional:"" help:"The change in the JSON form of the HTTP API, or @FILE, or - for standard input. Flags take precedence."`
-	Field     []string `short:"f" sep:"none" placeholder:"NAME=VALUE" help:"A field, typed by the cluster's schema. A list is comma-separated or a JSON array. Repeatable."`
-	Embedding *string  `placeholder:"NUMBERS" help:"Comma-separated numbers or a JSON array, or @FILE, or - for standard input."`
-	Payload   *string  `placeholder:"JSON" help:"Any JSON value, or @FILE, or - for standard input."`
+	Body           string   `arg:"" optional:"" help:"The change in the JSON form of the HTTP API, or @FILE, or - for standard input. Flags take precedence."`
+	Field          []string `short:"f" sep:"none" placeholder:"NAME=VALUE" help:"A field, typed by the cluster's schema. A list is comma-separated or a JSON array. Repeatable."`
+	Embedding      *string  `placeholder:"NUMBERS" help:"Comma-separated numbers or a JSON array, or @FILE, or - for standard input."`
+	NamedEmbedding []string `sep:"none" placeholder:"NAME=NUMBERS" help:"A named embedding, in the forms of --embedding. null removes it. Repeatable."`
+	Payload        *string  `placeholder:"JSON" help:"Any JSON value, or @FILE, or - for standard input."`
 }
 
 func (f *changeFlags) isEmpty() bool {
-	return f.Body == "" && len(f.Field) == 0 && f.Embedding == nil && f.Payload == nil
+	return f.Body == "" && len(f.Field)+len(f.NamedEmbedding) == 0 && f.Embedding == nil && f.Payload == nil
 }
 
 // overrideChange applies the flags to a change decoded from the body.
@@ -62,6 +63,9 @@ func (f *changeFlags) overrideChange(ctx context.Context, streams *streams, chan
 			return err
 		}
 		change.ClearEmbedding = change.Embedding == nil
+	}
+	if change.Embeddings, err = readNamedEmbeddings(streams, f.NamedEmbedding, change.Embeddings); err != nil {
+		return err
 	}
 	if f.Payload != nil {
 		if change.Payload, err = readPayload(streams, *f.Payload); err != nil {

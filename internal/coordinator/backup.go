@@ -7,6 +7,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -40,18 +41,19 @@ func (c *Coordinator) ReadBackup(ctx context.Context, message *lagboundv1.ReadBa
 	if err := table.State.CheckReadable(); err != nil {
 		return nil, err
 	}
-	if err := checkRecordFormat(message, table.State.Schema); err != nil {
+	schema := c.cluster.GetState().Schema
+	if err := checkRecordFormat(message, schema); err != nil {
 		return nil, err
 	}
 	clusterID := table.State.ClusterID
 	var cursor request.BackupCursor
-	response := &lagboundv1.ReadBackupResponse{}
+	response := &lagboundv1.ReadBackupResponse{Embeddings: metadata.DescribeBackupEmbeddings(schema)}
 	isDone := false
 	if message.Cursor == "" {
 		cursor, err = c.openSnapshot(ctx, table.FindShard(message.FirstHash), message.FirstHash,
 			message.RecordFormat < lagboundv1.RecordFormat)
 	} else if cursor, err = request.ParseBackupCursor(clusterID, message.Cursor); err == nil {
-		response.Records, isDone, err = c.readSnapshotPage(ctx, &cursor)
+		response.Records, isDone, err = c.readSnapshotPage(ctx, schema, &cursor)
 	}
 	if err != nil {
 		return nil, err
@@ -90,9 +92,11 @@ func (c *Coordinator) openSnapshot(
 }
 
 // readSnapshotPage advances cursor past the page that it returns.
-func (c *Coordinator) readSnapshotPage(ctx context.Context, cursor *request.BackupCursor) (records []*lagboundv1.Record, isDone bool, err error) {
+func (c *Coordinator) readSnapshotPage(
+	ctx context.Context, schema *record.Schema, cursor *request.BackupCursor,
+) (records []*lagboundv1.Record, isDone bool, err error) {
 	isDone, err = c.visitSnapshotPage(ctx, cursor, func(base record.Record, stored *peerpb.StoredRecord) error {
-		message, err := request.NewRecordMessage(c.cluster.GetState().Schema, base, stored.Embedding)
+		message, err := request.NewRecordMessage(schema, base, stored.Embedding)
 		if err == nil {
 			message.Deleted, records = stored.Deleted, append(records, message)
 		}

@@ -163,7 +163,10 @@ func describeShard(table *routing.Table, shard *routing.Shard, reports nodeRepor
 		} else if replica.GetServing() && isVoter(replica.GetShard(), node) {
 			state = lagboundv1.ReplicaState_REPLICA_STATE_SERVING
 		}
-		status.Replicas = append(status.Replicas, &lagboundv1.ReplicaStatus{Node: table.GetNodeName(node), State: state, IndexLagMs: replica.GetIndexLagMs()})
+		status.Replicas = append(status.Replicas, &lagboundv1.ReplicaStatus{
+			Node: table.GetNodeName(node), State: state, IndexLagMs: replica.GetIndexLagMs(),
+			RemovingEmbeddings: replica.GetRemovingEmbeddings(),
+		})
 	}
 	slices.SortFunc(status.Replicas, func(a, b *lagboundv1.ReplicaStatus) int { return cmp.Compare(a.Node, b.Node) })
 	return status

@@ -31,6 +31,17 @@ func (x *Index) UseVectors(id component.ID, read func(*vectorindex.Index) error)
 	})
 }
 
+// CountVectors returns the number of distinct values of the embedding id.
+func (x *Index) CountVectors(id record.PartID) (count int, err error) {
+	err = x.UseVectors(component.ID(id), func(vectors *vectorindex.Index) error {
+		return x.rows.RunShortRead(func() error {
+			count = vectors.CountVectors()
+			return nil
+		})
+	})
+	return count, err
+}
+
 // embeddingColumn implements fieldindex.PartColumn.
 type embeddingColumn struct {
 	*vectorindex.Index

@@ -52,6 +52,7 @@ func (n *node) getMetricsState() (metrics.NodeState, error) {
 	}
 	if data := n.data.Load(); data != nil {
 		result.LastDivergenceTime = data.Replicas.GetLastDivergenceTime()
+		result.IndexedVectors = data.Builder.CountVectors()
 	}
 	return result, err
 }

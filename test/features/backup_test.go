@@ -127,7 +127,7 @@ func TestRestoreRefusesDamageAndAnotherSchema(t *testing.T) {
 
 	target := startNodes(t, localcluster.Config{NodeCount: 1})
 	target.requireSuccess(fmt.Sprint("init --replicas 1 --dimensions ", dimensions+1))
-	target.requireFailure("restore "+directory, "dimensions is 4")
+	target.requireFailure("restore "+directory, "4 float32 dimensions")
 	status, response := target.sendHTTP(http.MethodPost, "/v1/restore/begin", `{"backup_id": "b", "schema": {"dimensions": 5, "metric": "cosine", "fields": {"price": "keyword"}}}`)
 	require.Equal(t, http.StatusBadRequest, status)
 	require.Contains(t, response, "which the cluster lacks")

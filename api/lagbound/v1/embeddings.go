@@ -32,3 +32,8 @@ func (r *Record) GetEmbeddingValues(name string) []float32 {
 	}
 	return r.GetEmbeddings()[name].GetValues()
 }
+
+// KeepsOmittedEmbedding reports whether o keeps the default embedding because it has only named ones.
+func (o *Operation) KeepsOmittedEmbedding() bool {
+	return len(o.GetEmbedding()) == 0 && !o.GetClearEmbedding() && o.CarriesNamedEmbedding()
+}

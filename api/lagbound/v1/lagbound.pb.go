@@ -4302,12 +4302,14 @@ func (x *NodeStatus) GetWrittenBytes() uint64 {
 }
 
 type ReplicaStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	State         ReplicaState           `protobuf:"varint,2,opt,name=state,proto3,enum=lagbound.v1.ReplicaState" json:"state,omitempty"`
-	IndexLagMs    uint64                 `protobuf:"varint,3,opt,name=index_lag_ms,json=indexLagMs,proto3" json:"index_lag_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Node       string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	State      ReplicaState           `protobuf:"varint,2,opt,name=state,proto3,enum=lagbound.v1.ReplicaState" json:"state,omitempty"`
+	IndexLagMs uint64                 `protobuf:"varint,3,opt,name=index_lag_ms,json=indexLagMs,proto3" json:"index_lag_ms,omitempty"`
+	// Some of its records may still hold values of a dropped embedding.
+	RemovingEmbeddings bool `protobuf:"varint,70,opt,name=removing_embeddings,json=removingEmbeddings,proto3" json:"removing_embeddings,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -4359,6 +4361,13 @@ func (x *ReplicaStatus) GetIndexLagMs() uint64 {
 		return x.IndexLagMs
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetRemovingEmbeddings() bool {
+	if x != nil {
+		return x.RemovingEmbeddings
+	}
+	return false
 }
 
 type ShardStatus struct {
@@ -6215,8 +6224,9 @@ type ReadBackupRequest struct {
 	FirstHash uint64 `protobuf:"varint,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
 	// The call fails with NOT_FOUND if the cursor's snapshot is lost.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// 2 says that the caller keeps values of every type. It is required once the schema has
-	// a type other than keyword, keyword_list and int64, or a write has had a source_version. The clients set it.
+	// 2 says that the caller keeps values of every type. It is required once the schema has a type other than keyword,
+	// keyword_list and int64, or other embeddings than its first float32 one, or a write has had a source_version.
+	// The clients set it.
 	RecordFormat  uint32 `protobuf:"varint,3,opt,name=record_format,json=recordFormat,proto3" json:"record_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6273,6 +6283,79 @@ func (x *ReadBackupRequest) GetRecordFormat() uint32 {
 	return 0
 }
 
+// BackupEmbeddings describes the embeddings that the names in one page of a backup refer to.
+type BackupEmbeddings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with each change of the schema.
+	SchemaVersion uint64 `protobuf:"varint,1,opt,name=schema_version,json=schemaVersion,proto3" json:"schema_version,omitempty"`
+	// By name, including "default".
+	Declared map[string]*EmbeddingParameters `protobuf:"bytes,2,rep,name=declared,proto3" json:"declared,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Each added embedding gets a higher serial number, also if its name was used before.
+	Serials map[string]uint32 `protobuf:"bytes,3,rep,name=serials,proto3" json:"serials,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The highest that was given out.
+	LastSerial    uint32 `protobuf:"varint,4,opt,name=last_serial,json=lastSerial,proto3" json:"last_serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupEmbeddings) Reset() {
+	*x = BackupEmbeddings{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupEmbeddings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupEmbeddings) ProtoMessage() {}
+
+func (x *BackupEmbeddings) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupEmbeddings.ProtoReflect.Descriptor instead.
+func (*BackupEmbeddings) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
+}
+
+func (x *BackupEmbeddings) GetSchemaVersion() uint64 {
+	if x != nil {
+		return x.SchemaVersion
+	}
+	return 0
+}
+
+func (x *BackupEmbeddings) GetDeclared() map[string]*EmbeddingParameters {
+	if x != nil {
+		return x.Declared
+	}
+	return nil
+}
+
+func (x *BackupEmbeddings) GetSerials() map[string]uint32 {
+	if x != nil {
+		return x.Serials
+	}
+	return nil
+}
+
+func (x *BackupEmbeddings) GetLastSerial() uint32 {
+	if x != nil {
+		return x.LastSerial
+	}
+	return 0
+}
+
 type ReadBackupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty in the response that opens a snapshot.
@@ -6282,14 +6365,16 @@ type ReadBackupResponse struct {
 	// The last hash that the snapshot covers.
 	LastHash uint64 `protobuf:"varint,3,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
 	// The highest version that the shard had given out, also to a delete.
-	MaxVersion    uint64 `protobuf:"varint,4,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	MaxVersion uint64 `protobuf:"varint,4,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	// Unset by a node of release 0.5.0.
+	Embeddings    *BackupEmbeddings `protobuf:"bytes,70,opt,name=embeddings,proto3" json:"embeddings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadBackupResponse) Reset() {
 	*x = ReadBackupResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6301,7 +6386,7 @@ func (x *ReadBackupResponse) String() string {
 func (*ReadBackupResponse) ProtoMessage() {}
 
 func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6314,7 +6399,7 @@ func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ReadBackupResponse) GetRecords() []*Record {
@@ -6345,6 +6430,13 @@ func (x *ReadBackupResponse) GetMaxVersion() uint64 {
 	return 0
 }
 
+func (x *ReadBackupResponse) GetEmbeddings() *BackupEmbeddings {
+	if x != nil {
+		return x.Embeddings
+	}
+	return nil
+}
+
 type BeginRestoreRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BackupId string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
@@ -6358,7 +6450,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6370,7 +6462,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6383,7 +6475,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *BeginRestoreRequest) GetBackupId() string {
@@ -6419,7 +6511,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6431,7 +6523,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6444,7 +6536,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *BeginRestoreResponse) GetDone() bool {
@@ -6472,7 +6564,7 @@ type RestoreRecordsRequest struct {
 
 func (x *RestoreRecordsRequest) Reset() {
 	*x = RestoreRecordsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6484,7 +6576,7 @@ func (x *RestoreRecordsRequest) String() string {
 func (*RestoreRecordsRequest) ProtoMessage() {}
 
 func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6497,7 +6589,7 @@ func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *RestoreRecordsRequest) GetBackupId() string {
@@ -6522,7 +6614,7 @@ type RestoreRecordsResponse struct {
 
 func (x *RestoreRecordsResponse) Reset() {
 	*x = RestoreRecordsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6534,7 +6626,7 @@ func (x *RestoreRecordsResponse) String() string {
 func (*RestoreRecordsResponse) ProtoMessage() {}
 
 func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6547,7 +6639,7 @@ func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
 }
 
 type FinishRestoreRequest struct {
@@ -6561,7 +6653,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6573,7 +6665,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6586,7 +6678,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *FinishRestoreRequest) GetBackupId() string {
@@ -6612,7 +6704,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6624,7 +6716,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6637,7 +6729,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *FinishRestoreResponse) GetRecordCount() uint64 {
@@ -6659,7 +6751,7 @@ type AbortRestoreRequest struct {
 
 func (x *AbortRestoreRequest) Reset() {
 	*x = AbortRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6671,7 +6763,7 @@ func (x *AbortRestoreRequest) String() string {
 func (*AbortRestoreRequest) ProtoMessage() {}
 
 func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6684,7 +6776,7 @@ func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AbortRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *AbortRestoreRequest) GetBackupId() string {
@@ -6711,7 +6803,7 @@ type AbortRestoreResponse struct {
 
 func (x *AbortRestoreResponse) Reset() {
 	*x = AbortRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6723,7 +6815,7 @@ func (x *AbortRestoreResponse) String() string {
 func (*AbortRestoreResponse) ProtoMessage() {}
 
 func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6736,7 +6828,7 @@ func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AbortRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *AbortRestoreResponse) GetAborted() bool {
@@ -6762,7 +6854,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6774,7 +6866,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6787,7 +6879,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *IndexStatus) GetField() string {
@@ -6839,7 +6931,7 @@ type AddIndexRequest struct {
 
 func (x *AddIndexRequest) Reset() {
 	*x = AddIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6851,7 +6943,7 @@ func (x *AddIndexRequest) String() string {
 func (*AddIndexRequest) ProtoMessage() {}
 
 func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6864,7 +6956,7 @@ func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
 func (*AddIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *AddIndexRequest) GetField() string {
@@ -6903,7 +6995,7 @@ type AddIndexResponse struct {
 
 func (x *AddIndexResponse) Reset() {
 	*x = AddIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6915,7 +7007,7 @@ func (x *AddIndexResponse) String() string {
 func (*AddIndexResponse) ProtoMessage() {}
 
 func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6928,7 +7020,7 @@ func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
 func (*AddIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{91}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{92}
 }
 
 type DropIndexRequest struct {
@@ -6940,7 +7032,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6952,7 +7044,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6965,7 +7057,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{92}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *DropIndexRequest) GetField() string {
@@ -6983,7 +7075,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6995,7 +7087,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7008,7 +7100,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{93}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{94}
 }
 
 // The other fields are those of EmbeddingParameters.
@@ -7024,7 +7116,7 @@ type AddEmbeddingRequest struct {
 
 func (x *AddEmbeddingRequest) Reset() {
 	*x = AddEmbeddingRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7036,7 +7128,7 @@ func (x *AddEmbeddingRequest) String() string {
 func (*AddEmbeddingRequest) ProtoMessage() {}
 
 func (x *AddEmbeddingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7049,7 +7141,7 @@ func (x *AddEmbeddingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEmbeddingRequest.ProtoReflect.Descriptor instead.
 func (*AddEmbeddingRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{94}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *AddEmbeddingRequest) GetName() string {
@@ -7088,7 +7180,7 @@ type AddEmbeddingResponse struct {
 
 func (x *AddEmbeddingResponse) Reset() {
 	*x = AddEmbeddingResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7100,7 +7192,7 @@ func (x *AddEmbeddingResponse) String() string {
 func (*AddEmbeddingResponse) ProtoMessage() {}
 
 func (x *AddEmbeddingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7113,7 +7205,7 @@ func (x *AddEmbeddingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEmbeddingResponse.ProtoReflect.Descriptor instead.
 func (*AddEmbeddingResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{95}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{96}
 }
 
 type DropEmbeddingRequest struct {
@@ -7125,7 +7217,7 @@ type DropEmbeddingRequest struct {
 
 func (x *DropEmbeddingRequest) Reset() {
 	*x = DropEmbeddingRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7137,7 +7229,7 @@ func (x *DropEmbeddingRequest) String() string {
 func (*DropEmbeddingRequest) ProtoMessage() {}
 
 func (x *DropEmbeddingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7150,7 +7242,7 @@ func (x *DropEmbeddingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropEmbeddingRequest.ProtoReflect.Descriptor instead.
 func (*DropEmbeddingRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{96}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *DropEmbeddingRequest) GetName() string {
@@ -7168,7 +7260,7 @@ type DropEmbeddingResponse struct {
 
 func (x *DropEmbeddingResponse) Reset() {
 	*x = DropEmbeddingResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7180,7 +7272,7 @@ func (x *DropEmbeddingResponse) String() string {
 func (*DropEmbeddingResponse) ProtoMessage() {}
 
 func (x *DropEmbeddingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7193,7 +7285,7 @@ func (x *DropEmbeddingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropEmbeddingResponse.ProtoReflect.Descriptor instead.
 func (*DropEmbeddingResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{97}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{98}
 }
 
 // Synonyms apply at once. A new language is built online, and the old index answers until it is ready.
@@ -7206,7 +7298,7 @@ type SetTextRequest struct {
 
 func (x *SetTextRequest) Reset() {
 	*x = SetTextRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7218,7 +7310,7 @@ func (x *SetTextRequest) String() string {
 func (*SetTextRequest) ProtoMessage() {}
 
 func (x *SetTextRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7231,7 +7323,7 @@ func (x *SetTextRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTextRequest.ProtoReflect.Descriptor instead.
 func (*SetTextRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{98}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *SetTextRequest) GetText() *TextSettings {
@@ -7249,7 +7341,7 @@ type SetTextResponse struct {
 
 func (x *SetTextResponse) Reset() {
 	*x = SetTextResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7261,7 +7353,7 @@ func (x *SetTextResponse) String() string {
 func (*SetTextResponse) ProtoMessage() {}
 
 func (x *SetTextResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7274,7 +7366,7 @@ func (x *SetTextResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTextResponse.ProtoReflect.Descriptor instead.
 func (*SetTextResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{99}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{100}
 }
 
 // Each purge deletes the records whose field is from 1 to the current Unix time.
@@ -7297,7 +7389,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7309,7 +7401,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7322,7 +7414,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{100}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *SetExpiryRequest) GetField() string {
@@ -7377,7 +7469,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7389,7 +7481,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7402,7 +7494,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{101}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *Expiry) GetField() string {
@@ -7456,7 +7548,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7468,7 +7560,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7481,7 +7573,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{102}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *SetExpiryResponse) GetExpiry() *Expiry {
@@ -7499,7 +7591,7 @@ type ClearExpiryRequest struct {
 
 func (x *ClearExpiryRequest) Reset() {
 	*x = ClearExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7511,7 +7603,7 @@ func (x *ClearExpiryRequest) String() string {
 func (*ClearExpiryRequest) ProtoMessage() {}
 
 func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7524,7 +7616,7 @@ func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{103}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{104}
 }
 
 type ClearExpiryResponse struct {
@@ -7535,7 +7627,7 @@ type ClearExpiryResponse struct {
 
 func (x *ClearExpiryResponse) Reset() {
 	*x = ClearExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7547,7 +7639,7 @@ func (x *ClearExpiryResponse) String() string {
 func (*ClearExpiryResponse) ProtoMessage() {}
 
 func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7560,7 +7652,7 @@ func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{104}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{105}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -7988,12 +8080,13 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\rwritten_bytes\x18\x1e \x01(\x04R\fwrittenBytes\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"v\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x01\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12/\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x19.lagbound.v1.ReplicaStateR\x05state\x12 \n" +
 	"\findex_lag_ms\x18\x03 \x01(\x04R\n" +
-	"indexLagMs\"\x90\x01\n" +
+	"indexLagMs\x12/\n" +
+	"\x13removing_embeddings\x18F \x01(\bR\x12removingEmbeddings\"\x90\x01\n" +
 	"\vShardStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x126\n" +
@@ -8148,14 +8241,29 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x04R\tfirstHash\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12#\n" +
-	"\rrecord_format\x18\x03 \x01(\rR\frecordFormat\"\xa2\x01\n" +
+	"\rrecord_format\x18\x03 \x01(\rR\frecordFormat\"\x84\x03\n" +
+	"\x10BackupEmbeddings\x12%\n" +
+	"\x0eschema_version\x18\x01 \x01(\x04R\rschemaVersion\x12G\n" +
+	"\bdeclared\x18\x02 \x03(\v2+.lagbound.v1.BackupEmbeddings.DeclaredEntryR\bdeclared\x12D\n" +
+	"\aserials\x18\x03 \x03(\v2*.lagbound.v1.BackupEmbeddings.SerialsEntryR\aserials\x12\x1f\n" +
+	"\vlast_serial\x18\x04 \x01(\rR\n" +
+	"lastSerial\x1a]\n" +
+	"\rDeclaredEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
+	"\x05value\x18\x02 \x01(\v2 .lagbound.v1.EmbeddingParametersR\x05value:\x028\x01\x1a:\n" +
+	"\fSerialsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe1\x01\n" +
 	"\x12ReadBackupResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.lagbound.v1.RecordR\arecords\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12\x1b\n" +
 	"\tlast_hash\x18\x03 \x01(\x04R\blastHash\x12\x1f\n" +
 	"\vmax_version\x18\x04 \x01(\x04R\n" +
-	"maxVersion\"\x80\x01\n" +
+	"maxVersion\x12=\n" +
+	"\n" +
+	"embeddings\x18F \x01(\v2\x1d.lagbound.v1.BackupEmbeddingsR\n" +
+	"embeddings\"\x80\x01\n" +
 	"\x13BeginRestoreRequest\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12+\n" +
 	"\x06schema\x18\x02 \x01(\v2\x13.lagbound.v1.SchemaR\x06schema\x12\x1f\n" +
@@ -8342,7 +8450,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 134)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 137)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                  // 0: lagbound.v1.ErrorCode
 	(ErrorReason)(0),                // 1: lagbound.v1.ErrorReason
@@ -8433,81 +8541,84 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(*Change)(nil),                  // 86: lagbound.v1.Change
 	(*ReadChangesResponse)(nil),     // 87: lagbound.v1.ReadChangesResponse
 	(*ReadBackupRequest)(nil),       // 88: lagbound.v1.ReadBackupRequest
-	(*ReadBackupResponse)(nil),      // 89: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),     // 90: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),    // 91: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),   // 92: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil),  // 93: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),    // 94: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),   // 95: lagbound.v1.FinishRestoreResponse
-	(*AbortRestoreRequest)(nil),     // 96: lagbound.v1.AbortRestoreRequest
-	(*AbortRestoreResponse)(nil),    // 97: lagbound.v1.AbortRestoreResponse
-	(*IndexStatus)(nil),             // 98: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),         // 99: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),        // 100: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),        // 101: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),       // 102: lagbound.v1.DropIndexResponse
-	(*AddEmbeddingRequest)(nil),     // 103: lagbound.v1.AddEmbeddingRequest
-	(*AddEmbeddingResponse)(nil),    // 104: lagbound.v1.AddEmbeddingResponse
-	(*DropEmbeddingRequest)(nil),    // 105: lagbound.v1.DropEmbeddingRequest
-	(*DropEmbeddingResponse)(nil),   // 106: lagbound.v1.DropEmbeddingResponse
-	(*SetTextRequest)(nil),          // 107: lagbound.v1.SetTextRequest
-	(*SetTextResponse)(nil),         // 108: lagbound.v1.SetTextResponse
-	(*SetExpiryRequest)(nil),        // 109: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                  // 110: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),       // 111: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),      // 112: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),     // 113: lagbound.v1.ClearExpiryResponse
-	nil,                             // 114: lagbound.v1.Record.FieldsEntry
-	nil,                             // 115: lagbound.v1.Record.EmbeddingsEntry
-	nil,                             // 116: lagbound.v1.PutRequest.FieldsEntry
-	nil,                             // 117: lagbound.v1.PutRequest.EmbeddingsEntry
-	nil,                             // 118: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                             // 119: lagbound.v1.PatchRequest.EmbeddingsEntry
-	nil,                             // 120: lagbound.v1.PatchRequest.IncrementEntry
-	nil,                             // 121: lagbound.v1.PatchResponse.FieldsEntry
-	nil,                             // 122: lagbound.v1.Operation.FieldsEntry
-	nil,                             // 123: lagbound.v1.Operation.EmbeddingsEntry
-	nil,                             // 124: lagbound.v1.Operation.IncrementEntry
-	nil,                             // 125: lagbound.v1.OperationResult.FieldsEntry
-	nil,                             // 126: lagbound.v1.Filter.ConditionsEntry
-	nil,                             // 127: lagbound.v1.QueryRequest.FilterEntry
-	nil,                             // 128: lagbound.v1.QueryResponse.CorrectionsEntry
-	nil,                             // 129: lagbound.v1.CountRequest.FilterEntry
-	nil,                             // 130: lagbound.v1.CountResponse.CorrectionsEntry
-	nil,                             // 131: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                             // 132: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                             // 133: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                             // 134: lagbound.v1.FacetsResponse.CorrectionsEntry
-	nil,                             // 135: lagbound.v1.SearchRequest.FilterEntry
-	nil,                             // 136: lagbound.v1.SearchResponse.CorrectionsEntry
-	nil,                             // 137: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                             // 138: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	nil,                             // 139: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                             // 140: lagbound.v1.Schema.FieldsEntry
-	nil,                             // 141: lagbound.v1.Schema.FieldOptionsEntry
-	nil,                             // 142: lagbound.v1.Schema.EmbeddingsEntry
+	(*BackupEmbeddings)(nil),        // 89: lagbound.v1.BackupEmbeddings
+	(*ReadBackupResponse)(nil),      // 90: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),     // 91: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),    // 92: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),   // 93: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil),  // 94: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),    // 95: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),   // 96: lagbound.v1.FinishRestoreResponse
+	(*AbortRestoreRequest)(nil),     // 97: lagbound.v1.AbortRestoreRequest
+	(*AbortRestoreResponse)(nil),    // 98: lagbound.v1.AbortRestoreResponse
+	(*IndexStatus)(nil),             // 99: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),         // 100: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),        // 101: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),        // 102: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),       // 103: lagbound.v1.DropIndexResponse
+	(*AddEmbeddingRequest)(nil),     // 104: lagbound.v1.AddEmbeddingRequest
+	(*AddEmbeddingResponse)(nil),    // 105: lagbound.v1.AddEmbeddingResponse
+	(*DropEmbeddingRequest)(nil),    // 106: lagbound.v1.DropEmbeddingRequest
+	(*DropEmbeddingResponse)(nil),   // 107: lagbound.v1.DropEmbeddingResponse
+	(*SetTextRequest)(nil),          // 108: lagbound.v1.SetTextRequest
+	(*SetTextResponse)(nil),         // 109: lagbound.v1.SetTextResponse
+	(*SetExpiryRequest)(nil),        // 110: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                  // 111: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),       // 112: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),      // 113: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),     // 114: lagbound.v1.ClearExpiryResponse
+	nil,                             // 115: lagbound.v1.Record.FieldsEntry
+	nil,                             // 116: lagbound.v1.Record.EmbeddingsEntry
+	nil,                             // 117: lagbound.v1.PutRequest.FieldsEntry
+	nil,                             // 118: lagbound.v1.PutRequest.EmbeddingsEntry
+	nil,                             // 119: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                             // 120: lagbound.v1.PatchRequest.EmbeddingsEntry
+	nil,                             // 121: lagbound.v1.PatchRequest.IncrementEntry
+	nil,                             // 122: lagbound.v1.PatchResponse.FieldsEntry
+	nil,                             // 123: lagbound.v1.Operation.FieldsEntry
+	nil,                             // 124: lagbound.v1.Operation.EmbeddingsEntry
+	nil,                             // 125: lagbound.v1.Operation.IncrementEntry
+	nil,                             // 126: lagbound.v1.OperationResult.FieldsEntry
+	nil,                             // 127: lagbound.v1.Filter.ConditionsEntry
+	nil,                             // 128: lagbound.v1.QueryRequest.FilterEntry
+	nil,                             // 129: lagbound.v1.QueryResponse.CorrectionsEntry
+	nil,                             // 130: lagbound.v1.CountRequest.FilterEntry
+	nil,                             // 131: lagbound.v1.CountResponse.CorrectionsEntry
+	nil,                             // 132: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                             // 133: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                             // 134: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                             // 135: lagbound.v1.FacetsResponse.CorrectionsEntry
+	nil,                             // 136: lagbound.v1.SearchRequest.FilterEntry
+	nil,                             // 137: lagbound.v1.SearchResponse.CorrectionsEntry
+	nil,                             // 138: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                             // 139: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	nil,                             // 140: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                             // 141: lagbound.v1.Schema.FieldsEntry
+	nil,                             // 142: lagbound.v1.Schema.FieldOptionsEntry
+	nil,                             // 143: lagbound.v1.Schema.EmbeddingsEntry
+	nil,                             // 144: lagbound.v1.BackupEmbeddings.DeclaredEntry
+	nil,                             // 145: lagbound.v1.BackupEmbeddings.SerialsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
 	1,   // 1: lagbound.v1.Error.reason:type_name -> lagbound.v1.ErrorReason
 	11,  // 2: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
-	114, // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	115, // 4: lagbound.v1.Record.embeddings:type_name -> lagbound.v1.Record.EmbeddingsEntry
-	116, // 5: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	117, // 6: lagbound.v1.PutRequest.embeddings:type_name -> lagbound.v1.PutRequest.EmbeddingsEntry
-	118, // 7: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
-	119, // 8: lagbound.v1.PatchRequest.embeddings:type_name -> lagbound.v1.PatchRequest.EmbeddingsEntry
-	120, // 9: lagbound.v1.PatchRequest.increment:type_name -> lagbound.v1.PatchRequest.IncrementEntry
-	121, // 10: lagbound.v1.PatchResponse.fields:type_name -> lagbound.v1.PatchResponse.FieldsEntry
+	115, // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	116, // 4: lagbound.v1.Record.embeddings:type_name -> lagbound.v1.Record.EmbeddingsEntry
+	117, // 5: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	118, // 6: lagbound.v1.PutRequest.embeddings:type_name -> lagbound.v1.PutRequest.EmbeddingsEntry
+	119, // 7: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	120, // 8: lagbound.v1.PatchRequest.embeddings:type_name -> lagbound.v1.PatchRequest.EmbeddingsEntry
+	121, // 9: lagbound.v1.PatchRequest.increment:type_name -> lagbound.v1.PatchRequest.IncrementEntry
+	122, // 10: lagbound.v1.PatchResponse.fields:type_name -> lagbound.v1.PatchResponse.FieldsEntry
 	13,  // 11: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
 	2,   // 12: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	122, // 13: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
-	123, // 14: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
-	124, // 15: lagbound.v1.Operation.increment:type_name -> lagbound.v1.Operation.IncrementEntry
+	123, // 13: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	124, // 14: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
+	125, // 15: lagbound.v1.Operation.increment:type_name -> lagbound.v1.Operation.IncrementEntry
 	22,  // 16: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
 	9,   // 17: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
-	125, // 18: lagbound.v1.OperationResult.fields:type_name -> lagbound.v1.OperationResult.FieldsEntry
+	126, // 18: lagbound.v1.OperationResult.fields:type_name -> lagbound.v1.OperationResult.FieldsEntry
 	24,  // 19: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
 	13,  // 20: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
 	27,  // 21: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
@@ -8523,58 +8634,58 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	32,  // 31: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
 	31,  // 32: lagbound.v1.Condition.text:type_name -> lagbound.v1.TextQuery
 	3,   // 33: lagbound.v1.TextQuery.match:type_name -> lagbound.v1.TextMatch
-	126, // 34: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
-	127, // 35: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	127, // 34: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	128, // 35: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
 	33,  // 36: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
 	4,   // 37: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
 	13,  // 38: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
 	35,  // 39: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
 	3,   // 40: lagbound.v1.QueryResponse.text_match:type_name -> lagbound.v1.TextMatch
-	128, // 41: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
-	129, // 42: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	129, // 41: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
+	130, // 42: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
 	4,   // 43: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
 	35,  // 44: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
 	3,   // 45: lagbound.v1.CountResponse.text_match:type_name -> lagbound.v1.TextMatch
-	130, // 46: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
+	131, // 46: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
 	10,  // 47: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
-	131, // 48: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	132, // 49: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	132, // 48: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	133, // 49: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
 	4,   // 50: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
 	10,  // 51: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
 	10,  // 52: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
 	10,  // 53: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
 	41,  // 54: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	133, // 55: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	134, // 55: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
 	35,  // 56: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
 	3,   // 57: lagbound.v1.FacetsResponse.text_match:type_name -> lagbound.v1.TextMatch
-	134, // 58: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
-	135, // 59: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	135, // 58: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
+	136, // 59: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
 	4,   // 60: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
 	44,  // 61: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
 	31,  // 62: lagbound.v1.SearchRequest.text:type_name -> lagbound.v1.TextQuery
 	13,  // 63: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
 	35,  // 64: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
 	3,   // 65: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
-	136, // 66: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
-	137, // 67: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	138, // 68: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	137, // 66: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
+	138, // 67: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	139, // 68: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
 	5,   // 69: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	5,   // 70: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	6,   // 71: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	139, // 72: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	140, // 72: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
 	7,   // 73: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
 	58,  // 74: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	140, // 75: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	141, // 75: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
 	63,  // 76: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
-	141, // 77: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
-	142, // 78: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
+	142, // 77: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
+	143, // 78: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
 	64,  // 79: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
 	5,   // 80: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
 	57,  // 81: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
 	59,  // 82: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
 	61,  // 83: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	98,  // 84: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	110, // 85: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	99,  // 84: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	111, // 85: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
 	65,  // 86: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
 	79,  // 87: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
 	69,  // 88: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
@@ -8583,114 +8694,118 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	13,  // 91: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
 	86,  // 92: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
 	35,  // 93: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	13,  // 94: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	61,  // 95: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	13,  // 96: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	8,   // 97: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	63,  // 98: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
-	110, // 99: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	10,  // 100: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 101: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 102: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 103: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 104: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 105: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 106: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
-	10,  // 107: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 108: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 109: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
-	30,  // 110: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
-	30,  // 111: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 112: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 113: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 114: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 115: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	39,  // 116: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	42,  // 117: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	11,  // 118: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 119: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 120: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 121: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	30,  // 122: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
-	62,  // 123: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
-	60,  // 124: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	14,  // 125: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	16,  // 126: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	18,  // 127: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	20,  // 128: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	23,  // 129: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	26,  // 130: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	34,  // 131: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	37,  // 132: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	40,  // 133: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	45,  // 134: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	47,  // 135: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
-	49,  // 136: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	51,  // 137: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	53,  // 138: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	55,  // 139: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	66,  // 140: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	68,  // 141: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	71,  // 142: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	73,  // 143: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
-	75,  // 144: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	77,  // 145: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
-	80,  // 146: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	83,  // 147: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
-	85,  // 148: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	88,  // 149: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	90,  // 150: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	92,  // 151: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	94,  // 152: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	96,  // 153: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	99,  // 154: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	101, // 155: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	107, // 156: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
-	103, // 157: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
-	105, // 158: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
-	109, // 159: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	112, // 160: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	15,  // 161: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	17,  // 162: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	19,  // 163: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	21,  // 164: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	25,  // 165: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	28,  // 166: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	36,  // 167: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	38,  // 168: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	43,  // 169: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	46,  // 170: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	48,  // 171: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
-	50,  // 172: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	52,  // 173: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	54,  // 174: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	56,  // 175: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	67,  // 176: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	70,  // 177: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	72,  // 178: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	74,  // 179: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
-	76,  // 180: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	78,  // 181: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
-	81,  // 182: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	84,  // 183: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
-	87,  // 184: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	89,  // 185: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	91,  // 186: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	93,  // 187: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	95,  // 188: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	97,  // 189: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	100, // 190: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	102, // 191: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	108, // 192: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
-	104, // 193: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
-	106, // 194: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
-	111, // 195: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	113, // 196: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	161, // [161:197] is the sub-list for method output_type
-	125, // [125:161] is the sub-list for method input_type
-	125, // [125:125] is the sub-list for extension type_name
-	125, // [125:125] is the sub-list for extension extendee
-	0,   // [0:125] is the sub-list for field type_name
+	144, // 94: lagbound.v1.BackupEmbeddings.declared:type_name -> lagbound.v1.BackupEmbeddings.DeclaredEntry
+	145, // 95: lagbound.v1.BackupEmbeddings.serials:type_name -> lagbound.v1.BackupEmbeddings.SerialsEntry
+	13,  // 96: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	89,  // 97: lagbound.v1.ReadBackupResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
+	61,  // 98: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	13,  // 99: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	8,   // 100: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	63,  // 101: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
+	111, // 102: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	10,  // 103: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 104: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 105: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 106: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 107: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 108: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 109: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
+	10,  // 110: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 111: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 112: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
+	30,  // 113: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	30,  // 114: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 115: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 116: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 117: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 118: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	39,  // 119: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	42,  // 120: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	11,  // 121: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 122: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 123: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 124: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	30,  // 125: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
+	62,  // 126: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
+	60,  // 127: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	60,  // 128: lagbound.v1.BackupEmbeddings.DeclaredEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	14,  // 129: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	16,  // 130: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	18,  // 131: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	20,  // 132: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	23,  // 133: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	26,  // 134: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	34,  // 135: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	37,  // 136: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	40,  // 137: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	45,  // 138: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	47,  // 139: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
+	49,  // 140: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	51,  // 141: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	53,  // 142: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	55,  // 143: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	66,  // 144: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	68,  // 145: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	71,  // 146: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	73,  // 147: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
+	75,  // 148: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	77,  // 149: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
+	80,  // 150: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	83,  // 151: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
+	85,  // 152: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	88,  // 153: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	91,  // 154: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	93,  // 155: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	95,  // 156: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	97,  // 157: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	100, // 158: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	102, // 159: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	108, // 160: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
+	104, // 161: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
+	106, // 162: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
+	110, // 163: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	113, // 164: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	15,  // 165: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	17,  // 166: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	19,  // 167: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	21,  // 168: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	25,  // 169: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	28,  // 170: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	36,  // 171: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	38,  // 172: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	43,  // 173: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	46,  // 174: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	48,  // 175: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
+	50,  // 176: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	52,  // 177: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	54,  // 178: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	56,  // 179: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	67,  // 180: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	70,  // 181: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	72,  // 182: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	74,  // 183: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
+	76,  // 184: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	78,  // 185: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
+	81,  // 186: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	84,  // 187: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
+	87,  // 188: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	90,  // 189: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	92,  // 190: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	94,  // 191: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	96,  // 192: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	98,  // 193: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	101, // 194: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	103, // 195: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	109, // 196: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
+	105, // 197: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
+	107, // 198: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
+	112, // 199: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	114, // 200: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	165, // [165:201] is the sub-list for method output_type
+	129, // [129:165] is the sub-list for method input_type
+	129, // [129:129] is the sub-list for extension type_name
+	129, // [129:129] is the sub-list for extension extendee
+	0,   // [0:129] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -8725,15 +8840,15 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[53].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[73].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[76].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[89].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[90].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[91].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   134,
+			NumMessages:   137,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -82,6 +82,7 @@ func Create(ctx context.Context, config Config) (*Manifest, error) {
 		}
 	}
 	slices.SortFunc(w.Manifest.Parts, func(a, b Part) int { return strings.Compare(a.Name, b.Name) })
+	w.Manifest.omitInitialEmbedding()
 	w.Manifest.FormatVersion, w.Manifest.FinishedAt = w.Manifest.selectFormatVersion(), time.Now().UTC()
 	if err := writeManifest(ctx, config.Storage, w.Manifest); err != nil {
 		return nil, err
@@ -193,6 +194,7 @@ func (w *writer) addSnapshot(ctx context.Context, copied *snapshotCopy) error {
 	manifest.HasSourceVersions = manifest.HasSourceVersions || copied.hasSourceVersions
 	// A field may have been added after the schema was read.
 	maps.Copy(manifest.Fields, copied.fields)
+	manifest.adoptEmbeddings(copied.newestEmbeddings)
 	w.CopiedRanges = append(w.CopiedRanges, copied.keyRange)
 	return w.write(ctx, w.config.Storage)
 }
@@ -206,11 +208,15 @@ type snapshotCopy struct {
 	fields      map[string]string
 	recordCount int64
 	maxVersion  uint64
+	// newestEmbeddings is that of the page with the newest schema.
+	newestEmbeddings *lagboundv1.BackupEmbeddings
 
 	hasSourceVersions bool
 
 	buffer        bytes.Buffer
 	bufferedCount uint64
+	// bufferedSerial is the Part.LastEmbeddingSerial of the buffered records.
+	bufferedSerial uint32
 }
 
 func (c *snapshotCopy) run(ctx context.Context) error {
@@ -221,6 +227,15 @@ func (c *snapshotCopy) run(ctx context.Context) error {
 			return err
 		}
 		c.keyRange.Last, c.maxVersion = min(c.keyRange.Last, page.GetLastHash()), page.GetMaxVersion()
+		if page.GetEmbeddings().GetLastSerial() != c.bufferedSerial && c.bufferedCount > 0 {
+			if err := c.flushPart(ctx, request); err != nil {
+				return err
+			}
+		}
+		c.bufferedSerial = page.GetEmbeddings().GetLastSerial()
+		if page.GetEmbeddings() != nil && page.Embeddings.SchemaVersion >= c.newestEmbeddings.GetSchemaVersion() {
+			c.newestEmbeddings = page.Embeddings
+		}
 		if err := c.addRecords(page.GetRecords()); err != nil {
 			return err
 		}
@@ -252,6 +267,7 @@ func (c *snapshotCopy) flushPart(ctx context.Context, lastRequest *lagboundv1.Re
 	if err != nil {
 		return err
 	}
+	part.LastEmbeddingSerial = c.bufferedSerial
 	c.parts, c.bufferedCount = append(c.parts, part), 0
 	c.buffer.Reset()
 	return nil

@@ -31,7 +31,7 @@ const (
 	expiryFormatVersion = 2
 	// unconfirmedFormatVersion adds IsMetadataUnconfirmed and BuildingFields.
 	unconfirmedFormatVersion = 3
-	// formatVersion adds Expiry.Suspended and HasSourceVersions.
+	// formatVersion adds Expiry.Suspended, HasSourceVersions, Text and Embeddings.
 	formatVersion = 4
 	// maxObjectBytes bounds what is read of a part or a manifest.
 	maxObjectBytes = 256 << 20
@@ -49,6 +49,8 @@ type Manifest struct {
 
 	Dimensions uint32 `json:"dimensions"`
 	Metric     string `json:"metric"`
+	// Embeddings is nil if Dimensions and Metric describe the only embedding, which is float32.
+	Embeddings *Embeddings `json:"embeddings,omitempty"`
 	// Fields maps each field's name to its type.
 	Fields map[string]string `json:"fields"`
 	Text   *TextSettings     `json:"text,omitempty"`
@@ -98,7 +100,7 @@ func (m *Manifest) selectFormatVersion() int {
 	switch {
 	case m.Expiry != nil && m.Expiry.Suspended || m.HasSourceVersions:
 		return formatVersion
-	case m.Text != nil:
+	case m.Text != nil || m.Embeddings != nil:
 		return formatVersion
 	case m.IsMetadataUnconfirmed || len(m.BuildingFields) > 0:
 		return unconfirmedFormatVersion
@@ -113,6 +115,8 @@ type Part struct {
 	Name        string `json:"name"`
 	RecordCount uint64 `json:"record_count"`
 	SHA256      string `json:"sha256"`
+	// LastEmbeddingSerial is the highest Embedding.Serial when the records were read.
+	LastEmbeddingSerial uint32 `json:"last_embedding_serial,omitempty"`
 }
 
 func computeDigest(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
@@ -127,6 +131,7 @@ func (m Manifest) computeDigest() (string, error) {
 func (m *Manifest) GetSchema() *lagboundv1.Schema {
 	schema := &lagboundv1.Schema{Dimensions: m.Dimensions, Metric: m.Metric, Fields: m.Fields}
 	m.Text.addTo(schema)
+	m.Embeddings.addTo(schema)
 	return schema
 }
 

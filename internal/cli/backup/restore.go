@@ -74,7 +74,7 @@ func Restore(ctx context.Context, config Config, manifest *Manifest) (isRestored
 // loadBackup sets the expiry schedule last, so that an aborted load leaves none.
 func loadBackup(ctx context.Context, config Config, manifest *Manifest) error {
 	err := visitParts(ctx, config, manifest, func(ctx context.Context, counter *progress, part Part, data []byte) error {
-		if err := restorePart(ctx, config.Client, manifest.BackupID, counter, data); err != nil {
+		if err := restorePart(ctx, config.Client, manifest, part, counter, data); err != nil {
 			return fmt.Errorf("restore %s: %w", part.Name, err)
 		}
 		return nil
@@ -142,13 +142,15 @@ func restoreExpiry(ctx context.Context, connection *client.Client, manifest *Man
 	return err
 }
 
-func restorePart(ctx context.Context, connection *client.Client, backupID string, counter *progress, data []byte) error {
+func restorePart(
+	ctx context.Context, connection *client.Client, manifest *Manifest, part Part, counter *progress, data []byte,
+) error {
 	var batch []*lagboundv1.Record
 	batchBytes, maxCount := 0, restoreBatchSize
 	sendBatch := func() error {
 		for batchBytes = 0; len(batch) > 0; {
 			count := min(len(batch), maxCount)
-			_, err := connection.RestoreRecords(ctx, &lagboundv1.RestoreRecordsRequest{BackupId: backupID, Records: batch[:count]})
+			_, err := connection.RestoreRecords(ctx, &lagboundv1.RestoreRecordsRequest{BackupId: manifest.BackupID, Records: batch[:count]})
 			switch {
 			case err == nil:
 				counter.add(countLiveRecords(batch[:count]))
@@ -163,6 +165,7 @@ func restorePart(ctx context.Context, connection *client.Client, backupID string
 		return nil
 	}
 	err := decodePart(data, func(message *lagboundv1.Record) error {
+		manifest.Embeddings.removeDroppedValues(message, part)
 		batch, batchBytes = append(batch, message), batchBytes+proto.Size(message)
 		if len(batch) < maxCount && batchBytes < restoreBatchBytes {
 			return nil

@@ -41,6 +41,6 @@ func TestRefusedBatchIsDividedAfterAnUnknownOutcome(t *testing.T) {
 	config.PartBytes = 1 << 20
 	manifest, err := Create(t.Context(), config)
 	require.NoError(t, err)
-	require.NoError(t, restorePart(t.Context(), config.Client, manifest.BackupID, &progress{}, part))
+	require.NoError(t, restorePart(t.Context(), config.Client, manifest, Part{}, &progress{}, part))
 	require.EqualValues(t, 2, service.recordCount.Load())
 }

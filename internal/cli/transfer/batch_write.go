@@ -11,6 +11,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/retry"
 )
 
@@ -67,6 +68,7 @@ func listIDs(updates []*update) []string {
 // batchWriter writes the batches of one run.
 type batchWriter struct {
 	cluster Cluster
+	schema  *record.Schema
 	policy  UncertainPolicy
 	timeout time.Duration
 	// isStopping lets the calls in progress end, so that their outcomes are known, and starts no others.
@@ -89,7 +91,7 @@ func (w *batchWriter) writeBatch(ctx context.Context, b *batch, idempotencyKey s
 		}
 		err := mergeStoredPayloads(ctx, w.cluster, pending)
 		if err == nil && isKeyExpired(sentAt) {
-			err = resolveUnknown(ctx, w.cluster, pending, w.policy)
+			err = resolveUnknown(ctx, w.cluster, w.schema, pending, w.policy)
 		} else if err == nil {
 			err = w.sendUpdates(ctx, pending, idempotencyKey, sentAt.Add(keyLifetime))
 		}

@@ -117,7 +117,7 @@ func TestUnreadMarkKeepsTheValueOfAnEarlierRow(t *testing.T) {
 		earlier := &lagboundv1.Operation{Op: kind, Payload: "1", Embedding: []float32{1, 2}}
 		marked := &lagboundv1.Operation{Op: kind, Payload: lagboundv1.UnreadPayload, Embedding: lagboundv1.NewUnreadEmbedding()}
 		stored := &lagboundv1.Record{Payload: "1", Embedding: []float32{1, 2}}
-		require.True(t, (&update{operation: marked}).matchesRecord(stored), kind)
+		require.True(t, (&update{operation: marked}).matchesRecord(newSchema(t), stored), kind)
 		combined := combineOperations(earlier, marked, false)
 		require.Equal(t, "1", combined.Payload, kind)
 		require.Equal(t, []float32{1, 2}, combined.Embedding, kind)

@@ -155,7 +155,7 @@ func (i *importer) saveBeforeSending(ctx context.Context, next *batch) error {
 		return err
 	}
 	if isKeyExpired(next.sentAt) {
-		if err := resolveUnknown(ctx, i.Cluster, next.updates, i.UncertainPolicy); err != nil {
+		if err := resolveUnknown(ctx, i.Cluster, i.Schema, next.updates, i.UncertainPolicy); err != nil {
 			return err
 		}
 	}

@@ -1,15 +1,16 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 // keyLifetime is how long a batch may be repeated under its idempotency key.
@@ -36,12 +37,14 @@ func isKeyExpired(sentAt time.Time) bool {
 }
 
 // resolveUnknown settles the unknown outcomes among updates without their idempotency key.
-func resolveUnknown(ctx context.Context, cluster Cluster, updates []*update, policy UncertainPolicy) error {
+func resolveUnknown(
+	ctx context.Context, cluster Cluster, schema *record.Schema, updates []*update, policy UncertainPolicy,
+) error {
 	unknown := slices.DeleteFunc(slices.Clone(updates), func(u *update) bool { return !u.isUnknown() })
 	var uncertain []*update
 	err := readRecords(ctx, cluster, unknown, true, func(pending *update, stored *lagboundv1.Record) {
 		switch {
-		case pending.matchesRecord(stored):
+		case pending.matchesRecord(schema, stored):
 			pending.outcome = outcomeApplied
 		case policy == SendUncertain:
 			pending.outcome = outcomeNotApplied
@@ -61,7 +64,7 @@ func resolveUnknown(ctx context.Context, cluster Cluster, updates []*update, pol
 }
 
 // matchesRecord reports whether stored, which is nil for an absent record, already has the content that u sets.
-func (u *update) matchesRecord(stored *lagboundv1.Record) bool {
+func (u *update) matchesRecord(schema *record.Schema, stored *lagboundv1.Record) bool {
 	if stored == nil {
 		return false
 	}
@@ -77,9 +80,7 @@ func (u *update) matchesRecord(stored *lagboundv1.Record) bool {
 			return false
 		}
 	}
-	hasSameBits := func(a, b float32) bool { return math.Float32bits(a) == math.Float32bits(b) }
-	setsEmbedding := isPut || operation.ClearEmbedding || len(operation.Embedding) > 0
-	if setsEmbedding && !slices.EqualFunc(operation.Embedding, stored.Embedding, hasSameBits) {
+	if !hasEmbeddings(schema, stored, operation) {
 		return false
 	}
 	if u.payloadMembers != "" {
@@ -88,4 +89,23 @@ func (u *update) matchesRecord(stored *lagboundv1.Record) bool {
 	}
 	setsPayload := isPut || operation.ClearPayload || operation.Payload != ""
 	return !setsPayload || operation.Payload == stored.Payload
+}
+
+// hasEmbeddings reports whether stored has the embeddings that operation sets, and lacks those that it removes.
+func hasEmbeddings(schema *record.Schema, stored *lagboundv1.Record, operation *lagboundv1.Operation) bool {
+	for declared := range schema.AllEmbeddings {
+		named, isSet := operation.Embeddings[declared.Name]
+		values := named.GetValues()
+		if declared.Name == record.DefaultEmbeddingName {
+			isPut := operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT
+			values = operation.Embedding
+			isSet = isPut && !operation.KeepsOmittedEmbedding() || operation.ClearEmbedding || len(values) > 0
+		}
+		encode := func(values []float32) []byte { return record.Parts{}.AppendEmbedding(declared.PartID, values) }
+		if isSet && !lagboundv1.IsUnreadEmbedding(values) &&
+			!bytes.Equal(encode(values), encode(stored.GetEmbeddingValues(declared.Name))) {
+			return false
+		}
+	}
+	return true
 }

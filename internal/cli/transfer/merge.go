@@ -32,7 +32,8 @@ func canCombine(earlier, later *lagboundv1.Operation, mergesPayload bool) bool {
 	if isOutdated(earlier, later) {
 		return true
 	}
-	if lagboundv1.IsUnreadEmbedding(later.Embedding) || later.Payload == lagboundv1.UnreadPayload || mergesPayload {
+	if lagboundv1.IsUnreadEmbedding(later.Embedding) || later.Payload == lagboundv1.UnreadPayload || mergesPayload ||
+		len(earlier.Embeddings)+len(later.Embeddings) > 0 {
 		return false
 	}
 	if later.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT {
@@ -54,7 +55,16 @@ func isOutdated(earlier, later *lagboundv1.Operation) bool {
 
 // combineOperations returns one operation with the effect of earlier and then later. It may modify both.
 func combineOperations(earlier, later *lagboundv1.Operation, mergesPayload bool) *lagboundv1.Operation {
-	if lagboundv1.IsUnreadEmbedding(later.Embedding) {
+	for name, embedding := range earlier.Embeddings {
+		if replacement := later.Embeddings[name]; replacement == nil || lagboundv1.IsUnreadEmbedding(replacement.Values) {
+			if later.Embeddings == nil {
+				later.Embeddings = map[string]*lagboundv1.Embedding{}
+			}
+			later.Embeddings[name] = embedding
+		}
+	}
+	earlier.Embeddings = later.Embeddings
+	if lagboundv1.IsUnreadEmbedding(later.Embedding) || later.KeepsOmittedEmbedding() {
 		later.Embedding, later.ClearEmbedding = earlier.Embedding, earlier.ClearEmbedding
 	}
 	if later.Payload == lagboundv1.UnreadPayload {

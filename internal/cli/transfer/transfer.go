@@ -3,11 +3,12 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 )
 
 // Cluster is the part of client.Client that transfers use. Its methods retry until a timeout.
@@ -19,9 +20,10 @@ type Cluster interface {
 
 // ParseSchema converts the schema in a cluster's status.
 func ParseSchema(message *lagboundv1.Schema) (*record.Schema, error) {
-	metric, err := vector.ParseMetric(message.GetMetric())
+	embeddings, err := metadata.ParseEmbeddings(message)
 	if err != nil {
 		return nil, err
 	}
-	return record.NewSchema(int(message.GetDimensions()), metric, message.GetFields())
+	schema := &record.Schema{}
+	return schema, cmp.Or(schema.SetInitialEmbeddings(embeddings), schema.AddFields(message.GetFields()))
 }

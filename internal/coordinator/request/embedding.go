@@ -117,8 +117,7 @@ func (e *OperationEncoder) setEmbeddings(
 		}
 	}
 	// A Put removes the EmbeddingPart that it omits.
-	if operation.Kind == record.Put && schema.Dimensions > 0 && len(message.Embedding) == 0 && !message.ClearEmbedding &&
-		message.CarriesNamedEmbedding() {
+	if operation.Kind == record.Put && schema.Dimensions > 0 && message.KeepsOmittedEmbedding() {
 		operation.Kind, operation.Upsert, operation.ReplaceFields = record.Patch, true, true
 		operation.ClearPayload = len(operation.Payload) == 0
 	}

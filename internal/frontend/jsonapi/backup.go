@@ -88,4 +88,7 @@ func (e *encoder) encodeBackupPage(page *lagboundv1.ReadBackupResponse) {
 	e.buffer = appendString(append(e.buffer, `,"next_cursor":`...), page.GetNextCursor())
 	e.buffer = appendUint64(append(e.buffer, `,"last_hash":`...), page.GetLastHash())
 	e.buffer = appendUint64(append(e.buffer, `,"max_version":`...), page.GetMaxVersion())
+	if page.GetEmbeddings() != nil {
+		e.buffer = appendMessage(append(e.buffer, `,"embeddings":`...), page.Embeddings.ProtoReflect())
+	}
 }

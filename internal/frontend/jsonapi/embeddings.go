@@ -33,18 +33,6 @@ func (d *decoder) readEmbeddingParameters() (*lagboundv1.EmbeddingParameters, er
 	})
 }
 
-// DecodeEmbeddings decodes the value of the key embeddings in a write.
-func DecodeEmbeddings(data []byte) (map[string]*lagboundv1.Embedding, error) {
-	embeddings, err := decode(NewInput(data), func(d *decoder, embeddings *map[string]*lagboundv1.Embedding) (err error) {
-		*embeddings, err = readFieldMap(d, (*decoder).readNullableEmbedding)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return *embeddings, nil
-}
-
 func (d *decoder) readNullableEmbedding() (*lagboundv1.Embedding, error) {
 	embedding := &lagboundv1.Embedding{}
 	isNull, err := d.skipNull()

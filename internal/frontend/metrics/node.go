@@ -19,6 +19,8 @@ type NodeState struct {
 	ShardCount   int
 	// RunningPurges maps each purge's ID to its deleted count.
 	RunningPurges map[uint64]uint64
+	// IndexedVectors maps the name of each embedding to the number of distinct values in its index.
+	IndexedVectors map[string]int
 	// LastDivergenceTime is in Unix seconds, or 0.
 	LastDivergenceTime int64
 }
@@ -47,6 +49,9 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	for reason, count := range state.Report.GetRefusalCounts() {
 		e.withLabel("reason", reason).emit(prometheus.CounterValue, "write_refusals_total",
 			"Writes that this node, as a shard leader, refused with OVERLOADED or CAPACITY_EXCEEDED.", float64(count))
+	}
+	for name, count := range state.IndexedVectors {
+		e.withLabel("embedding", name).emitGauge("indexed_vectors", "Distinct values in the index of an embedding.", float64(count))
 	}
 	for id, deletedCount := range state.RunningPurges {
 		e.withLabel("purge_id", strconv.FormatUint(id, 10)).emitGauge("purge_deleted_records", "Records that a running purge has deleted in the whole cluster.", float64(deletedCount))
@@ -122,6 +127,8 @@ func (e emitter) emitReplica(replica *peerpb.ReplicaReport, node uint64) {
 	e.emitFlag("replica_serving", "1 while the replica answers index queries, and 0 while it recovers.", replica.GetServing())
 	e.emitFlag("replica_diverged", "1 while the replica differs from the majority of its shard.", replica.GetDiverged())
 	e.emitFlag("replica_disputed", "1 while the replica differs from another, and no majority agrees.", replica.GetDisputed())
+	e.emitFlag("replica_removing_embeddings", "1 while the replica may hold values of a dropped embedding.",
+		replica.GetRemovingEmbeddings())
 	e.emitFlag("replica_is_leader", "1 while the replica leads its shard.", shard.GetLeader() == node)
 	e.emitFlag("replica_has_leader", "1 while the replica knows its shard's leader.", shard.GetLeader() != 0)
 	e.emitGauge("replica_term", "The replica's Raft term, which rises with each election.", float64(shard.GetTerm()))

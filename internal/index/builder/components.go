@@ -55,3 +55,16 @@ func (r *run) setComponents(definitions []component.Definition) error {
 		return r.index.SetComponents(definitions)
 	})
 }
+
+// CountVectors returns the number of distinct values of each embedding whose index is complete, by name.
+func (b *Builder) CountVectors() map[string]int {
+	counts := map[string]int{}
+	for embedding := range b.GetSchema().AllEmbeddings {
+		if current, err := b.GetIndex(); err == nil {
+			if count, err := current.CountVectors(embedding.PartID); err == nil {
+				counts[embedding.Name] = count
+			}
+		}
+	}
+	return counts
+}

@@ -91,6 +91,9 @@ func (x *Index) SetWorkerPool(pool *concurrent.WorkerPool) {
 // HasValue reports whether row has an embedding. The caller is the writer or holds the lock.
 func (x *Index) HasValue(row uint32) bool { return x.links.getSlot(row) != noSlot }
 
+// CountVectors returns the number of distinct embeddings. The caller is the writer or holds the lock.
+func (x *Index) CountVectors() int { return x.graph.GetStats().LiveCount }
+
 // GetStats implements component.Component.
 func (x *Index) GetStats(model *capacity.Model) component.Stats {
 	graph := x.graph.GetStats()

@@ -36,10 +36,10 @@ func (s *Service) removeDroppedEmbeddings(ctx context.Context) {
 func (s *Service) stepDrop(ctx context.Context, replica *shard.Replica, schema *record.Schema) bool {
 	state := replica.GetState()
 	progress := &state.EmbeddingDrop
-	isOutdated := progress.Dropped.Count < schema.DropCount
-	if !isOutdated && (progress.Dropped.Count == 0 || progress.IsDone) || !replica.GetRaftStatus().IsLeader {
+	if !progress.IsBehind(schema) || !replica.GetRaftStatus().IsLeader {
 		return false
 	}
+	isOutdated := progress.Dropped.Count < schema.DropCount
 	command := &statemachine.DropEmbeddings{Dropped: progress.Dropped}
 	if isOutdated {
 		command.Dropped = schema.GetDroppedEmbeddings()

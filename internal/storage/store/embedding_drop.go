@@ -17,6 +17,11 @@ type EmbeddingDrop struct {
 	IsDone bool
 }
 
+// IsBehind reports whether some records may have values of embeddings that the shard or schema has dropped.
+func (d *EmbeddingDrop) IsBehind(schema *record.Schema) bool {
+	return d.Dropped.Count < schema.DropCount || d.Dropped.Count > 0 && !d.IsDone
+}
+
 // appendTo appends nothing if no embedding was dropped.
 func (d *EmbeddingDrop) appendTo(buffer []byte) []byte {
 	if d.Dropped.Count == 0 {

@@ -8,7 +8,7 @@ from lagbound._backup import BackupPage, batch_records, parse_backup_page
 from lagbound._errors import InvalidArgumentError
 from lagbound._results import Expiry, Schema, Status, Verification
 from lagbound._transport import Affinity, Policy, Transport
-from lagbound._values import FieldType, encode_members
+from lagbound._values import ElementType, FieldType, Metric, encode_members
 
 _MAX_CURSOR_COUNT = 4096
 _RECORD_FORMAT = 2
@@ -53,6 +53,26 @@ class Administration:
     def drop_index(self, field: str) -> None:
         """Free the index of `field`. Its values stay stored and writable."""
         self._call_index("DELETE", field, None)
+
+    def add_embedding(
+        self,
+        name: str,
+        dimensions: int,
+        *,
+        metric: Metric = "cosine",
+        element_type: ElementType = "float32",
+    ) -> None:
+        """Declare a named embedding, and return once it can be written and searched."""
+        body = encode_members(dimensions=dimensions, metric=metric, element_type=element_type)
+        self._call_embedding("PUT", name, body)
+
+    def drop_embedding(self, name: str) -> None:
+        """Remove an embedding from all records, and free its memory and disk space."""
+        self._call_embedding("DELETE", name, None)
+
+    def _call_embedding(self, method: str, name: str, body: bytes | None) -> None:
+        path = f"/v1/embeddings/{quote(name, safe='')}"
+        self._transport.send(method, path, body, Policy.IDEMPOTENT)
 
     def set_expiry(
         self,

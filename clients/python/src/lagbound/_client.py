@@ -29,6 +29,7 @@ from lagbound._transport import Policy, Timeouts, Transport
 from lagbound._values import (
     UNCHANGED,
     Consistency,
+    Embeddings,
     Fields,
     Filter,
     Ids,
@@ -121,6 +122,7 @@ class Client(Administration):
         *,
         fields: Fields | None = None,
         embedding: ArrayLike | Unchanged | None = None,
+        embeddings: Embeddings | None = None,
         payload: object = None,
         if_version: int | None = None,
         clear_embedding: bool = False,
@@ -131,10 +133,11 @@ class Client(Administration):
 
         The stored embedding is kept if `embedding` is UNCHANGED, or is that of a record that was
         read without `with_embedding`. If `embedding` is None and the record has one, the put is
-        refused, unless `clear_embedding` is set.
+        refused, unless `clear_embedding` is set or `embeddings` has a value. A put keeps the named
+        embeddings that `embeddings` omits, and None there removes one.
         """
         put = Put(id, fields=fields, embedding=embedding, payload=payload, if_version=if_version)
-        put.clear_embedding = clear_embedding
+        put.clear_embedding, put.embeddings = clear_embedding, embeddings
         put.source_version = source_version
         result = self._write_one(put, idempotency_key)
         return Version(result.version, result.applied)
@@ -144,13 +147,17 @@ class Client(Administration):
         ids: Ids,
         embeddings: ArrayLike | None = None,
         *,
+        named_embeddings: Mapping[str, ArrayLike] | None = None,
         fields: Sequence[Fields | None] | None = None,
         payloads: Sequence[object] | None = None,
         clear_embedding: bool = False,
         idempotency_key: str | None = None,
         elastic: bool = False,
     ) -> NDArray[np.int64]:
-        """Put one record for each id and row of `embeddings`, and return the versions."""
+        """Put one record for each id and row of `embeddings`, and return the versions.
+
+        `named_embeddings` has such a matrix for each name.
+        """
         id_list = convert_ids(ids)
         has_unread = isinstance(embeddings, list | tuple) and any(
             is_unread_embedding(row) for row in embeddings
@@ -158,8 +165,14 @@ class Client(Administration):
         matrix: Any = embeddings
         if embeddings is not None and not has_unread:
             matrix = convert_embeddings("embeddings", embeddings, 2)
+        named = {
+            name: convert_embeddings(f"named_embeddings.{name}", rows, 2)
+            for name, rows in (named_embeddings or {}).items()
+        }
+        arguments = {"embeddings": matrix, "fields": fields, "payloads": payloads}
+        arguments.update((f"named_embeddings.{name}", rows) for name, rows in named.items())
         columns: list[Any] = []
-        for name, column in ("embeddings", matrix), ("fields", fields), ("payloads", payloads):
+        for name, column in arguments.items():
             reject_table(name, column)
             if isinstance(column, dict | str):
                 raise InvalidArgumentError(f"{name} is a {type(column).__name__}, expected a list")
@@ -173,10 +186,13 @@ class Client(Administration):
                 id,
                 fields=row_fields,
                 embedding=embedding,
+                embeddings=dict(zip(named, named_rows, strict=True)),
                 payload=payload,
                 clear_embedding=clear_embedding,
             )
-            for id, embedding, row_fields, payload in zip(id_list, *columns, strict=True)
+            for id, embedding, row_fields, payload, *named_rows in zip(
+                id_list, *columns, strict=True
+            )
         )
         results = self.write(operations, idempotency_key=idempotency_key, elastic=elastic)
         return np.array([result.version for result in results], dtype=np.int64)
@@ -187,6 +203,7 @@ class Client(Administration):
         *,
         fields: Fields | None = None,
         embedding: ArrayLike | Unchanged | None = UNCHANGED,
+        embeddings: Embeddings | None = None,
         payload: object = UNCHANGED,
         if_version: int | None = None,
         idempotency_key: str | None = None,
@@ -200,7 +217,7 @@ class Client(Administration):
         the result's `fields` has their new values.
         """
         edit = Patch(id, fields=fields, embedding=embedding, payload=payload, if_version=if_version)
-        edit.upsert = upsert
+        edit.upsert, edit.embeddings = upsert, embeddings
         edit.source_version, edit.increment = source_version, increment
         result = self._write_one(edit, idempotency_key)
         return Version(result.version, result.applied, result.fields)
@@ -326,6 +343,7 @@ class Client(Administration):
         embedding: ArrayLike | None = None,
         *,
         like_id: str | None = None,
+        using: str | None = None,
         k: int = 10,
         filter: Filter | None = None,
         ef: int | None = None,
@@ -339,6 +357,7 @@ class Client(Administration):
     ) -> Records:
         """Return the `k` records nearest to `embedding` or to record `like_id`, nearest first.
 
+        `using` names another embedding than the default one.
         `cursor` is the `next_cursor` of the previous page. All pages together have at most
         `group_limit` records for each value of the field `group_by`.
         """
@@ -348,6 +367,7 @@ class Client(Administration):
             "/v1/search",
             embedding=None if embedding is None else convert_embeddings("embedding", embedding, 1),
             like_id=like_id,
+            using=using,
             k=k,
             filter=filter,
             ef=ef,

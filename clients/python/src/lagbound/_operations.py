@@ -10,10 +10,12 @@ from numpy.typing import ArrayLike
 from lagbound._errors import InvalidArgumentError
 from lagbound._values import (
     UNCHANGED,
+    Embeddings,
     Fields,
     Unchanged,
     convert_embeddings,
     convert_fields,
+    convert_named_embeddings,
     encode_json,
     is_unread_embedding,
 )
@@ -28,13 +30,15 @@ class Put:
 
     The stored embedding is kept if `embedding` is UNCHANGED, or is that of a record that was
     read without `with_embedding`. If `embedding` is None and the record has one, the put is
-    refused, unless `clear_embedding` is set.
+    refused, unless `clear_embedding` is set or `embeddings` has a value. A put keeps the named
+    embeddings that `embeddings` omits, and None there removes one.
     """
 
     id: str
     _: KW_ONLY
     fields: Fields | None = None
     embedding: ArrayLike | Unchanged | None = None
+    embeddings: Embeddings | None = None
     payload: object = None
     if_version: int | None = None
     clear_embedding: bool = False
@@ -52,6 +56,7 @@ class Patch:
     _: KW_ONLY
     fields: Fields | None = None
     embedding: ArrayLike | Unchanged | None = UNCHANGED
+    embeddings: Embeddings | None = None
     payload: object = UNCHANGED
     if_version: int | None = None
     upsert: bool = False
@@ -87,6 +92,9 @@ def _convert_content(operation: Put | Patch) -> dict[str, object]:
         content["embedding"] = None
     elif not isinstance(operation.embedding, Unchanged) and not _has_unread_embedding(operation):
         content["embedding"] = convert_embeddings("embedding", operation.embedding, 1)
+    named = {} if operation.embeddings is None else convert_named_embeddings(operation.embeddings)
+    if named:
+        content["embeddings"] = named
     if not (isinstance(operation.payload, str) and operation.payload == UNCHANGED):
         content["payload"] = operation.payload
     if isinstance(operation, Patch):

@@ -4,12 +4,12 @@ import hashlib
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
-from typing import Any, Literal, NamedTuple, Self, TypeAlias, TypedDict
+from typing import Any, Literal, NamedTuple, NotRequired, Self, TypeAlias, TypedDict
 
 import numpy as np
 from numpy.typing import NDArray
 
-from lagbound._values import UNCHANGED, UNREAD_EMBEDDING, FieldType
+from lagbound._values import UNCHANGED, UNREAD_EMBEDDING, ElementType, FieldType, Metric
 
 # JSON numbers are parsed as float64. The shortest text of one float32 magnitude lands on
 # the midpoint between two float32 values, from where a cast rounds to the wrong one.
@@ -25,6 +25,7 @@ class Record:
 
     `embedding` is None if the record has none. After a read, query or search without
     `with_embedding` it is an empty array, which makes a write keep the stored embedding.
+    `embeddings` has the named embeddings that were read. In a change, None is a removed one.
     """
 
     id: str
@@ -34,6 +35,7 @@ class Record:
     payload: Any = None
     distance: float | None = None
     source_version: int | None = field(default=None, kw_only=True)
+    embeddings: dict[str, NDArray[np.float32] | None] = field(default_factory=dict, kw_only=True)
 
 
 class HashRange(NamedTuple):
@@ -83,12 +85,17 @@ class Records(list[Record]):
     @property
     def embeddings(self) -> NDArray[np.float32]:
         """A matrix with one row for each record. Raises ValueError if one has no embedding."""
+        return self.get_embeddings("default")
+
+    def get_embeddings(self, name: str) -> NDArray[np.float32]:
+        """Return the matrix of the embedding `name`, like `embeddings`."""
+        rows = []
         for record in self:
-            if record.embedding is None or record.embedding.size == 0:
+            row = record.embedding if name == "default" else record.embeddings.get(name)
+            if row is None or row.size == 0:
                 raise ValueError(f"record {record.id!r} has no embedding, or with_embedding is off")
-        if not self:
-            return np.empty((0, 0), dtype=np.float32)
-        return np.array([record.embedding for record in self])
+            rows.append(row)
+        return np.array(rows) if rows else np.empty((0, 0), dtype=np.float32)
 
 
 class Version(int):
@@ -150,6 +157,7 @@ class Change:
     deleted: bool
     embedding_changed: bool
     superseded: bool
+    changed_embeddings: Sequence[str] = field(default=(), kw_only=True)
 
 
 @dataclass(frozen=True, slots=True)
@@ -163,9 +171,20 @@ class ChangePage:
     missing_ranges: Sequence[HashRange] = ()
 
 
-class Schema(TypedDict):
+class EmbeddingParameters(TypedDict):
     dimensions: int
-    metric: Literal["cosine", "l2", "dot"]
+    metric: Metric
+    element_type: ElementType
+
+
+class Schema(TypedDict):
+    """With `no_default_embedding`, `dimensions` is 0, and `metric` and `element_type` are empty."""
+
+    dimensions: int
+    metric: Metric | Literal[""]
+    element_type: NotRequired[ElementType | Literal[""]]
+    no_default_embedding: NotRequired[bool]
+    embeddings: NotRequired[dict[str, EmbeddingParameters]]
     fields: dict[str, FieldType]
 
 
@@ -193,6 +212,7 @@ class ReplicaStatus(TypedDict):
     node: str
     state: Literal["serving", "recovering", "down"]
     index_lag_ms: int
+    removing_embeddings: bool
 
 
 class ShardStatus(TypedDict):
@@ -293,6 +313,10 @@ def decode_records(
             item.get("payload"),
             item.get("distance"),
             source_version=item.get("source_version"),
+            embeddings={
+                name: None if values is None else _decode_embeddings([values])[0]
+                for name, values in item.get("embeddings", {}).items()
+            },
         )
         for item in objects
     ]
@@ -304,7 +328,13 @@ def decode_changes(
     """Convert a response of the change feed."""
     items = response["changes"]
     changes = [
-        Change(record, item["deleted"], item["embedding_changed"], item["superseded"])
+        Change(
+            record,
+            item["deleted"],
+            item["embedding_changed"],
+            item["superseded"],
+            changed_embeddings=item.get("changed_embeddings", ()),
+        )
         for item, record in zip(
             items, decode_records([item["record"] for item in items]), strict=True
         )

@@ -24,6 +24,9 @@ Fields: TypeAlias = Mapping[str, Scalar | Keywords | None]
 FieldType: TypeAlias = Literal[
     "keyword", "keyword_list", "int64", "float64", "bool", "timestamp", "text"
 ]
+Embeddings: TypeAlias = Mapping[str, ArrayLike | None]
+Metric: TypeAlias = Literal["cosine", "l2", "dot"]
+ElementType: TypeAlias = Literal["float32", "float16"]
 Filter: TypeAlias = Mapping[str, object]
 Consistency: TypeAlias = Literal["bounded", "strong"]
 Ids: TypeAlias = Iterable[str] | NDArray[np.str_]
@@ -297,6 +300,19 @@ def convert_embeddings(name: str, values: ArrayLike, axis_count: int) -> NDArray
             f"expected numbers in the shape {expected_shape}"
         )
     return np.ascontiguousarray(array, dtype=np.float32)
+
+
+def convert_named_embeddings(embeddings: Embeddings) -> dict[str, NDArray[np.float32] | None]:
+    """Convert each embedding. None removes one, and an unread one is omitted."""
+    if not isinstance(embeddings, Mapping):
+        raise InvalidArgumentError(
+            f"embeddings is a {type(embeddings).__name__}, expected a mapping by name"
+        )
+    return {
+        name: None if values is None else convert_embeddings(f"embeddings.{name}", values, 1)
+        for name, values in embeddings.items()
+        if not is_unread_embedding(values)
+    }
 
 
 def _convert_keywords(name: str, keywords: Keywords) -> list[str]:

@@ -30,7 +30,9 @@ type rowBuilder struct {
 	payload         []byte
 	listSeparator   string
 	clearsEmbedding bool
-	err             error
+	// hasNullEmbedding removes the default embedding in a put that has a named one, as in the API.
+	hasNullEmbedding bool
+	err              error
 }
 
 func newRowBuilder(options *ReadOptions) rowBuilder {
@@ -77,7 +79,9 @@ func (b *rowBuilder) setCell(destination column, value cell) {
 	case sourceVersionRole:
 		b.operation.SourceVersion, err = parseSourceVersion(value.text)
 	case embeddingRole:
-		b.operation.Embedding, err = parseEmbedding(value.text)
+		var values []float32
+		values, err = parseEmbedding(value.text)
+		b.setEmbedding(destination, values)
 	case payloadRole:
 		b.operation.Payload = value.text
 	case payloadMemberRole:
@@ -91,7 +95,7 @@ func (b *rowBuilder) setCell(destination column, value cell) {
 // setJSON sets destination to value, which is valid JSON without outer white space.
 func (b *rowBuilder) setJSON(destination column, value string) {
 	switch {
-	case value == jsonNull && b.operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT:
+	case value == jsonNull && b.operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT && !destination.isNamedEmbedding():
 	case value == jsonNull:
 		b.clearCell(destination)
 	case destination.role == payloadRole || destination.role == payloadMemberRole:
@@ -111,7 +115,7 @@ func (b *rowBuilder) clearCell(destination column) {
 	case keywordRole, listRole, int64Role, scalarRole:
 		b.operation.Fields[destination.name] = client.Null()
 	case embeddingRole:
-		b.operation.ClearEmbedding = true
+		b.setEmbedding(destination, nil)
 	case payloadRole:
 		b.operation.ClearPayload = true
 	case payloadMemberRole:
@@ -132,7 +136,7 @@ func (b *rowBuilder) buildRow(position int64) Row {
 	if len(b.payload) > 0 {
 		b.operation.Payload = "{" + string(b.payload[1:]) + "}"
 	}
-	if b.clearsEmbedding && len(b.operation.Embedding) == 0 {
+	if (b.clearsEmbedding || b.hasNullEmbedding && b.operation.CarriesNamedEmbedding()) && len(b.operation.Embedding) == 0 {
 		b.operation.ClearEmbedding = true
 	}
 	return Row{Position: position, Operation: b.operation, Err: b.err}

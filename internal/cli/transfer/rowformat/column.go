@@ -41,7 +41,8 @@ var reservedRoles = map[string]columnRole{"id": idRole, "embedding": embeddingRo
 // column is comparable: two columns with the same destination are equal.
 type column struct {
 	role columnRole
-	// name is the reserved name, the field's name, or the payload member's key.
+	// name is the reserved name, the field's name, embeddingPrefix and the embedding's name, or the payload
+	// member's key.
 	name string
 	// fieldType is nil unless the column is a field.
 	fieldType *fieldtype.Type
@@ -112,7 +113,8 @@ func differByFieldPrefix(first, second string) bool {
 // resolveColumnWith is resolveColumn, and looks name up in --ignore-columns with findIndex.
 func (o *ReadOptions) resolveColumnWith(findIndex func([]string, string) int, name string) (column, error) {
 	isNested := strings.HasPrefix(name, fieldPrefix)
-	if findIndex(o.IgnoredColumns, name) >= 0 || isNested && findName(o.IgnoredColumns, "fields") >= 0 {
+	if findIndex(o.IgnoredColumns, name) >= 0 || isNested && findName(o.IgnoredColumns, "fields") >= 0 ||
+		strings.HasPrefix(name, embeddingPrefix) && findName(o.IgnoredColumns, "embeddings") >= 0 {
 		return column{}, nil
 	}
 	if index := findName(o.PayloadColumns, name); index >= 0 {
@@ -127,6 +129,10 @@ func (o *ReadOptions) resolveColumnWith(findIndex func([]string, string) int, na
 	if isSourceVersionColumn(o.Schema, name) {
 		return column{role: sourceVersionRole, name: sourceVersionName}, nil
 	}
+	embeddings := listEmbeddingColumns(o.Schema)
+	if embedding := (column{role: embeddingRole, name: strings.TrimSpace(name)}); slices.Contains(embeddings, embedding) {
+		return embedding, nil
+	}
 	fieldName := strings.TrimPrefix(strings.TrimSpace(name), fieldPrefix)
 	if field, found := o.Schema.FindField(fieldName); found {
 		return newFieldColumn(field), nil
@@ -137,19 +143,24 @@ func (o *ReadOptions) resolveColumnWith(findIndex func([]string, string) int, na
 			return column{}, fmt.Errorf("%w: %w", ErrUnconfirmedSchema, err)
 		}
 	}
-	var matches []record.Field
+	var matches []column
 	names := []string{"id", "embedding", "payload"}
 	for _, field := range o.Schema.Fields {
 		names = append(names, field.Name)
 		if normalizeName(field.Name) == normalizeName(fieldName) {
-			matches = append(matches, field)
+			matches = append(matches, newFieldColumn(field))
+		}
+	}
+	for _, embedding := range embeddings {
+		if names = append(names, embedding.name); normalizeName(embedding.name) == normalizeName(name) {
+			matches = append(matches, embedding)
 		}
 	}
 	switch {
 	case len(matches) == 1:
-		return newFieldColumn(matches[0]), nil
+		return matches[0], nil
 	case len(matches) > 1:
-		return column{}, fmt.Errorf("column %q matches the fields %q and %q, expected the exact name of one", name, matches[0].Name, matches[1].Name)
+		return column{}, fmt.Errorf("column %q matches the fields %q and %q, expected the exact name of one", name, matches[0].name, matches[1].name)
 	case !utf8.ValidString(name):
 		return column{}, fmt.Errorf("column %.64q is not valid UTF-8: save the file as UTF-8", name)
 	}
@@ -203,18 +214,19 @@ func (o *ReadOptions) resolveHeader(names []string) ([]column, error) {
 
 // getColumnName returns the name under which resolveColumn finds field.
 func getColumnName(field record.Field) string {
-	if _, isReserved := reservedRoles[normalizeName(field.Name)]; isReserved || strings.HasPrefix(field.Name, fieldPrefix) {
+	_, isReserved := reservedRoles[normalizeName(field.Name)]
+	if isReserved || strings.HasPrefix(field.Name, fieldPrefix) || strings.HasPrefix(field.Name, embeddingPrefix) {
 		return fieldPrefix + field.Name
 	}
 	return field.Name
 }
 
-// checkFields fails if a table with the columns of schema would drop a field of source.
+// checkFields fails if a table with the columns of schema would drop a field or an embedding of source.
 func checkFields(schema *record.Schema, source *lagboundv1.Record) error {
 	for name, value := range source.GetFields() {
 		if field, found := schema.FindField(name); !found || value.GetTypeName() != field.GetTypeName() {
 			return fmt.Errorf("field %q of record %q has no column, because the schema changed: restart the export", name, source.GetId())
 		}
 	}
-	return nil
+	return checkEmbeddings(schema, source)
 }

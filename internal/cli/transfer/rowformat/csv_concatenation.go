@@ -29,14 +29,16 @@ func (r *csvReader) isHeader(cells []string) bool {
 
 func isDelimiter(character rune) bool { return strings.ContainsRune(csvDelimiters, character) }
 
-// hasVector reports whether the cell of the embedding column has several numbers, as no column name does.
+// hasVector reports whether the cell of an embedding has several numbers, as no column name does.
 func (r *csvReader) hasVector(cells []string) bool {
-	index := slices.Index(r.columns, column{role: embeddingRole, name: "embedding"})
-	if index < 0 || !r.isValidCellCount(len(cells)) {
-		return false
+	for index, destination := range r.columns {
+		if destination.role == embeddingRole && r.isValidCellCount(len(cells)) {
+			if embedding, err := parseEmbedding(cells[index]); err == nil && len(embedding) > 1 {
+				return true
+			}
+		}
 	}
-	embedding, err := parseEmbedding(cells[index])
-	return err == nil && len(embedding) > 1
+	return false
 }
 
 func (r *csvReader) hasCurrentColumns(cells []string) bool {

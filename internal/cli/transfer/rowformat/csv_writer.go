@@ -10,21 +10,22 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
-// CSVWriter writes the columns id, each field, embedding and payload, without
+// CSVWriter writes the columns id, each field, each named embedding, embedding and payload, without
 // buffering across calls. An empty cell is an absent value.
 type CSVWriter struct {
-	output io.Writer
-	rows   *csv.Writer
-	schema *record.Schema
-	cells  []string
-	buffer []byte
+	output     io.Writer
+	rows       *csv.Writer
+	schema     *record.Schema
+	embeddings []column
+	cells      []string
+	buffer     []byte
 }
 
 // NewCSVWriter returns a writer that separates cells with delimiter.
 func NewCSVWriter(output io.Writer, schema *record.Schema, delimiter rune) *CSVWriter {
 	rows := csv.NewWriter(output)
 	rows.Comma = delimiter
-	return &CSVWriter{output: output, rows: rows, schema: schema}
+	return &CSVWriter{output: output, rows: rows, schema: schema, embeddings: listEmbeddingColumns(schema)}
 }
 
 // WriteHeader starts the file. Without a byte order mark, Excel does not read it as UTF-8.
@@ -35,6 +36,9 @@ func (w *CSVWriter) WriteHeader() error {
 	names := []string{"id"}
 	for _, field := range w.schema.Fields {
 		names = append(names, getColumnName(field))
+	}
+	for _, embedding := range w.embeddings {
+		names = append(names, embedding.name)
 	}
 	return w.rows.WriteAll([][]string{append(names, "embedding", "payload")})
 }
@@ -51,6 +55,9 @@ func (w *CSVWriter) WriteRecords(records []*lagboundv1.Record) error {
 		w.cells = append(w.cells[:0], escapeCell(source.GetId()))
 		for _, field := range w.schema.Fields {
 			w.cells = append(w.cells, formatField(field, source.GetFields()[field.Name]))
+		}
+		for _, embedding := range w.embeddings {
+			w.cells = append(w.cells, w.formatEmbedding(source.GetEmbeddingValues(embedding.getEmbeddingName())))
 		}
 		payload := source.GetPayload()
 		if payload != "" {

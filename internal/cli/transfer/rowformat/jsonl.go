@@ -144,8 +144,9 @@ func (r *jsonLinesReader) decodeLine(line []byte, builder *rowBuilder) error {
 		if isNested && member.key == sourceVersionName {
 			member.key = getSourceVersionColumn(r.options.Schema)
 		}
-		// Only in a patch does null clear a value.
-		if member.value == jsonNull && r.options.Mode == Replace {
+		// A put clears what it omits, apart from embeddings.
+		if member.value == jsonNull && r.options.Mode == Replace && !strings.HasPrefix(member.key, embeddingPrefix) {
+			builder.hasNullEmbedding = builder.hasNullEmbedding || member.key == "embedding"
 			continue
 		}
 		if err := r.setMember(member, builder); err != nil {
@@ -181,6 +182,12 @@ func (r *jsonLinesReader) readObject(line []byte, keyPrefix string) (isNested bo
 			isNested = true
 			continue
 		}
+		if r.isEmbeddingsKey(key) && r.tokens.PeekKind() == '{' {
+			if _, err := r.readObject(line, embeddingPrefix); err != nil {
+				return false, err
+			}
+			continue
+		}
 		value, err := r.tokens.ReadValue()
 		if err != nil {
 			return false, err
@@ -190,13 +197,22 @@ func (r *jsonLinesReader) readObject(line []byte, keyPrefix string) (isNested bo
 				value = jsontext.Value(payload)
 			}
 		}
-		// A null fields object names no field.
-		if value.Kind() != 'n' || key != "fields" {
+		// A null object names no field or embedding.
+		if value.Kind() != 'n' || key != "fields" && !r.isEmbeddingsKey(key) {
 			r.members = append(r.members, jsonMember{key, string(value)})
 		}
 	}
 	_, err = r.tokens.ReadToken()
 	return isNested, err
+}
+
+// isEmbeddingsKey reports whether key holds the named embeddings. A record of the API has its fields under another key.
+func (r *jsonLinesReader) isEmbeddingsKey(key string) bool {
+	if key != "embeddings" || findName(r.options.PayloadColumns, key) >= 0 {
+		return false
+	}
+	_, isField := r.options.Schema.FindField(key)
+	return !isField || r.tokens.PeekKind() == '{'
 }
 
 func (r *jsonLinesReader) setMember(member jsonMember, builder *rowBuilder) (err error) {

@@ -135,11 +135,14 @@ func getLeafName(leaf *parquet.Column, options ReadOptions) string {
 	case findName(options.IgnoredColumns, path[0]) >= 0:
 	case leaf.MaxRepetitionLevel() == 0:
 		return strings.Join(path, ".")
-	case path[0] == "fields" && len(path) > listPathLength:
-		return fieldPrefix + path[1]
+	case isStructName(path[0]) && len(path) > listPathLength:
+		return path[0] + "." + path[1]
 	}
 	return path[0]
 }
+
+// isStructName reports whether the members of a struct column called name may be lists.
+func isStructName(name string) bool { return name == "fields" || name == "embeddings" }
 
 // newTypeError continues a sentence that starts with the column's name.
 func newTypeError(typeName string) error {
@@ -183,7 +186,7 @@ func newParquetColumn(destination column, leaf *parquet.Column, timeType string)
 // isFlatList is false for a list of lists or structs.
 func isFlatList(leaf *parquet.Column) bool {
 	path := leaf.Path()
-	if path[0] == "fields" {
+	if isStructName(path[0]) {
 		path = path[1:]
 	}
 	return leaf.MaxRepetitionLevel() == 1 && len(path) <= listPathLength
@@ -438,8 +441,8 @@ func (c *parquetColumn) setEmbedding(builder *rowBuilder, values []parquet.Value
 		case parquet.Int64:
 			embedding[index] = float32(value.Int64())
 		default:
-			builder.setError(fmt.Errorf("embedding[%d] is null, expected a number", index))
+			builder.setError(fmt.Errorf("%s[%d] is null, expected a number", c.name, index))
 		}
 	}
-	builder.operation.Embedding = embedding
+	builder.setEmbedding(c.column, embedding)
 }

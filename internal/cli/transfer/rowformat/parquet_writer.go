@@ -49,7 +49,7 @@ type parquetWriter struct {
 	bufferedBytes int
 }
 
-// NewParquetWriter writes the columns id, embedding, payload and each field. A
+// NewParquetWriter writes the columns id, embedding, payload, each field and each named embedding. A
 // null is an absent value. The file is unreadable until Close returns.
 func NewParquetWriter(output io.Writer, schema *record.Schema) Writer {
 	nodes := parquet.Group{
@@ -64,6 +64,9 @@ func NewParquetWriter(output io.Writer, schema *record.Schema) Writer {
 	for _, field := range schema.Fields {
 		name := getColumnName(field)
 		nodes[name], columns[name] = parquet.Optional(parquetNodes[fieldtype.Get(field)]), newFieldColumn(field)
+	}
+	for _, embedding := range listEmbeddingColumns(schema) {
+		nodes[embedding.name], columns[embedding.name] = nodes["embedding"], embedding
 	}
 	fileSchema := parquet.NewSchema("record", nodes)
 	w := &parquetWriter{schema: schema, rows: parquet.NewGenericWriter[any](output, fileSchema, parquet.Compression(&parquet.Snappy),
@@ -119,8 +122,8 @@ func appendParquetValues(row parquet.Row, columnIndex int, destination column, s
 		return row
 	case destination.fieldType != nil && field != nil:
 		return append(row, newParquetValue(field).Level(0, optionalLevel, columnIndex))
-	case destination.role == embeddingRole && len(source.GetEmbedding()) > 0:
-		for index, value := range source.GetEmbedding() {
+	case destination.role == embeddingRole && len(source.GetEmbeddingValues(destination.getEmbeddingName())) > 0:
+		for index, value := range source.GetEmbeddingValues(destination.getEmbeddingName()) {
 			row = append(row, parquet.FloatValue(value).Level(min(index, 1), elementLevel, columnIndex))
 		}
 		return row

@@ -55,10 +55,7 @@ func ParseEmbeddings(message *lagboundv1.Schema) (embeddings []record.EmbeddingS
 func DescribeEmbeddings(message *lagboundv1.Schema, schema *record.Schema) {
 	message.NoDefaultEmbedding = true
 	for embedding := range schema.AllEmbeddings {
-		parameters := &lagboundv1.EmbeddingParameters{
-			Dimensions: uint32(embedding.Dimensions), Metric: embedding.Metric.String(),
-			ElementType: embedding.PartID.GetElementType().String(),
-		}
+		parameters := describeEmbedding(embedding)
 		if embedding.Name == record.DefaultEmbeddingName {
 			message.Dimensions, message.Metric = parameters.Dimensions, parameters.Metric
 			message.ElementType, message.NoDefaultEmbedding = parameters.ElementType, false
@@ -69,6 +66,26 @@ func DescribeEmbeddings(message *lagboundv1.Schema, schema *record.Schema) {
 		}
 		message.Embeddings[embedding.Name] = parameters
 	}
+}
+
+func describeEmbedding(embedding record.EmbeddingSpec) *lagboundv1.EmbeddingParameters {
+	return &lagboundv1.EmbeddingParameters{
+		Dimensions: uint32(embedding.Dimensions), Metric: embedding.Metric.String(),
+		ElementType: embedding.PartID.GetElementType().String(),
+	}
+}
+
+// DescribeBackupEmbeddings returns the embeddings of a page of a backup that was converted with schema.
+func DescribeBackupEmbeddings(schema *record.Schema) *lagboundv1.BackupEmbeddings {
+	message := &lagboundv1.BackupEmbeddings{
+		SchemaVersion: schema.Version, LastSerial: schema.LastEmbeddingSerial,
+		Declared: map[string]*lagboundv1.EmbeddingParameters{}, Serials: map[string]uint32{},
+	}
+	for embedding := range schema.AllEmbeddings {
+		message.Declared[embedding.Name] = describeEmbedding(embedding)
+		message.Serials[embedding.Name] = embedding.PartID.GetSerialNumber()
+	}
+	return message
 }
 
 // CheckEmbeddings returns an error unless existing has each of embeddings. source names their origin, such as "the backup".
