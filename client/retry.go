@@ -107,6 +107,11 @@ func call[Request, Response any](ctx context.Context, c *Client, policy callPoli
 func callEndpoints[Request, Response any](
 	ctx context.Context, c *Client, policy callPolicy, method method[Request, Response], request Request,
 ) (Response, *endpoint, error) {
+	if timed, ok := any(request).(interface{ GetTimeoutMs() uint32 }); ok && timed.GetTimeoutMs() > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Duration(timed.GetTimeoutMs())*time.Millisecond)
+		defer cancel()
+	}
 	if !policy.isLongRunning {
 		var cancel context.CancelFunc
 		ctx, cancel = c.applyDefaultTimeout(ctx)

@@ -111,6 +111,11 @@ func MatchText(text string) *lagboundv1.Condition {
 	return &lagboundv1.Condition{Text: NewTextQuery(text)}
 }
 
+// SelectFields returns the WithFields of a query or search that returns only the named fields.
+func SelectFields(names ...string) *lagboundv1.KeywordList {
+	return &lagboundv1.KeywordList{Keywords: names}
+}
+
 // GreaterThan matches field > value.
 func GreaterThan[T Scalar](value T) *lagboundv1.Condition {
 	return &lagboundv1.Condition{Gt: newValue(value)}

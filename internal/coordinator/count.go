@@ -20,7 +20,20 @@ func (c *Coordinator) Count(ctx context.Context, message *lagboundv1.CountReques
 	if err != nil {
 		return nil, err
 	}
-	return session.countMatches(ctx, &selection)
+	summary, err := request.ParseSummary(session.schema, true, nil, message.SampleSize)
+	if err != nil {
+		return nil, err
+	}
+	result, err := session.summarizeSelection(ctx, &selection, &summary)
+	if err != nil {
+		return nil, err
+	}
+	return &lagboundv1.CountResponse{
+		Count: result.Count, Estimated: result.Estimated,
+		TextMatch: result.TextMatch, Corrections: result.Corrections, IncompleteTerms: result.IncompleteTerms,
+		MissingRanges: result.MissingRanges, MissingShards: result.MissingShards,
+		MissingShardsUnconfirmed: result.MissingShardsUnconfirmed,
+	}, nil
 }
 
 // countByFilter is Count for a filter that is already validated.
@@ -29,48 +42,27 @@ func (c *Coordinator) countByFilter(ctx context.Context, filter record.Filter) (
 	if err != nil {
 		return 0, err
 	}
-	response, err := session.countMatches(ctx, &request.Selection{Filter: filter, EncodedFilter: filter.Encode()})
-	return response.GetCount(), err
+	selection := &request.Selection{Filter: filter, EncodedFilter: filter.Encode()}
+	result, err := session.summarizeSelection(ctx, selection, &request.Summary{HasCount: true})
+	return result.GetCount(), err
 }
 
-func (s *session) countMatches(ctx context.Context, selection *request.Selection) (*lagboundv1.CountResponse, error) {
-	// Counted rows are not validated against the base store, so only an index that
-	// has caught up counts no deleted record.
-	selection.Strong = true
-	var resolved *request.Selection
-	response := &lagboundv1.CountResponse{}
-	missingShards, err := s.runWithText(ctx, selection,
-		func(ctx context.Context, assignments []routing.Assignment) (err error) {
-			resolved, err = s.resolveTextFilter(ctx, assignments, selection, func(selection *request.Selection) (bool, error) {
-				var failures []routing.Failure
-				response.Count, failures = s.gatherCounts(ctx, selection, assignments)
-				return response.Count > 0, s.checkFailures(failures)
-			})
-			return err
-		})
-	if err != nil {
-		return nil, err
-	}
-	response.TextMatch, response.Corrections, response.IncompleteTerms = describeTextMatch(resolved)
-	response.MissingShards = missingShards
-	response.MissingRanges, response.MissingShardsUnconfirmed = s.missing.ranges, s.missing.isUnconfirmed
-	return response, nil
-}
-
-// gatherCounts returns the number of matches outside the ranges that failed.
+// gatherCounts returns the number of matches outside the ranges that failed. sampleSize is 0 for an exact count.
 func (s *session) gatherCounts(
-	ctx context.Context, selection *request.Selection, assignments []routing.Assignment,
+	ctx context.Context, selection *request.Selection, assignments []routing.Assignment, sampleSize uint32,
 ) (count uint64, failures []routing.Failure) {
-	gather := routing.Gather[uint64]{
+	gather := routing.Gather[*peerpb.CountResponse]{
 		Router: s.router, PassesBarrier: true, CallTimeout: s.indexTimeout, RetryTimeout: s.retryTimeout,
-		NewCall: func(ranges []record.Range) routing.Call[uint64] {
-			return routing.NewCall(routing.CountMethod, &peerpb.CountRequest{Scope: newScope(selection, ranges)},
-				func(response *peerpb.CountResponse) (uint64, error) { return response.Count, nil })
+		NewCall: func(ranges []record.Range) routing.Call[*peerpb.CountResponse] {
+			message := &peerpb.CountRequest{Scope: newMatchScope(selection, ranges), SampleSize: sampleSize}
+			return routing.NewCall(routing.CountMethod, message,
+				func(response *peerpb.CountResponse) (*peerpb.CountResponse, error) { return response, nil })
 		},
 	}
 	parts, failures := gather.Run(ctx, assignments)
 	for _, part := range parts {
-		count += part.Response
+		count += part.Response.Count
+		s.profiler.addCall(part.Node, part.Response.Profile)
 	}
 	return count, failures
 }

@@ -25,7 +25,7 @@ func (c *Coordinator) countWithStoreFallback(ctx context.Context, filter record.
 	var failures []routing.Failure
 	selection := &request.Selection{Filter: filter, EncodedFilter: filter.Encode(), Strong: true}
 	_, err = session.runOnAvailableShards(ctx, selection, func(ctx context.Context, cover []routing.Assignment) error {
-		count, failures = session.gatherCounts(ctx, selection, cover)
+		count, failures = session.gatherCounts(ctx, selection, cover, 0)
 		return session.checkFailures(slices.DeleteFunc(slices.Clone(failures), isIndexFull))
 	})
 	if err != nil {

@@ -20,7 +20,7 @@ const (
 
 // Facets implements lagboundv1.LagboundServer.
 func (s Service) Facets(ctx context.Context, message *lagboundv1.FacetsRequest) (*lagboundv1.FacetsResponse, error) {
-	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).Facets, message)
+	return readWithTimeout(ctx, s.Coordinator, (*Coordinator).Facets, message, message.TimeoutMs)
 }
 
 // Facets counts the records that match a filter, by the values of some fields.
@@ -34,31 +34,14 @@ func (c *Coordinator) Facets(ctx context.Context, message *lagboundv1.FacetsRequ
 	if err != nil {
 		return nil, err
 	}
-	facets, err := request.ParseFacets(session.schema, message.Facets)
+	summary, err := request.ParseSummary(session.schema, true, nil, message.SampleSize)
+	if err == nil {
+		summary.Facets, err = request.ParseFacets(session.schema, message.Facets)
+	}
 	if err != nil {
 		return nil, err
 	}
-	// As in a count, no base record is read.
-	selection.Strong = true
-	var response *lagboundv1.FacetsResponse
-	var resolved *request.Selection
-	missingShards, err := session.runWithText(ctx, &selection,
-		func(ctx context.Context, assignments []routing.Assignment) (err error) {
-			resolved, err = session.resolveTextFilter(ctx, assignments, &selection,
-				func(selection *request.Selection) (_ bool, err error) {
-					counter := facetCounter{session: session, selection: selection, assignments: assignments}
-					response, err = counter.countFacets(ctx, facets)
-					return response.GetCount() > 0, err
-				})
-			return err
-		})
-	if err != nil {
-		return nil, err
-	}
-	response.TextMatch, response.Corrections, response.IncompleteTerms = describeTextMatch(resolved)
-	response.MissingShards = missingShards
-	response.MissingRanges, response.MissingShardsUnconfirmed = session.missing.ranges, session.missing.isUnconfirmed
-	return response, nil
+	return session.summarizeSelection(ctx, &selection, &summary)
 }
 
 // facetCounter adds up the facets of several nodes. journal/facets.md explains its rounds.
@@ -66,11 +49,18 @@ type facetCounter struct {
 	*session
 	selection   *request.Selection
 	assignments []routing.Assignment
+	// sampleSize is 0 for exact counts.
+	sampleSize uint32
 }
 
-// countFacets counts as many facets together as its memory allows.
+// countFacets counts as many facets together as its memory allows. Without facets, it only counts the matches.
 func (c *facetCounter) countFacets(ctx context.Context, facets []request.Facet) (*lagboundv1.FacetsResponse, error) {
 	response := &lagboundv1.FacetsResponse{Facets: make(map[string]*lagboundv1.FacetBuckets, len(facets))}
+	if len(facets) == 0 {
+		var failures []routing.Failure
+		response.Count, failures = c.gatherCounts(ctx, c.selection, c.assignments, c.sampleSize)
+		return response, c.checkFailures(failures)
+	}
 	for len(facets) > 0 {
 		var tallies []*facetTally
 		for _, facet := range facets {
@@ -182,7 +172,7 @@ func (c *facetCounter) runRound(
 		Router: c.router, PassesBarrier: true, CallTimeout: c.indexTimeout, RetryTimeout: c.retryTimeout,
 		Budget: c.memory.budget, HedgeBytes: min(int64(responseBytes), c.memory.budget.Limit()/8),
 		NewCall: func(ranges []record.Range) routing.Call[*peerpb.FacetsResponse] {
-			message := &peerpb.FacetsRequest{Scope: newScope(c.selection, ranges), Facets: facets}
+			message := &peerpb.FacetsRequest{Scope: newMatchScope(c.selection, ranges), Facets: facets, SampleSize: c.sampleSize}
 			return routing.NewCall(routing.FacetsMethod, message,
 				func(response *peerpb.FacetsResponse) (*peerpb.FacetsResponse, error) { return response, nil })
 		},
@@ -197,6 +187,7 @@ func (c *facetCounter) runRound(
 			return 0, newMalformedResponseError("facets")
 		}
 		matchCount += part.Response.Count
+		c.profiler.addCall(part.Node, part.Response.Profile)
 		for i, reply := range part.Response.Facets {
 			replies[i] = append(replies[i], reply)
 			for _, value := range reply.Values {

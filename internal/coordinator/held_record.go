@@ -35,6 +35,10 @@ func (h heldRecord) measure() int {
 // holdRecord charges stored, which decodes to base, to the request. A record that cannot be
 // spilled stays in memory, so a full disk fails only the responses that exceed the budget.
 func (s *session) holdRecord(ctx context.Context, base record.Record, stored *peerpb.StoredRecord) (heldRecord, error) {
+	if s.projection != nil {
+		base = s.projection.ProjectRecord(base)
+		stored = &peerpb.StoredRecord{Record: base.Append(nil), Embedding: stored.Embedding}
+	}
 	held := heldRecord{stored: stored, listBytes: int32(base.Fields.MeasureListOverhead() + base.Parts.MeasureEmbeddingOverhead())}
 	if request.AcceptsEncodedRecords(ctx) {
 		held.fieldBytes = int32(base.MeasureNames(s.schema))
@@ -48,6 +52,7 @@ func (s *session) holdRecord(ctx context.Context, base record.Record, stored *pe
 			if err != nil {
 				return held, err
 			}
+			s.projection.MarkMessage(message)
 			if held.placeholder, spillError = file.Store(message); spillError == nil {
 				held.stored, held.listBytes, held.fieldBytes = nil, 0, 0
 			}
@@ -77,5 +82,9 @@ func (s *session) convertRecord(held heldRecord, convert request.RecordConverter
 	if err != nil {
 		return nil, err
 	}
-	return convert(s.schema, base, held.stored.Embedding)
+	message, err := convert(s.schema, base, held.stored.Embedding)
+	if err == nil {
+		s.projection.MarkMessage(message)
+	}
+	return message, err
 }

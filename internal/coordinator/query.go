@@ -39,7 +39,7 @@ func (r queryRanking) newScanCall(ranges []record.Range, plan scan) routing.Call
 }
 
 func (s scan) decodeQueryResponse(response *peerpb.QueryResponse) (scanReply, error) {
-	reply := scanReply{scan: s, watermarks: response.Watermarks, startToken: response.StartToken}
+	reply := scanReply{scan: s, watermarks: response.Watermarks, startToken: response.StartToken, profile: response.Profile}
 	reply.candidates = make([]rank, 0, min(s.limit, len(response.Positions)/record.KeySize))
 	decoder := wire.NewDecoder(response.Positions)
 	for decoder.HasMore() {
@@ -80,7 +80,9 @@ func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryReques
 	// Otherwise a record edited just before paging began could move behind the
 	// cursor when the index catches up.
 	query.Strong = query.Strong || query.Order.HasField && query.Cursor == nil
+	session.projection, session.profiler = query.Projection, newProfiler(message.Profile)
 	var page *collector
+	var summary *lagboundv1.FacetsResponse
 	resolved, response := *query, &lagboundv1.QueryResponse{}
 	response.MissingShards, err = session.runWithText(ctx, &query.Selection,
 		func(ctx context.Context, assignments []routing.Assignment) error {
@@ -90,7 +92,9 @@ func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryReques
 					err := page.collect(ctx, assignments)
 					return len(page.hits) > 0, err
 				})
-			resolved.Selection = *selection
+			if resolved.Selection = *selection; err == nil {
+				summary, err = session.summarizePage(ctx, assignments, selection, &query.Summary)
+			}
 			return err
 		})
 	if err != nil {
@@ -98,10 +102,12 @@ func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryReques
 	}
 	response.MissingRanges, response.MissingShardsUnconfirmed = session.missing.ranges, session.missing.isUnconfirmed
 	response.TextMatch, response.Corrections, response.IncompleteTerms = describeTextMatch(&resolved.Selection)
+	response.Count, response.Facets, response.IncompleteFacets, response.Estimated = describeSummary(&query.Summary, summary)
 	response.NextCursor = encodeNextCursor(&resolved, page)
 	if response.Records, err = session.convertHits(ctx, page.hits); err != nil {
 		return nil, err
 	}
+	response.Profile = session.profiler.finishProfile(c.router.GetTable().State)
 	return response, nil
 }
 

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -45,6 +46,7 @@ type scanReply struct {
 	candidates []rank
 	watermarks []*peerpb.Watermark
 	startToken []byte
+	profile    *lagboundv1.NodeProfile
 	// spareCount of the candidates do not count toward the limit.
 	spareCount int
 	// groupEnds holds the index of the last candidate of each group that the node has cut off.

@@ -2,8 +2,10 @@ package coordinator
 
 import (
 	"context"
+	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
 )
 
 // Service is the Coordinator that the HTTP and gRPC servers call. A node's copy of the
@@ -32,6 +34,26 @@ func readUnlessIsolated[Request, Response any](ctx context.Context, c *Coordinat
 	return response, err
 }
 
+// readWithTimeout is readUnlessIsolated for a request that takes timeout_ms. The end of its context cancels its calls.
+func readWithTimeout[Request, Response any](ctx context.Context, c *Coordinator,
+	method func(*Coordinator, context.Context, Request) (*Response, error), message Request, timeoutMs *uint32,
+) (*Response, error) {
+	if timeoutMs == nil {
+		return readUnlessIsolated(ctx, c, method, message)
+	}
+	if *timeoutMs == 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "timeout_ms is 0, expected at least 1")
+	}
+	deadline := time.Now().Add(time.Duration(*timeoutMs) * time.Millisecond)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	response, err := readUnlessIsolated(ctx, c, method, message)
+	if err != nil && !time.Now().Before(deadline) && apierror.From(err, apierror.Unavailable).Code != apierror.InvalidArgument {
+		return nil, apierror.New(apierror.Unavailable, "the request did not finish within its timeout_ms of %d", *timeoutMs)
+	}
+	return response, err
+}
+
 // Get implements lagboundv1.LagboundServer.
 func (s Service) Get(ctx context.Context, message *lagboundv1.GetRequest) (*lagboundv1.GetResponse, error) {
 	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).Get, message)
@@ -44,17 +66,17 @@ func (s Service) Read(ctx context.Context, message *lagboundv1.ReadRequest) (*la
 
 // Query implements lagboundv1.LagboundServer.
 func (s Service) Query(ctx context.Context, message *lagboundv1.QueryRequest) (*lagboundv1.QueryResponse, error) {
-	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).Query, message)
+	return readWithTimeout(ctx, s.Coordinator, (*Coordinator).Query, message, message.TimeoutMs)
 }
 
 // Count implements lagboundv1.LagboundServer.
 func (s Service) Count(ctx context.Context, message *lagboundv1.CountRequest) (*lagboundv1.CountResponse, error) {
-	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).Count, message)
+	return readWithTimeout(ctx, s.Coordinator, (*Coordinator).Count, message, message.TimeoutMs)
 }
 
 // Search implements lagboundv1.LagboundServer.
 func (s Service) Search(ctx context.Context, message *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error) {
-	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).Search, message)
+	return readWithTimeout(ctx, s.Coordinator, (*Coordinator).Search, message, message.TimeoutMs)
 }
 
 // GetRoutes implements lagboundv1.LagboundServer. An isolated node would name

@@ -2452,6 +2452,14 @@ type QueryRequest struct {
 	Consistency   Consistency `protobuf:"varint,5,opt,name=consistency,proto3,enum=lagbound.v1.Consistency" json:"consistency,omitempty"`
 	AllowPartial  bool        `protobuf:"varint,6,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	WithEmbedding bool        `protobuf:"varint,7,opt,name=with_embedding,json=withEmbedding,proto3" json:"with_embedding,omitempty"`
+	// As in SearchRequest.
+	Count         bool              `protobuf:"varint,31,opt,name=count,proto3" json:"count,omitempty"`
+	Facets        map[string]*Facet `protobuf:"bytes,32,rep,name=facets,proto3" json:"facets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	WithFields    *KeywordList      `protobuf:"bytes,33,opt,name=with_fields,json=withFields,proto3" json:"with_fields,omitempty"`
+	WithPayload   *bool             `protobuf:"varint,34,opt,name=with_payload,json=withPayload,proto3,oneof" json:"with_payload,omitempty"`
+	TimeoutMs     *uint32           `protobuf:"varint,35,opt,name=timeout_ms,json=timeoutMs,proto3,oneof" json:"timeout_ms,omitempty"`
+	SampleSize    *uint32           `protobuf:"varint,36,opt,name=sample_size,json=sampleSize,proto3,oneof" json:"sample_size,omitempty"`
+	Profile       bool              `protobuf:"varint,37,opt,name=profile,proto3" json:"profile,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2535,6 +2543,55 @@ func (x *QueryRequest) GetWithEmbedding() bool {
 	return false
 }
 
+func (x *QueryRequest) GetCount() bool {
+	if x != nil {
+		return x.Count
+	}
+	return false
+}
+
+func (x *QueryRequest) GetFacets() map[string]*Facet {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
+}
+
+func (x *QueryRequest) GetWithFields() *KeywordList {
+	if x != nil {
+		return x.WithFields
+	}
+	return nil
+}
+
+func (x *QueryRequest) GetWithPayload() bool {
+	if x != nil && x.WithPayload != nil {
+		return *x.WithPayload
+	}
+	return false
+}
+
+func (x *QueryRequest) GetTimeoutMs() uint32 {
+	if x != nil && x.TimeoutMs != nil {
+		return *x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *QueryRequest) GetSampleSize() uint32 {
+	if x != nil && x.SampleSize != nil {
+		return *x.SampleSize
+	}
+	return 0
+}
+
+func (x *QueryRequest) GetProfile() bool {
+	if x != nil {
+		return x.Profile
+	}
+	return false
+}
+
 // HashRange is an interval of key hashes that includes both ends. Route describes hashes.
 type HashRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2598,11 +2655,16 @@ type QueryResponse struct {
 	// Exactly the keys that the response omits, in ascending order. missing_shards is a hint at their shards.
 	MissingRanges []*HashRange `protobuf:"bytes,15,rep,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
 	// As in SearchResponse.
-	TextMatch       TextMatch               `protobuf:"varint,30,opt,name=text_match,json=textMatch,proto3,enum=lagbound.v1.TextMatch" json:"text_match,omitempty"`
-	Corrections     map[string]*KeywordList `protobuf:"bytes,31,rep,name=corrections,proto3" json:"corrections,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	IncompleteTerms bool                    `protobuf:"varint,32,opt,name=incomplete_terms,json=incompleteTerms,proto3" json:"incomplete_terms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	TextMatch        TextMatch                `protobuf:"varint,30,opt,name=text_match,json=textMatch,proto3,enum=lagbound.v1.TextMatch" json:"text_match,omitempty"`
+	Corrections      map[string]*KeywordList  `protobuf:"bytes,31,rep,name=corrections,proto3" json:"corrections,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	IncompleteTerms  bool                     `protobuf:"varint,32,opt,name=incomplete_terms,json=incompleteTerms,proto3" json:"incomplete_terms,omitempty"`
+	Count            *uint64                  `protobuf:"varint,33,opt,name=count,proto3,oneof" json:"count,omitempty"`
+	Facets           map[string]*FacetBuckets `protobuf:"bytes,34,rep,name=facets,proto3" json:"facets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	IncompleteFacets []string                 `protobuf:"bytes,35,rep,name=incomplete_facets,json=incompleteFacets,proto3" json:"incomplete_facets,omitempty"`
+	Estimated        bool                     `protobuf:"varint,36,opt,name=estimated,proto3" json:"estimated,omitempty"`
+	Profile          *Profile                 `protobuf:"bytes,37,opt,name=profile,proto3" json:"profile,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *QueryResponse) Reset() {
@@ -2691,11 +2753,49 @@ func (x *QueryResponse) GetIncompleteTerms() bool {
 	return false
 }
 
+func (x *QueryResponse) GetCount() uint64 {
+	if x != nil && x.Count != nil {
+		return *x.Count
+	}
+	return 0
+}
+
+func (x *QueryResponse) GetFacets() map[string]*FacetBuckets {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
+}
+
+func (x *QueryResponse) GetIncompleteFacets() []string {
+	if x != nil {
+		return x.IncompleteFacets
+	}
+	return nil
+}
+
+func (x *QueryResponse) GetEstimated() bool {
+	if x != nil {
+		return x.Estimated
+	}
+	return false
+}
+
+func (x *QueryResponse) GetProfile() *Profile {
+	if x != nil {
+		return x.Profile
+	}
+	return nil
+}
+
 type CountRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Filter        map[string]*Condition  `protobuf:"bytes,1,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Consistency   Consistency            `protobuf:"varint,2,opt,name=consistency,proto3,enum=lagbound.v1.Consistency" json:"consistency,omitempty"`
-	AllowPartial  bool                   `protobuf:"varint,3,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Filter       map[string]*Condition  `protobuf:"bytes,1,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Consistency  Consistency            `protobuf:"varint,2,opt,name=consistency,proto3,enum=lagbound.v1.Consistency" json:"consistency,omitempty"`
+	AllowPartial bool                   `protobuf:"varint,3,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	// As in SearchRequest.
+	TimeoutMs     *uint32 `protobuf:"varint,35,opt,name=timeout_ms,json=timeoutMs,proto3,oneof" json:"timeout_ms,omitempty"`
+	SampleSize    *uint32 `protobuf:"varint,36,opt,name=sample_size,json=sampleSize,proto3,oneof" json:"sample_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2751,6 +2851,20 @@ func (x *CountRequest) GetAllowPartial() bool {
 	return false
 }
 
+func (x *CountRequest) GetTimeoutMs() uint32 {
+	if x != nil && x.TimeoutMs != nil {
+		return *x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *CountRequest) GetSampleSize() uint32 {
+	if x != nil && x.SampleSize != nil {
+		return *x.SampleSize
+	}
+	return 0
+}
+
 type CountResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
@@ -2763,6 +2877,7 @@ type CountResponse struct {
 	TextMatch       TextMatch               `protobuf:"varint,30,opt,name=text_match,json=textMatch,proto3,enum=lagbound.v1.TextMatch" json:"text_match,omitempty"`
 	Corrections     map[string]*KeywordList `protobuf:"bytes,31,rep,name=corrections,proto3" json:"corrections,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	IncompleteTerms bool                    `protobuf:"varint,32,opt,name=incomplete_terms,json=incompleteTerms,proto3" json:"incomplete_terms,omitempty"`
+	Estimated       bool                    `protobuf:"varint,36,opt,name=estimated,proto3" json:"estimated,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2846,6 +2961,13 @@ func (x *CountResponse) GetIncompleteTerms() bool {
 	return false
 }
 
+func (x *CountResponse) GetEstimated() bool {
+	if x != nil {
+		return x.Estimated
+	}
+	return false
+}
+
 // Facet says how to count one field.
 type Facet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2855,8 +2977,10 @@ type Facet struct {
 	Boundaries []int64 `protobuf:"varint,2,rep,packed,name=boundaries,proto3" json:"boundaries,omitempty"`
 	// Replaces boundaries for a float64 or timestamp field.
 	TypedBoundaries []*Value `protobuf:"bytes,3,rep,name=typed_boundaries,json=typedBoundaries,proto3" json:"typed_boundaries,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Ignores the filter's top-level condition on this field, as a list of checkboxes needs.
+	ExcludeOwnFilter bool `protobuf:"varint,30,opt,name=exclude_own_filter,json=excludeOwnFilter,proto3" json:"exclude_own_filter,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Facet) Reset() {
@@ -2910,13 +3034,23 @@ func (x *Facet) GetTypedBoundaries() []*Value {
 	return nil
 }
 
+func (x *Facet) GetExcludeOwnFilter() bool {
+	if x != nil {
+		return x.ExcludeOwnFilter
+	}
+	return false
+}
+
 type FacetsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Filter map[string]*Condition  `protobuf:"bytes,1,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By field name.
-	Facets        map[string]*Facet `protobuf:"bytes,2,rep,name=facets,proto3" json:"facets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Consistency   Consistency       `protobuf:"varint,3,opt,name=consistency,proto3,enum=lagbound.v1.Consistency" json:"consistency,omitempty"`
-	AllowPartial  bool              `protobuf:"varint,4,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	Facets       map[string]*Facet `protobuf:"bytes,2,rep,name=facets,proto3" json:"facets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Consistency  Consistency       `protobuf:"varint,3,opt,name=consistency,proto3,enum=lagbound.v1.Consistency" json:"consistency,omitempty"`
+	AllowPartial bool              `protobuf:"varint,4,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	// As in SearchRequest.
+	TimeoutMs     *uint32 `protobuf:"varint,35,opt,name=timeout_ms,json=timeoutMs,proto3,oneof" json:"timeout_ms,omitempty"`
+	SampleSize    *uint32 `protobuf:"varint,36,opt,name=sample_size,json=sampleSize,proto3,oneof" json:"sample_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2977,6 +3111,20 @@ func (x *FacetsRequest) GetAllowPartial() bool {
 		return x.AllowPartial
 	}
 	return false
+}
+
+func (x *FacetsRequest) GetTimeoutMs() uint32 {
+	if x != nil && x.TimeoutMs != nil {
+		return *x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *FacetsRequest) GetSampleSize() uint32 {
+	if x != nil && x.SampleSize != nil {
+		return *x.SampleSize
+	}
+	return 0
 }
 
 // FacetBucket counts the matches with one keyword, or in one range of integers.
@@ -3135,6 +3283,7 @@ type FacetsResponse struct {
 	TextMatch       TextMatch               `protobuf:"varint,30,opt,name=text_match,json=textMatch,proto3,enum=lagbound.v1.TextMatch" json:"text_match,omitempty"`
 	Corrections     map[string]*KeywordList `protobuf:"bytes,31,rep,name=corrections,proto3" json:"corrections,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	IncompleteTerms bool                    `protobuf:"varint,32,opt,name=incomplete_terms,json=incompleteTerms,proto3" json:"incomplete_terms,omitempty"`
+	Estimated       bool                    `protobuf:"varint,36,opt,name=estimated,proto3" json:"estimated,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3232,6 +3381,13 @@ func (x *FacetsResponse) GetIncompleteTerms() bool {
 	return false
 }
 
+func (x *FacetsResponse) GetEstimated() bool {
+	if x != nil {
+		return x.Estimated
+	}
+	return false
+}
+
 // GroupBy limits the results that share a value of a keyword or int64 field.
 // Records without a value are not limited.
 type GroupBy struct {
@@ -3308,7 +3464,22 @@ type SearchRequest struct {
 	// Ranks by BM25F. With embedding or like_id, the two rankings are fused by reciprocal rank.
 	Text *TextQuery `protobuf:"bytes,30,opt,name=text,proto3" json:"text,omitempty"`
 	// The name of the embedding to search. Defaults to "default".
-	Using         string `protobuf:"bytes,70,opt,name=using,proto3" json:"using,omitempty"`
+	Using string `protobuf:"bytes,70,opt,name=using,proto3" json:"using,omitempty"`
+	// Returns the number of records that pass filter and match text. Nothing else narrows it.
+	Count bool `protobuf:"varint,31,opt,name=count,proto3" json:"count,omitempty"`
+	// By field name. They count the same records as count.
+	Facets map[string]*Facet `protobuf:"bytes,32,rep,name=facets,proto3" json:"facets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// If set, records have only these fields, and "$partial", with which a put keeps the others.
+	WithFields *KeywordList `protobuf:"bytes,33,opt,name=with_fields,json=withFields,proto3" json:"with_fields,omitempty"`
+	// If false, each payload is the reserved unread string, with which a write keeps the stored one.
+	WithPayload *bool `protobuf:"varint,34,opt,name=with_payload,json=withPayload,proto3,oneof" json:"with_payload,omitempty"`
+	// After this time every node stops work on the request, and it is UNAVAILABLE.
+	TimeoutMs *uint32 `protobuf:"varint,35,opt,name=timeout_ms,json=timeoutMs,proto3,oneof" json:"timeout_ms,omitempty"`
+	// At least 1,000. Counts and facets of more matches are estimated from a sample of at least this many.
+	SampleSize *uint32 `protobuf:"varint,36,opt,name=sample_size,json=sampleSize,proto3,oneof" json:"sample_size,omitempty"`
+	Profile    bool    `protobuf:"varint,37,opt,name=profile,proto3" json:"profile,omitempty"`
+	// Omits the records beyond this distance from the vector ranking.
+	MaxDistance   *float32 `protobuf:"fixed32,38,opt,name=max_distance,json=maxDistance,proto3,oneof" json:"max_distance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3434,6 +3605,62 @@ func (x *SearchRequest) GetUsing() string {
 	return ""
 }
 
+func (x *SearchRequest) GetCount() bool {
+	if x != nil {
+		return x.Count
+	}
+	return false
+}
+
+func (x *SearchRequest) GetFacets() map[string]*Facet {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
+}
+
+func (x *SearchRequest) GetWithFields() *KeywordList {
+	if x != nil {
+		return x.WithFields
+	}
+	return nil
+}
+
+func (x *SearchRequest) GetWithPayload() bool {
+	if x != nil && x.WithPayload != nil {
+		return *x.WithPayload
+	}
+	return false
+}
+
+func (x *SearchRequest) GetTimeoutMs() uint32 {
+	if x != nil && x.TimeoutMs != nil {
+		return *x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetSampleSize() uint32 {
+	if x != nil && x.SampleSize != nil {
+		return *x.SampleSize
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetProfile() bool {
+	if x != nil {
+		return x.Profile
+	}
+	return false
+}
+
+func (x *SearchRequest) GetMaxDistance() float32 {
+	if x != nil && x.MaxDistance != nil {
+		return *x.MaxDistance
+	}
+	return 0
+}
+
 type SearchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -3450,8 +3677,17 @@ type SearchResponse struct {
 	Corrections map[string]*KeywordList `protobuf:"bytes,31,rep,name=corrections,proto3" json:"corrections,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// A limit on completions or corrections may have cut the matches.
 	IncompleteTerms bool `protobuf:"varint,32,opt,name=incomplete_terms,json=incompleteTerms,proto3" json:"incomplete_terms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set if the request has count.
+	Count *uint64 `protobuf:"varint,33,opt,name=count,proto3,oneof" json:"count,omitempty"`
+	// As in FacetsResponse.
+	Facets           map[string]*FacetBuckets `protobuf:"bytes,34,rep,name=facets,proto3" json:"facets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	IncompleteFacets []string                 `protobuf:"bytes,35,rep,name=incomplete_facets,json=incompleteFacets,proto3" json:"incomplete_facets,omitempty"`
+	// More records than sample_size match, so the count and the facets may be estimates.
+	Estimated bool `protobuf:"varint,36,opt,name=estimated,proto3" json:"estimated,omitempty"`
+	// Set if the request has profile.
+	Profile       *Profile `protobuf:"bytes,37,opt,name=profile,proto3" json:"profile,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
@@ -3540,6 +3776,167 @@ func (x *SearchResponse) GetIncompleteTerms() bool {
 	return false
 }
 
+func (x *SearchResponse) GetCount() uint64 {
+	if x != nil && x.Count != nil {
+		return *x.Count
+	}
+	return 0
+}
+
+func (x *SearchResponse) GetFacets() map[string]*FacetBuckets {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
+}
+
+func (x *SearchResponse) GetIncompleteFacets() []string {
+	if x != nil {
+		return x.IncompleteFacets
+	}
+	return nil
+}
+
+func (x *SearchResponse) GetEstimated() bool {
+	if x != nil {
+		return x.Estimated
+	}
+	return false
+}
+
+func (x *SearchResponse) GetProfile() *Profile {
+	if x != nil {
+		return x.Profile
+	}
+	return nil
+}
+
+// Profile says where the time of a query or search went.
+type Profile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time at the coordinator.
+	TotalUs uint64 `protobuf:"varint,1,opt,name=total_us,json=totalUs,proto3" json:"total_us,omitempty"`
+	// By name. They work in parallel.
+	Nodes         []*NodeProfile `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Profile) Reset() {
+	*x = Profile{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Profile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Profile) ProtoMessage() {}
+
+func (x *Profile) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Profile.ProtoReflect.Descriptor instead.
+func (*Profile) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Profile) GetTotalUs() uint64 {
+	if x != nil {
+		return x.TotalUs
+	}
+	return 0
+}
+
+func (x *Profile) GetNodes() []*NodeProfile {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// NodeProfile adds up one node's calls for a request. Later releases may change the names in it.
+type NodeProfile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// How the node found its matches, for each kind of call.
+	Plan string            `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	Work map[string]uint64 `protobuf:"bytes,3,rep,name=work,proto3" json:"work,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The microseconds of each stage.
+	StageUs       map[string]uint64 `protobuf:"bytes,4,rep,name=stage_us,json=stageUs,proto3" json:"stage_us,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeProfile) Reset() {
+	*x = NodeProfile{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeProfile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeProfile) ProtoMessage() {}
+
+func (x *NodeProfile) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeProfile.ProtoReflect.Descriptor instead.
+func (*NodeProfile) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *NodeProfile) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *NodeProfile) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
+func (x *NodeProfile) GetWork() map[string]uint64 {
+	if x != nil {
+		return x.Work
+	}
+	return nil
+}
+
+func (x *NodeProfile) GetStageUs() map[string]uint64 {
+	if x != nil {
+		return x.StageUs
+	}
+	return nil
+}
+
 type SuggestRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,024 bytes.
@@ -3552,7 +3949,7 @@ type SuggestRequest struct {
 
 func (x *SuggestRequest) Reset() {
 	*x = SuggestRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3564,7 +3961,7 @@ func (x *SuggestRequest) String() string {
 func (*SuggestRequest) ProtoMessage() {}
 
 func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3577,7 +3974,7 @@ func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestRequest.ProtoReflect.Descriptor instead.
 func (*SuggestRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SuggestRequest) GetPrefix() string {
@@ -3604,7 +4001,7 @@ type SuggestResponse struct {
 
 func (x *SuggestResponse) Reset() {
 	*x = SuggestResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +4013,7 @@ func (x *SuggestResponse) String() string {
 func (*SuggestResponse) ProtoMessage() {}
 
 func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +4026,7 @@ func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestResponse.ProtoReflect.Descriptor instead.
 func (*SuggestResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SuggestResponse) GetSuggestions() []string {
@@ -3655,7 +4052,7 @@ type CreatePurgeRequest struct {
 
 func (x *CreatePurgeRequest) Reset() {
 	*x = CreatePurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3667,7 +4064,7 @@ func (x *CreatePurgeRequest) String() string {
 func (*CreatePurgeRequest) ProtoMessage() {}
 
 func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3680,7 +4077,7 @@ func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeRequest.ProtoReflect.Descriptor instead.
 func (*CreatePurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CreatePurgeRequest) GetFilter() map[string]*Condition {
@@ -3722,7 +4119,7 @@ type CreatePurgeResponse struct {
 
 func (x *CreatePurgeResponse) Reset() {
 	*x = CreatePurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3734,7 +4131,7 @@ func (x *CreatePurgeResponse) String() string {
 func (*CreatePurgeResponse) ProtoMessage() {}
 
 func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3747,7 +4144,7 @@ func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeResponse.ProtoReflect.Descriptor instead.
 func (*CreatePurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CreatePurgeResponse) GetPurgeId() string {
@@ -3773,7 +4170,7 @@ type GetPurgeRequest struct {
 
 func (x *GetPurgeRequest) Reset() {
 	*x = GetPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +4182,7 @@ func (x *GetPurgeRequest) String() string {
 func (*GetPurgeRequest) ProtoMessage() {}
 
 func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +4195,7 @@ func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeRequest.ProtoReflect.Descriptor instead.
 func (*GetPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetPurgeRequest) GetPurgeId() string {
@@ -3822,7 +4219,7 @@ type GetPurgeResponse struct {
 
 func (x *GetPurgeResponse) Reset() {
 	*x = GetPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3834,7 +4231,7 @@ func (x *GetPurgeResponse) String() string {
 func (*GetPurgeResponse) ProtoMessage() {}
 
 func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3847,7 +4244,7 @@ func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeResponse.ProtoReflect.Descriptor instead.
 func (*GetPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetPurgeResponse) GetState() PurgeState {
@@ -3887,7 +4284,7 @@ type CancelPurgeRequest struct {
 
 func (x *CancelPurgeRequest) Reset() {
 	*x = CancelPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +4296,7 @@ func (x *CancelPurgeRequest) String() string {
 func (*CancelPurgeRequest) ProtoMessage() {}
 
 func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +4309,7 @@ func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeRequest.ProtoReflect.Descriptor instead.
 func (*CancelPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CancelPurgeRequest) GetPurgeId() string {
@@ -3935,7 +4332,7 @@ type CancelPurgeResponse struct {
 
 func (x *CancelPurgeResponse) Reset() {
 	*x = CancelPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4344,7 @@ func (x *CancelPurgeResponse) String() string {
 func (*CancelPurgeResponse) ProtoMessage() {}
 
 func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4357,7 @@ func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeResponse.ProtoReflect.Descriptor instead.
 func (*CancelPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CancelPurgeResponse) GetState() PurgeState {
@@ -3999,7 +4396,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4011,7 +4408,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4024,7 +4421,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
 }
 
 // record_count counts records. The other counts are summed over replicas.
@@ -4043,7 +4440,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +4452,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4465,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *VerifyResponse) GetConsistent() bool {
@@ -4154,7 +4551,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4166,7 +4563,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4179,7 +4576,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4314,7 +4711,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4326,7 +4723,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4339,7 +4736,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -4382,7 +4779,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4394,7 +4791,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4407,7 +4804,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ShardStatus) GetId() uint64 {
@@ -4451,7 +4848,7 @@ type EmbeddingParameters struct {
 
 func (x *EmbeddingParameters) Reset() {
 	*x = EmbeddingParameters{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4463,7 +4860,7 @@ func (x *EmbeddingParameters) String() string {
 func (*EmbeddingParameters) ProtoMessage() {}
 
 func (x *EmbeddingParameters) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4476,7 +4873,7 @@ func (x *EmbeddingParameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddingParameters.ProtoReflect.Descriptor instead.
 func (*EmbeddingParameters) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *EmbeddingParameters) GetDimensions() uint32 {
@@ -4523,7 +4920,7 @@ type Schema struct {
 
 func (x *Schema) Reset() {
 	*x = Schema{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4535,7 +4932,7 @@ func (x *Schema) String() string {
 func (*Schema) ProtoMessage() {}
 
 func (x *Schema) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4548,7 +4945,7 @@ func (x *Schema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schema.ProtoReflect.Descriptor instead.
 func (*Schema) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Schema) GetDimensions() uint32 {
@@ -4620,7 +5017,7 @@ type FieldOptions struct {
 
 func (x *FieldOptions) Reset() {
 	*x = FieldOptions{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4632,7 +5029,7 @@ func (x *FieldOptions) String() string {
 func (*FieldOptions) ProtoMessage() {}
 
 func (x *FieldOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4645,7 +5042,7 @@ func (x *FieldOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldOptions.ProtoReflect.Descriptor instead.
 func (*FieldOptions) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *FieldOptions) GetWeight() float64 {
@@ -4674,7 +5071,7 @@ type TextSettings struct {
 
 func (x *TextSettings) Reset() {
 	*x = TextSettings{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4686,7 +5083,7 @@ func (x *TextSettings) String() string {
 func (*TextSettings) ProtoMessage() {}
 
 func (x *TextSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4699,7 +5096,7 @@ func (x *TextSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextSettings.ProtoReflect.Descriptor instead.
 func (*TextSettings) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *TextSettings) GetLanguage() string {
@@ -4725,7 +5122,7 @@ type SynonymGroup struct {
 
 func (x *SynonymGroup) Reset() {
 	*x = SynonymGroup{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4737,7 +5134,7 @@ func (x *SynonymGroup) String() string {
 func (*SynonymGroup) ProtoMessage() {}
 
 func (x *SynonymGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4750,7 +5147,7 @@ func (x *SynonymGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SynonymGroup.ProtoReflect.Descriptor instead.
 func (*SynonymGroup) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SynonymGroup) GetPhrases() []string {
@@ -4774,7 +5171,7 @@ type PurgeStatus struct {
 
 func (x *PurgeStatus) Reset() {
 	*x = PurgeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4786,7 +5183,7 @@ func (x *PurgeStatus) String() string {
 func (*PurgeStatus) ProtoMessage() {}
 
 func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4799,7 +5196,7 @@ func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeStatus.ProtoReflect.Descriptor instead.
 func (*PurgeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *PurgeStatus) GetPurgeId() string {
@@ -4848,7 +5245,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4860,7 +5257,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4873,7 +5270,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *StatusRequest) GetLinearizable() bool {
@@ -4921,7 +5318,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4933,7 +5330,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4946,7 +5343,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *StatusResponse) GetRecordCount() uint64 {
@@ -5076,7 +5473,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5088,7 +5485,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5101,7 +5498,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
 }
 
 // Route covers the ids whose SHA-256 digest starts with a big-endian uint64
@@ -5117,7 +5514,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5129,7 +5526,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5142,7 +5539,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -5173,7 +5570,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5185,7 +5582,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5198,7 +5595,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -5243,7 +5640,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5255,7 +5652,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5268,7 +5665,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *InitRequest) GetSchema() *Schema {
@@ -5330,7 +5727,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5342,7 +5739,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5355,7 +5752,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *InitResponse) GetCreated() bool {
@@ -5375,7 +5772,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5387,7 +5784,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5400,7 +5797,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ResumeRequest) GetWithout() []string {
@@ -5422,7 +5819,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5434,7 +5831,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5447,7 +5844,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ResumeResponse) GetResumedNodes() []string {
@@ -5473,7 +5870,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5485,7 +5882,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5498,7 +5895,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *DecommissionRequest) GetName() string {
@@ -5516,7 +5913,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5528,7 +5925,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5541,7 +5938,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -5552,7 +5949,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5564,7 +5961,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5577,7 +5974,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -5590,7 +5987,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5602,7 +5999,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5615,7 +6012,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() string {
@@ -5641,7 +6038,7 @@ type PendingUpgrade struct {
 
 func (x *PendingUpgrade) Reset() {
 	*x = PendingUpgrade{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5653,7 +6050,7 @@ func (x *PendingUpgrade) String() string {
 func (*PendingUpgrade) ProtoMessage() {}
 
 func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5666,7 +6063,7 @@ func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingUpgrade.ProtoReflect.Descriptor instead.
 func (*PendingUpgrade) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *PendingUpgrade) GetRelease() string {
@@ -5709,7 +6106,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5721,7 +6118,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5734,7 +6131,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -5767,7 +6164,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5779,7 +6176,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5792,7 +6189,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *RecoverResponse) GetRecovered() bool {
@@ -5837,7 +6234,7 @@ type RecoveredShard struct {
 
 func (x *RecoveredShard) Reset() {
 	*x = RecoveredShard{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5849,7 +6246,7 @@ func (x *RecoveredShard) String() string {
 func (*RecoveredShard) ProtoMessage() {}
 
 func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5862,7 +6259,7 @@ func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredShard.ProtoReflect.Descriptor instead.
 func (*RecoveredShard) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RecoveredShard) GetId() uint64 {
@@ -5903,7 +6300,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5915,7 +6312,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5928,7 +6325,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ForkRequest) GetWithout() []string {
@@ -5946,7 +6343,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5958,7 +6355,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5971,7 +6368,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
 }
 
 type ReadChangesRequest struct {
@@ -5990,7 +6387,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6002,7 +6399,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6015,7 +6412,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ReadChangesRequest) GetCursor() string {
@@ -6073,7 +6470,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6085,7 +6482,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6098,7 +6495,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Change) GetRecord() *Record {
@@ -6154,7 +6551,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6166,7 +6563,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6179,7 +6576,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*Change {
@@ -6234,7 +6631,7 @@ type ReadBackupRequest struct {
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6246,7 +6643,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6259,7 +6656,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ReadBackupRequest) GetFirstHash() uint64 {
@@ -6300,7 +6697,7 @@ type BackupEmbeddings struct {
 
 func (x *BackupEmbeddings) Reset() {
 	*x = BackupEmbeddings{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6312,7 +6709,7 @@ func (x *BackupEmbeddings) String() string {
 func (*BackupEmbeddings) ProtoMessage() {}
 
 func (x *BackupEmbeddings) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6325,7 +6722,7 @@ func (x *BackupEmbeddings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupEmbeddings.ProtoReflect.Descriptor instead.
 func (*BackupEmbeddings) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *BackupEmbeddings) GetSchemaVersion() uint64 {
@@ -6374,7 +6771,7 @@ type ReadBackupResponse struct {
 
 func (x *ReadBackupResponse) Reset() {
 	*x = ReadBackupResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6386,7 +6783,7 @@ func (x *ReadBackupResponse) String() string {
 func (*ReadBackupResponse) ProtoMessage() {}
 
 func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6399,7 +6796,7 @@ func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ReadBackupResponse) GetRecords() []*Record {
@@ -6450,7 +6847,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6462,7 +6859,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6475,7 +6872,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *BeginRestoreRequest) GetBackupId() string {
@@ -6511,7 +6908,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6523,7 +6920,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6536,7 +6933,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *BeginRestoreResponse) GetDone() bool {
@@ -6564,7 +6961,7 @@ type RestoreRecordsRequest struct {
 
 func (x *RestoreRecordsRequest) Reset() {
 	*x = RestoreRecordsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6576,7 +6973,7 @@ func (x *RestoreRecordsRequest) String() string {
 func (*RestoreRecordsRequest) ProtoMessage() {}
 
 func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6589,7 +6986,7 @@ func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *RestoreRecordsRequest) GetBackupId() string {
@@ -6614,7 +7011,7 @@ type RestoreRecordsResponse struct {
 
 func (x *RestoreRecordsResponse) Reset() {
 	*x = RestoreRecordsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6626,7 +7023,7 @@ func (x *RestoreRecordsResponse) String() string {
 func (*RestoreRecordsResponse) ProtoMessage() {}
 
 func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6639,7 +7036,7 @@ func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
 }
 
 type FinishRestoreRequest struct {
@@ -6653,7 +7050,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6665,7 +7062,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6678,7 +7075,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *FinishRestoreRequest) GetBackupId() string {
@@ -6704,7 +7101,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6716,7 +7113,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6729,7 +7126,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *FinishRestoreResponse) GetRecordCount() uint64 {
@@ -6751,7 +7148,7 @@ type AbortRestoreRequest struct {
 
 func (x *AbortRestoreRequest) Reset() {
 	*x = AbortRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6763,7 +7160,7 @@ func (x *AbortRestoreRequest) String() string {
 func (*AbortRestoreRequest) ProtoMessage() {}
 
 func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6776,7 +7173,7 @@ func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AbortRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *AbortRestoreRequest) GetBackupId() string {
@@ -6803,7 +7200,7 @@ type AbortRestoreResponse struct {
 
 func (x *AbortRestoreResponse) Reset() {
 	*x = AbortRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6815,7 +7212,7 @@ func (x *AbortRestoreResponse) String() string {
 func (*AbortRestoreResponse) ProtoMessage() {}
 
 func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6828,7 +7225,7 @@ func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AbortRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *AbortRestoreResponse) GetAborted() bool {
@@ -6854,7 +7251,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6866,7 +7263,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6879,7 +7276,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *IndexStatus) GetField() string {
@@ -6931,7 +7328,7 @@ type AddIndexRequest struct {
 
 func (x *AddIndexRequest) Reset() {
 	*x = AddIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6943,7 +7340,7 @@ func (x *AddIndexRequest) String() string {
 func (*AddIndexRequest) ProtoMessage() {}
 
 func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6956,7 +7353,7 @@ func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
 func (*AddIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{91}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *AddIndexRequest) GetField() string {
@@ -6995,7 +7392,7 @@ type AddIndexResponse struct {
 
 func (x *AddIndexResponse) Reset() {
 	*x = AddIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7007,7 +7404,7 @@ func (x *AddIndexResponse) String() string {
 func (*AddIndexResponse) ProtoMessage() {}
 
 func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7020,7 +7417,7 @@ func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
 func (*AddIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{92}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{94}
 }
 
 type DropIndexRequest struct {
@@ -7032,7 +7429,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7044,7 +7441,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7057,7 +7454,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{93}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *DropIndexRequest) GetField() string {
@@ -7075,7 +7472,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7087,7 +7484,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7100,7 +7497,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{94}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{96}
 }
 
 // The other fields are those of EmbeddingParameters.
@@ -7116,7 +7513,7 @@ type AddEmbeddingRequest struct {
 
 func (x *AddEmbeddingRequest) Reset() {
 	*x = AddEmbeddingRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7128,7 +7525,7 @@ func (x *AddEmbeddingRequest) String() string {
 func (*AddEmbeddingRequest) ProtoMessage() {}
 
 func (x *AddEmbeddingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7141,7 +7538,7 @@ func (x *AddEmbeddingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEmbeddingRequest.ProtoReflect.Descriptor instead.
 func (*AddEmbeddingRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{95}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *AddEmbeddingRequest) GetName() string {
@@ -7180,7 +7577,7 @@ type AddEmbeddingResponse struct {
 
 func (x *AddEmbeddingResponse) Reset() {
 	*x = AddEmbeddingResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7192,7 +7589,7 @@ func (x *AddEmbeddingResponse) String() string {
 func (*AddEmbeddingResponse) ProtoMessage() {}
 
 func (x *AddEmbeddingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7205,7 +7602,7 @@ func (x *AddEmbeddingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEmbeddingResponse.ProtoReflect.Descriptor instead.
 func (*AddEmbeddingResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{96}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{98}
 }
 
 type DropEmbeddingRequest struct {
@@ -7217,7 +7614,7 @@ type DropEmbeddingRequest struct {
 
 func (x *DropEmbeddingRequest) Reset() {
 	*x = DropEmbeddingRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7229,7 +7626,7 @@ func (x *DropEmbeddingRequest) String() string {
 func (*DropEmbeddingRequest) ProtoMessage() {}
 
 func (x *DropEmbeddingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7242,7 +7639,7 @@ func (x *DropEmbeddingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropEmbeddingRequest.ProtoReflect.Descriptor instead.
 func (*DropEmbeddingRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{97}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *DropEmbeddingRequest) GetName() string {
@@ -7260,7 +7657,7 @@ type DropEmbeddingResponse struct {
 
 func (x *DropEmbeddingResponse) Reset() {
 	*x = DropEmbeddingResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7272,7 +7669,7 @@ func (x *DropEmbeddingResponse) String() string {
 func (*DropEmbeddingResponse) ProtoMessage() {}
 
 func (x *DropEmbeddingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7285,7 +7682,7 @@ func (x *DropEmbeddingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropEmbeddingResponse.ProtoReflect.Descriptor instead.
 func (*DropEmbeddingResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{98}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{100}
 }
 
 // Synonyms apply at once. A new language is built online, and the old index answers until it is ready.
@@ -7298,7 +7695,7 @@ type SetTextRequest struct {
 
 func (x *SetTextRequest) Reset() {
 	*x = SetTextRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7310,7 +7707,7 @@ func (x *SetTextRequest) String() string {
 func (*SetTextRequest) ProtoMessage() {}
 
 func (x *SetTextRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7323,7 +7720,7 @@ func (x *SetTextRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTextRequest.ProtoReflect.Descriptor instead.
 func (*SetTextRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{99}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *SetTextRequest) GetText() *TextSettings {
@@ -7341,7 +7738,7 @@ type SetTextResponse struct {
 
 func (x *SetTextResponse) Reset() {
 	*x = SetTextResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7353,7 +7750,7 @@ func (x *SetTextResponse) String() string {
 func (*SetTextResponse) ProtoMessage() {}
 
 func (x *SetTextResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7366,7 +7763,7 @@ func (x *SetTextResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTextResponse.ProtoReflect.Descriptor instead.
 func (*SetTextResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{100}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{102}
 }
 
 // Each purge deletes the records whose field is from 1 to the current Unix time.
@@ -7389,7 +7786,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7401,7 +7798,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7414,7 +7811,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{101}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *SetExpiryRequest) GetField() string {
@@ -7469,7 +7866,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7481,7 +7878,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7494,7 +7891,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{102}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *Expiry) GetField() string {
@@ -7548,7 +7945,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7560,7 +7957,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7573,7 +7970,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{103}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *SetExpiryResponse) GetExpiry() *Expiry {
@@ -7591,7 +7988,7 @@ type ClearExpiryRequest struct {
 
 func (x *ClearExpiryRequest) Reset() {
 	*x = ClearExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7603,7 +8000,7 @@ func (x *ClearExpiryRequest) String() string {
 func (*ClearExpiryRequest) ProtoMessage() {}
 
 func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7616,7 +8013,7 @@ func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{104}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{106}
 }
 
 type ClearExpiryResponse struct {
@@ -7627,7 +8024,7 @@ type ClearExpiryResponse struct {
 
 func (x *ClearExpiryResponse) Reset() {
 	*x = ClearExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7639,7 +8036,7 @@ func (x *ClearExpiryResponse) String() string {
 func (*ClearExpiryResponse) ProtoMessage() {}
 
 func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7652,7 +8049,7 @@ func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{105}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{107}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -7869,7 +8266,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x1e\n" +
 	"\n" +
 	"descending\x18\x02 \x01(\bR\n" +
-	"descending\"\x96\x03\n" +
+	"descending\"\xb1\x06\n" +
 	"\fQueryRequest\x12=\n" +
 	"\x06filter\x18\x01 \x03(\v2%.lagbound.v1.QueryRequest.FilterEntryR\x06filter\x12/\n" +
 	"\border_by\x18\x02 \x01(\v2\x14.lagbound.v1.OrderByR\aorderBy\x12\x19\n" +
@@ -7877,15 +8274,31 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12:\n" +
 	"\vconsistency\x18\x05 \x01(\x0e2\x18.lagbound.v1.ConsistencyR\vconsistency\x12#\n" +
 	"\rallow_partial\x18\x06 \x01(\bR\fallowPartial\x12%\n" +
-	"\x0ewith_embedding\x18\a \x01(\bR\rwithEmbedding\x1aQ\n" +
+	"\x0ewith_embedding\x18\a \x01(\bR\rwithEmbedding\x12\x14\n" +
+	"\x05count\x18\x1f \x01(\bR\x05count\x12=\n" +
+	"\x06facets\x18  \x03(\v2%.lagbound.v1.QueryRequest.FacetsEntryR\x06facets\x129\n" +
+	"\vwith_fields\x18! \x01(\v2\x18.lagbound.v1.KeywordListR\n" +
+	"withFields\x12&\n" +
+	"\fwith_payload\x18\" \x01(\bH\x01R\vwithPayload\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"timeout_ms\x18# \x01(\rH\x02R\ttimeoutMs\x88\x01\x01\x12$\n" +
+	"\vsample_size\x18$ \x01(\rH\x03R\n" +
+	"sampleSize\x88\x01\x01\x12\x18\n" +
+	"\aprofile\x18% \x01(\bR\aprofile\x1aQ\n" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01B\b\n" +
-	"\x06_limit\"G\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\x1aM\n" +
+	"\vFacetsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.FacetR\x05value:\x028\x01B\b\n" +
+	"\x06_limitB\x0f\n" +
+	"\r_with_payloadB\r\n" +
+	"\v_timeout_msB\x0e\n" +
+	"\f_sample_size\"G\n" +
 	"\tHashRange\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x04R\tfirstHash\x12\x1b\n" +
-	"\tlast_hash\x18\x02 \x01(\x04R\blastHash\"\x8e\x04\n" +
+	"\tlast_hash\x18\x02 \x01(\x04R\blastHash\"\xc4\x06\n" +
 	"\rQueryResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.lagbound.v1.RecordR\arecords\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
@@ -7896,17 +8309,32 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\n" +
 	"text_match\x18\x1e \x01(\x0e2\x16.lagbound.v1.TextMatchR\ttextMatch\x12M\n" +
 	"\vcorrections\x18\x1f \x03(\v2+.lagbound.v1.QueryResponse.CorrectionsEntryR\vcorrections\x12)\n" +
-	"\x10incomplete_terms\x18  \x01(\bR\x0fincompleteTerms\x1aX\n" +
+	"\x10incomplete_terms\x18  \x01(\bR\x0fincompleteTerms\x12\x19\n" +
+	"\x05count\x18! \x01(\x04H\x00R\x05count\x88\x01\x01\x12>\n" +
+	"\x06facets\x18\" \x03(\v2&.lagbound.v1.QueryResponse.FacetsEntryR\x06facets\x12+\n" +
+	"\x11incomplete_facets\x18# \x03(\tR\x10incompleteFacets\x12\x1c\n" +
+	"\testimated\x18$ \x01(\bR\testimated\x12.\n" +
+	"\aprofile\x18% \x01(\v2\x14.lagbound.v1.ProfileR\aprofile\x1aX\n" +
 	"\x10CorrectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.lagbound.v1.KeywordListR\x05value:\x028\x01\"\x81\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.lagbound.v1.KeywordListR\x05value:\x028\x01\x1aT\n" +
+	"\vFacetsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.lagbound.v1.FacetBucketsR\x05value:\x028\x01B\b\n" +
+	"\x06_count\"\xea\x02\n" +
 	"\fCountRequest\x12=\n" +
 	"\x06filter\x18\x01 \x03(\v2%.lagbound.v1.CountRequest.FilterEntryR\x06filter\x12:\n" +
 	"\vconsistency\x18\x02 \x01(\x0e2\x18.lagbound.v1.ConsistencyR\vconsistency\x12#\n" +
-	"\rallow_partial\x18\x03 \x01(\bR\fallowPartial\x1aQ\n" +
+	"\rallow_partial\x18\x03 \x01(\bR\fallowPartial\x12\"\n" +
+	"\n" +
+	"timeout_ms\x18# \x01(\rH\x00R\ttimeoutMs\x88\x01\x01\x12$\n" +
+	"\vsample_size\x18$ \x01(\rH\x01R\n" +
+	"sampleSize\x88\x01\x01\x1aQ\n" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\"\xd4\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01B\r\n" +
+	"\v_timeout_msB\x0e\n" +
+	"\f_sample_size\"\xf2\x03\n" +
 	"\rCountResponse\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12%\n" +
 	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\x12<\n" +
@@ -7915,28 +8343,36 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\n" +
 	"text_match\x18\x1e \x01(\x0e2\x16.lagbound.v1.TextMatchR\ttextMatch\x12M\n" +
 	"\vcorrections\x18\x1f \x03(\v2+.lagbound.v1.CountResponse.CorrectionsEntryR\vcorrections\x12)\n" +
-	"\x10incomplete_terms\x18  \x01(\bR\x0fincompleteTerms\x1aX\n" +
+	"\x10incomplete_terms\x18  \x01(\bR\x0fincompleteTerms\x12\x1c\n" +
+	"\testimated\x18$ \x01(\bR\testimated\x1aX\n" +
 	"\x10CorrectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.lagbound.v1.KeywordListR\x05value:\x028\x01\"\x8b\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.lagbound.v1.KeywordListR\x05value:\x028\x01\"\xb9\x01\n" +
 	"\x05Facet\x12\x19\n" +
 	"\x05limit\x18\x01 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x1e\n" +
 	"\n" +
 	"boundaries\x18\x02 \x03(\x03R\n" +
 	"boundaries\x12=\n" +
-	"\x10typed_boundaries\x18\x03 \x03(\v2\x12.lagbound.v1.ValueR\x0ftypedBoundariesB\b\n" +
-	"\x06_limit\"\x92\x03\n" +
+	"\x10typed_boundaries\x18\x03 \x03(\v2\x12.lagbound.v1.ValueR\x0ftypedBoundaries\x12,\n" +
+	"\x12exclude_own_filter\x18\x1e \x01(\bR\x10excludeOwnFilterB\b\n" +
+	"\x06_limit\"\xfb\x03\n" +
 	"\rFacetsRequest\x12>\n" +
 	"\x06filter\x18\x01 \x03(\v2&.lagbound.v1.FacetsRequest.FilterEntryR\x06filter\x12>\n" +
 	"\x06facets\x18\x02 \x03(\v2&.lagbound.v1.FacetsRequest.FacetsEntryR\x06facets\x12:\n" +
 	"\vconsistency\x18\x03 \x01(\x0e2\x18.lagbound.v1.ConsistencyR\vconsistency\x12#\n" +
-	"\rallow_partial\x18\x04 \x01(\bR\fallowPartial\x1aQ\n" +
+	"\rallow_partial\x18\x04 \x01(\bR\fallowPartial\x12\"\n" +
+	"\n" +
+	"timeout_ms\x18# \x01(\rH\x00R\ttimeoutMs\x88\x01\x01\x12$\n" +
+	"\vsample_size\x18$ \x01(\rH\x01R\n" +
+	"sampleSize\x88\x01\x01\x1aQ\n" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\x1aM\n" +
 	"\vFacetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.FacetR\x05value:\x028\x01\"\x98\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.FacetR\x05value:\x028\x01B\r\n" +
+	"\v_timeout_msB\x0e\n" +
+	"\f_sample_size\"\x98\x02\n" +
 	"\vFacetBucket\x12\x19\n" +
 	"\x05value\x18\x01 \x01(\tH\x00R\x05value\x88\x01\x01\x12\x15\n" +
 	"\x03gte\x18\x02 \x01(\x03H\x01R\x03gte\x88\x01\x01\x12\x13\n" +
@@ -7950,7 +8386,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x04_gteB\x05\n" +
 	"\x03_lt\"B\n" +
 	"\fFacetBuckets\x122\n" +
-	"\abuckets\x18\x01 \x03(\v2\x18.lagbound.v1.FacetBucketR\abuckets\"\x9a\x05\n" +
+	"\abuckets\x18\x01 \x03(\v2\x18.lagbound.v1.FacetBucketR\abuckets\"\xb8\x05\n" +
 	"\x0eFacetsResponse\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12?\n" +
 	"\x06facets\x18\x02 \x03(\v2'.lagbound.v1.FacetsResponse.FacetsEntryR\x06facets\x12+\n" +
@@ -7961,7 +8397,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\n" +
 	"text_match\x18\x1e \x01(\x0e2\x16.lagbound.v1.TextMatchR\ttextMatch\x12N\n" +
 	"\vcorrections\x18\x1f \x03(\v2,.lagbound.v1.FacetsResponse.CorrectionsEntryR\vcorrections\x12)\n" +
-	"\x10incomplete_terms\x18  \x01(\bR\x0fincompleteTerms\x1aT\n" +
+	"\x10incomplete_terms\x18  \x01(\bR\x0fincompleteTerms\x12\x1c\n" +
+	"\testimated\x18$ \x01(\bR\testimated\x1aT\n" +
 	"\vFacetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
 	"\x05value\x18\x02 \x01(\v2\x19.lagbound.v1.FacetBucketsR\x05value:\x028\x01\x1aX\n" +
@@ -7971,7 +8408,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\aGroupBy\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01B\b\n" +
-	"\x06_limit\"\xb7\x04\n" +
+	"\x06_limit\"\x8c\b\n" +
 	"\rSearchRequest\x12\x1c\n" +
 	"\tembedding\x18\x01 \x03(\x02R\tembedding\x12\x17\n" +
 	"\alike_id\x18\x02 \x01(\tR\x06likeId\x12\x11\n" +
@@ -7986,12 +8423,30 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	" \x01(\tR\x06cursor\x12/\n" +
 	"\bgroup_by\x18\v \x01(\v2\x14.lagbound.v1.GroupByR\agroupBy\x12*\n" +
 	"\x04text\x18\x1e \x01(\v2\x16.lagbound.v1.TextQueryR\x04text\x12\x14\n" +
-	"\x05using\x18F \x01(\tR\x05using\x1aQ\n" +
+	"\x05using\x18F \x01(\tR\x05using\x12\x14\n" +
+	"\x05count\x18\x1f \x01(\bR\x05count\x12>\n" +
+	"\x06facets\x18  \x03(\v2&.lagbound.v1.SearchRequest.FacetsEntryR\x06facets\x129\n" +
+	"\vwith_fields\x18! \x01(\v2\x18.lagbound.v1.KeywordListR\n" +
+	"withFields\x12&\n" +
+	"\fwith_payload\x18\" \x01(\bH\x02R\vwithPayload\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"timeout_ms\x18# \x01(\rH\x03R\ttimeoutMs\x88\x01\x01\x12$\n" +
+	"\vsample_size\x18$ \x01(\rH\x04R\n" +
+	"sampleSize\x88\x01\x01\x12\x18\n" +
+	"\aprofile\x18% \x01(\bR\aprofile\x12&\n" +
+	"\fmax_distance\x18& \x01(\x02H\x05R\vmaxDistance\x88\x01\x01\x1aQ\n" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01B\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\x1aM\n" +
+	"\vFacetsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.FacetR\x05value:\x028\x01B\x04\n" +
 	"\x02_kB\x05\n" +
-	"\x03_ef\"\x90\x04\n" +
+	"\x03_efB\x0f\n" +
+	"\r_with_payloadB\r\n" +
+	"\v_timeout_msB\x0e\n" +
+	"\f_sample_sizeB\x0f\n" +
+	"\r_max_distance\"\xc7\x06\n" +
 	"\x0eSearchResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.lagbound.v1.RecordR\arecords\x12%\n" +
 	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\x12\x1f\n" +
@@ -8002,10 +8457,33 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\n" +
 	"text_match\x18\x1e \x01(\x0e2\x16.lagbound.v1.TextMatchR\ttextMatch\x12N\n" +
 	"\vcorrections\x18\x1f \x03(\v2,.lagbound.v1.SearchResponse.CorrectionsEntryR\vcorrections\x12)\n" +
-	"\x10incomplete_terms\x18  \x01(\bR\x0fincompleteTerms\x1aX\n" +
+	"\x10incomplete_terms\x18  \x01(\bR\x0fincompleteTerms\x12\x19\n" +
+	"\x05count\x18! \x01(\x04H\x00R\x05count\x88\x01\x01\x12?\n" +
+	"\x06facets\x18\" \x03(\v2'.lagbound.v1.SearchResponse.FacetsEntryR\x06facets\x12+\n" +
+	"\x11incomplete_facets\x18# \x03(\tR\x10incompleteFacets\x12\x1c\n" +
+	"\testimated\x18$ \x01(\bR\testimated\x12.\n" +
+	"\aprofile\x18% \x01(\v2\x14.lagbound.v1.ProfileR\aprofile\x1aX\n" +
 	"\x10CorrectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.lagbound.v1.KeywordListR\x05value:\x028\x01\"M\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.lagbound.v1.KeywordListR\x05value:\x028\x01\x1aT\n" +
+	"\vFacetsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.lagbound.v1.FacetBucketsR\x05value:\x028\x01B\b\n" +
+	"\x06_count\"T\n" +
+	"\aProfile\x12\x19\n" +
+	"\btotal_us\x18\x01 \x01(\x04R\atotalUs\x12.\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x18.lagbound.v1.NodeProfileR\x05nodes\"\xa4\x02\n" +
+	"\vNodeProfile\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
+	"\x04plan\x18\x02 \x01(\tR\x04plan\x126\n" +
+	"\x04work\x18\x03 \x03(\v2\".lagbound.v1.NodeProfile.WorkEntryR\x04work\x12@\n" +
+	"\bstage_us\x18\x04 \x03(\v2%.lagbound.v1.NodeProfile.StageUsEntryR\astageUs\x1a7\n" +
+	"\tWorkEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a:\n" +
+	"\fStageUsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"M\n" +
 	"\x0eSuggestRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01B\b\n" +
@@ -8450,7 +8928,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 137)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 145)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                  // 0: lagbound.v1.ErrorCode
 	(ErrorReason)(0),                // 1: lagbound.v1.ErrorReason
@@ -8499,126 +8977,134 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(*GroupBy)(nil),                 // 44: lagbound.v1.GroupBy
 	(*SearchRequest)(nil),           // 45: lagbound.v1.SearchRequest
 	(*SearchResponse)(nil),          // 46: lagbound.v1.SearchResponse
-	(*SuggestRequest)(nil),          // 47: lagbound.v1.SuggestRequest
-	(*SuggestResponse)(nil),         // 48: lagbound.v1.SuggestResponse
-	(*CreatePurgeRequest)(nil),      // 49: lagbound.v1.CreatePurgeRequest
-	(*CreatePurgeResponse)(nil),     // 50: lagbound.v1.CreatePurgeResponse
-	(*GetPurgeRequest)(nil),         // 51: lagbound.v1.GetPurgeRequest
-	(*GetPurgeResponse)(nil),        // 52: lagbound.v1.GetPurgeResponse
-	(*CancelPurgeRequest)(nil),      // 53: lagbound.v1.CancelPurgeRequest
-	(*CancelPurgeResponse)(nil),     // 54: lagbound.v1.CancelPurgeResponse
-	(*VerifyRequest)(nil),           // 55: lagbound.v1.VerifyRequest
-	(*VerifyResponse)(nil),          // 56: lagbound.v1.VerifyResponse
-	(*NodeStatus)(nil),              // 57: lagbound.v1.NodeStatus
-	(*ReplicaStatus)(nil),           // 58: lagbound.v1.ReplicaStatus
-	(*ShardStatus)(nil),             // 59: lagbound.v1.ShardStatus
-	(*EmbeddingParameters)(nil),     // 60: lagbound.v1.EmbeddingParameters
-	(*Schema)(nil),                  // 61: lagbound.v1.Schema
-	(*FieldOptions)(nil),            // 62: lagbound.v1.FieldOptions
-	(*TextSettings)(nil),            // 63: lagbound.v1.TextSettings
-	(*SynonymGroup)(nil),            // 64: lagbound.v1.SynonymGroup
-	(*PurgeStatus)(nil),             // 65: lagbound.v1.PurgeStatus
-	(*StatusRequest)(nil),           // 66: lagbound.v1.StatusRequest
-	(*StatusResponse)(nil),          // 67: lagbound.v1.StatusResponse
-	(*GetRoutesRequest)(nil),        // 68: lagbound.v1.GetRoutesRequest
-	(*Route)(nil),                   // 69: lagbound.v1.Route
-	(*GetRoutesResponse)(nil),       // 70: lagbound.v1.GetRoutesResponse
-	(*InitRequest)(nil),             // 71: lagbound.v1.InitRequest
-	(*InitResponse)(nil),            // 72: lagbound.v1.InitResponse
-	(*ResumeRequest)(nil),           // 73: lagbound.v1.ResumeRequest
-	(*ResumeResponse)(nil),          // 74: lagbound.v1.ResumeResponse
-	(*DecommissionRequest)(nil),     // 75: lagbound.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),    // 76: lagbound.v1.DecommissionResponse
-	(*FinalizeUpgradeRequest)(nil),  // 77: lagbound.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil), // 78: lagbound.v1.FinalizeUpgradeResponse
-	(*PendingUpgrade)(nil),          // 79: lagbound.v1.PendingUpgrade
-	(*RecoverRequest)(nil),          // 80: lagbound.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 81: lagbound.v1.RecoverResponse
-	(*RecoveredShard)(nil),          // 82: lagbound.v1.RecoveredShard
-	(*ForkRequest)(nil),             // 83: lagbound.v1.ForkRequest
-	(*ForkResponse)(nil),            // 84: lagbound.v1.ForkResponse
-	(*ReadChangesRequest)(nil),      // 85: lagbound.v1.ReadChangesRequest
-	(*Change)(nil),                  // 86: lagbound.v1.Change
-	(*ReadChangesResponse)(nil),     // 87: lagbound.v1.ReadChangesResponse
-	(*ReadBackupRequest)(nil),       // 88: lagbound.v1.ReadBackupRequest
-	(*BackupEmbeddings)(nil),        // 89: lagbound.v1.BackupEmbeddings
-	(*ReadBackupResponse)(nil),      // 90: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),     // 91: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),    // 92: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),   // 93: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil),  // 94: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),    // 95: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),   // 96: lagbound.v1.FinishRestoreResponse
-	(*AbortRestoreRequest)(nil),     // 97: lagbound.v1.AbortRestoreRequest
-	(*AbortRestoreResponse)(nil),    // 98: lagbound.v1.AbortRestoreResponse
-	(*IndexStatus)(nil),             // 99: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),         // 100: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),        // 101: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),        // 102: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),       // 103: lagbound.v1.DropIndexResponse
-	(*AddEmbeddingRequest)(nil),     // 104: lagbound.v1.AddEmbeddingRequest
-	(*AddEmbeddingResponse)(nil),    // 105: lagbound.v1.AddEmbeddingResponse
-	(*DropEmbeddingRequest)(nil),    // 106: lagbound.v1.DropEmbeddingRequest
-	(*DropEmbeddingResponse)(nil),   // 107: lagbound.v1.DropEmbeddingResponse
-	(*SetTextRequest)(nil),          // 108: lagbound.v1.SetTextRequest
-	(*SetTextResponse)(nil),         // 109: lagbound.v1.SetTextResponse
-	(*SetExpiryRequest)(nil),        // 110: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                  // 111: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),       // 112: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),      // 113: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),     // 114: lagbound.v1.ClearExpiryResponse
-	nil,                             // 115: lagbound.v1.Record.FieldsEntry
-	nil,                             // 116: lagbound.v1.Record.EmbeddingsEntry
-	nil,                             // 117: lagbound.v1.PutRequest.FieldsEntry
-	nil,                             // 118: lagbound.v1.PutRequest.EmbeddingsEntry
-	nil,                             // 119: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                             // 120: lagbound.v1.PatchRequest.EmbeddingsEntry
-	nil,                             // 121: lagbound.v1.PatchRequest.IncrementEntry
-	nil,                             // 122: lagbound.v1.PatchResponse.FieldsEntry
-	nil,                             // 123: lagbound.v1.Operation.FieldsEntry
-	nil,                             // 124: lagbound.v1.Operation.EmbeddingsEntry
-	nil,                             // 125: lagbound.v1.Operation.IncrementEntry
-	nil,                             // 126: lagbound.v1.OperationResult.FieldsEntry
-	nil,                             // 127: lagbound.v1.Filter.ConditionsEntry
-	nil,                             // 128: lagbound.v1.QueryRequest.FilterEntry
-	nil,                             // 129: lagbound.v1.QueryResponse.CorrectionsEntry
-	nil,                             // 130: lagbound.v1.CountRequest.FilterEntry
-	nil,                             // 131: lagbound.v1.CountResponse.CorrectionsEntry
-	nil,                             // 132: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                             // 133: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                             // 134: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                             // 135: lagbound.v1.FacetsResponse.CorrectionsEntry
-	nil,                             // 136: lagbound.v1.SearchRequest.FilterEntry
-	nil,                             // 137: lagbound.v1.SearchResponse.CorrectionsEntry
-	nil,                             // 138: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                             // 139: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	nil,                             // 140: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                             // 141: lagbound.v1.Schema.FieldsEntry
-	nil,                             // 142: lagbound.v1.Schema.FieldOptionsEntry
-	nil,                             // 143: lagbound.v1.Schema.EmbeddingsEntry
-	nil,                             // 144: lagbound.v1.BackupEmbeddings.DeclaredEntry
-	nil,                             // 145: lagbound.v1.BackupEmbeddings.SerialsEntry
+	(*Profile)(nil),                 // 47: lagbound.v1.Profile
+	(*NodeProfile)(nil),             // 48: lagbound.v1.NodeProfile
+	(*SuggestRequest)(nil),          // 49: lagbound.v1.SuggestRequest
+	(*SuggestResponse)(nil),         // 50: lagbound.v1.SuggestResponse
+	(*CreatePurgeRequest)(nil),      // 51: lagbound.v1.CreatePurgeRequest
+	(*CreatePurgeResponse)(nil),     // 52: lagbound.v1.CreatePurgeResponse
+	(*GetPurgeRequest)(nil),         // 53: lagbound.v1.GetPurgeRequest
+	(*GetPurgeResponse)(nil),        // 54: lagbound.v1.GetPurgeResponse
+	(*CancelPurgeRequest)(nil),      // 55: lagbound.v1.CancelPurgeRequest
+	(*CancelPurgeResponse)(nil),     // 56: lagbound.v1.CancelPurgeResponse
+	(*VerifyRequest)(nil),           // 57: lagbound.v1.VerifyRequest
+	(*VerifyResponse)(nil),          // 58: lagbound.v1.VerifyResponse
+	(*NodeStatus)(nil),              // 59: lagbound.v1.NodeStatus
+	(*ReplicaStatus)(nil),           // 60: lagbound.v1.ReplicaStatus
+	(*ShardStatus)(nil),             // 61: lagbound.v1.ShardStatus
+	(*EmbeddingParameters)(nil),     // 62: lagbound.v1.EmbeddingParameters
+	(*Schema)(nil),                  // 63: lagbound.v1.Schema
+	(*FieldOptions)(nil),            // 64: lagbound.v1.FieldOptions
+	(*TextSettings)(nil),            // 65: lagbound.v1.TextSettings
+	(*SynonymGroup)(nil),            // 66: lagbound.v1.SynonymGroup
+	(*PurgeStatus)(nil),             // 67: lagbound.v1.PurgeStatus
+	(*StatusRequest)(nil),           // 68: lagbound.v1.StatusRequest
+	(*StatusResponse)(nil),          // 69: lagbound.v1.StatusResponse
+	(*GetRoutesRequest)(nil),        // 70: lagbound.v1.GetRoutesRequest
+	(*Route)(nil),                   // 71: lagbound.v1.Route
+	(*GetRoutesResponse)(nil),       // 72: lagbound.v1.GetRoutesResponse
+	(*InitRequest)(nil),             // 73: lagbound.v1.InitRequest
+	(*InitResponse)(nil),            // 74: lagbound.v1.InitResponse
+	(*ResumeRequest)(nil),           // 75: lagbound.v1.ResumeRequest
+	(*ResumeResponse)(nil),          // 76: lagbound.v1.ResumeResponse
+	(*DecommissionRequest)(nil),     // 77: lagbound.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),    // 78: lagbound.v1.DecommissionResponse
+	(*FinalizeUpgradeRequest)(nil),  // 79: lagbound.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 80: lagbound.v1.FinalizeUpgradeResponse
+	(*PendingUpgrade)(nil),          // 81: lagbound.v1.PendingUpgrade
+	(*RecoverRequest)(nil),          // 82: lagbound.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 83: lagbound.v1.RecoverResponse
+	(*RecoveredShard)(nil),          // 84: lagbound.v1.RecoveredShard
+	(*ForkRequest)(nil),             // 85: lagbound.v1.ForkRequest
+	(*ForkResponse)(nil),            // 86: lagbound.v1.ForkResponse
+	(*ReadChangesRequest)(nil),      // 87: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                  // 88: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),     // 89: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),       // 90: lagbound.v1.ReadBackupRequest
+	(*BackupEmbeddings)(nil),        // 91: lagbound.v1.BackupEmbeddings
+	(*ReadBackupResponse)(nil),      // 92: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),     // 93: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),    // 94: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),   // 95: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil),  // 96: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),    // 97: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),   // 98: lagbound.v1.FinishRestoreResponse
+	(*AbortRestoreRequest)(nil),     // 99: lagbound.v1.AbortRestoreRequest
+	(*AbortRestoreResponse)(nil),    // 100: lagbound.v1.AbortRestoreResponse
+	(*IndexStatus)(nil),             // 101: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),         // 102: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),        // 103: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),        // 104: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),       // 105: lagbound.v1.DropIndexResponse
+	(*AddEmbeddingRequest)(nil),     // 106: lagbound.v1.AddEmbeddingRequest
+	(*AddEmbeddingResponse)(nil),    // 107: lagbound.v1.AddEmbeddingResponse
+	(*DropEmbeddingRequest)(nil),    // 108: lagbound.v1.DropEmbeddingRequest
+	(*DropEmbeddingResponse)(nil),   // 109: lagbound.v1.DropEmbeddingResponse
+	(*SetTextRequest)(nil),          // 110: lagbound.v1.SetTextRequest
+	(*SetTextResponse)(nil),         // 111: lagbound.v1.SetTextResponse
+	(*SetExpiryRequest)(nil),        // 112: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                  // 113: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),       // 114: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),      // 115: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),     // 116: lagbound.v1.ClearExpiryResponse
+	nil,                             // 117: lagbound.v1.Record.FieldsEntry
+	nil,                             // 118: lagbound.v1.Record.EmbeddingsEntry
+	nil,                             // 119: lagbound.v1.PutRequest.FieldsEntry
+	nil,                             // 120: lagbound.v1.PutRequest.EmbeddingsEntry
+	nil,                             // 121: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                             // 122: lagbound.v1.PatchRequest.EmbeddingsEntry
+	nil,                             // 123: lagbound.v1.PatchRequest.IncrementEntry
+	nil,                             // 124: lagbound.v1.PatchResponse.FieldsEntry
+	nil,                             // 125: lagbound.v1.Operation.FieldsEntry
+	nil,                             // 126: lagbound.v1.Operation.EmbeddingsEntry
+	nil,                             // 127: lagbound.v1.Operation.IncrementEntry
+	nil,                             // 128: lagbound.v1.OperationResult.FieldsEntry
+	nil,                             // 129: lagbound.v1.Filter.ConditionsEntry
+	nil,                             // 130: lagbound.v1.QueryRequest.FilterEntry
+	nil,                             // 131: lagbound.v1.QueryRequest.FacetsEntry
+	nil,                             // 132: lagbound.v1.QueryResponse.CorrectionsEntry
+	nil,                             // 133: lagbound.v1.QueryResponse.FacetsEntry
+	nil,                             // 134: lagbound.v1.CountRequest.FilterEntry
+	nil,                             // 135: lagbound.v1.CountResponse.CorrectionsEntry
+	nil,                             // 136: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                             // 137: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                             // 138: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                             // 139: lagbound.v1.FacetsResponse.CorrectionsEntry
+	nil,                             // 140: lagbound.v1.SearchRequest.FilterEntry
+	nil,                             // 141: lagbound.v1.SearchRequest.FacetsEntry
+	nil,                             // 142: lagbound.v1.SearchResponse.CorrectionsEntry
+	nil,                             // 143: lagbound.v1.SearchResponse.FacetsEntry
+	nil,                             // 144: lagbound.v1.NodeProfile.WorkEntry
+	nil,                             // 145: lagbound.v1.NodeProfile.StageUsEntry
+	nil,                             // 146: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                             // 147: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	nil,                             // 148: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                             // 149: lagbound.v1.Schema.FieldsEntry
+	nil,                             // 150: lagbound.v1.Schema.FieldOptionsEntry
+	nil,                             // 151: lagbound.v1.Schema.EmbeddingsEntry
+	nil,                             // 152: lagbound.v1.BackupEmbeddings.DeclaredEntry
+	nil,                             // 153: lagbound.v1.BackupEmbeddings.SerialsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
 	1,   // 1: lagbound.v1.Error.reason:type_name -> lagbound.v1.ErrorReason
 	11,  // 2: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
-	115, // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	116, // 4: lagbound.v1.Record.embeddings:type_name -> lagbound.v1.Record.EmbeddingsEntry
-	117, // 5: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	118, // 6: lagbound.v1.PutRequest.embeddings:type_name -> lagbound.v1.PutRequest.EmbeddingsEntry
-	119, // 7: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
-	120, // 8: lagbound.v1.PatchRequest.embeddings:type_name -> lagbound.v1.PatchRequest.EmbeddingsEntry
-	121, // 9: lagbound.v1.PatchRequest.increment:type_name -> lagbound.v1.PatchRequest.IncrementEntry
-	122, // 10: lagbound.v1.PatchResponse.fields:type_name -> lagbound.v1.PatchResponse.FieldsEntry
+	117, // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	118, // 4: lagbound.v1.Record.embeddings:type_name -> lagbound.v1.Record.EmbeddingsEntry
+	119, // 5: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	120, // 6: lagbound.v1.PutRequest.embeddings:type_name -> lagbound.v1.PutRequest.EmbeddingsEntry
+	121, // 7: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	122, // 8: lagbound.v1.PatchRequest.embeddings:type_name -> lagbound.v1.PatchRequest.EmbeddingsEntry
+	123, // 9: lagbound.v1.PatchRequest.increment:type_name -> lagbound.v1.PatchRequest.IncrementEntry
+	124, // 10: lagbound.v1.PatchResponse.fields:type_name -> lagbound.v1.PatchResponse.FieldsEntry
 	13,  // 11: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
 	2,   // 12: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	123, // 13: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
-	124, // 14: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
-	125, // 15: lagbound.v1.Operation.increment:type_name -> lagbound.v1.Operation.IncrementEntry
+	125, // 13: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	126, // 14: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
+	127, // 15: lagbound.v1.Operation.increment:type_name -> lagbound.v1.Operation.IncrementEntry
 	22,  // 16: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
 	9,   // 17: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
-	126, // 18: lagbound.v1.OperationResult.fields:type_name -> lagbound.v1.OperationResult.FieldsEntry
+	128, // 18: lagbound.v1.OperationResult.fields:type_name -> lagbound.v1.OperationResult.FieldsEntry
 	24,  // 19: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
 	13,  // 20: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
 	27,  // 21: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
@@ -8634,178 +9120,193 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	32,  // 31: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
 	31,  // 32: lagbound.v1.Condition.text:type_name -> lagbound.v1.TextQuery
 	3,   // 33: lagbound.v1.TextQuery.match:type_name -> lagbound.v1.TextMatch
-	127, // 34: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
-	128, // 35: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	129, // 34: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	130, // 35: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
 	33,  // 36: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
 	4,   // 37: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
-	13,  // 38: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
-	35,  // 39: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 40: lagbound.v1.QueryResponse.text_match:type_name -> lagbound.v1.TextMatch
-	129, // 41: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
-	130, // 42: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
-	4,   // 43: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
-	35,  // 44: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 45: lagbound.v1.CountResponse.text_match:type_name -> lagbound.v1.TextMatch
-	131, // 46: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
-	10,  // 47: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
-	132, // 48: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	133, // 49: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
-	4,   // 50: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
-	10,  // 51: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
-	10,  // 52: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
-	10,  // 53: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
-	41,  // 54: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	134, // 55: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
-	35,  // 56: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 57: lagbound.v1.FacetsResponse.text_match:type_name -> lagbound.v1.TextMatch
-	135, // 58: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
-	136, // 59: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
-	4,   // 60: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
-	44,  // 61: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
-	31,  // 62: lagbound.v1.SearchRequest.text:type_name -> lagbound.v1.TextQuery
-	13,  // 63: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	35,  // 64: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 65: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
-	137, // 66: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
-	138, // 67: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	139, // 68: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	5,   // 69: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 70: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	6,   // 71: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	140, // 72: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
-	7,   // 73: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
-	58,  // 74: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	141, // 75: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
-	63,  // 76: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
-	142, // 77: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
-	143, // 78: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
-	64,  // 79: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
-	5,   // 80: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
-	57,  // 81: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
-	59,  // 82: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
-	61,  // 83: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	99,  // 84: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	111, // 85: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
-	65,  // 86: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	79,  // 87: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
-	69,  // 88: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	61,  // 89: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	82,  // 90: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	13,  // 91: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	86,  // 92: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	35,  // 93: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	144, // 94: lagbound.v1.BackupEmbeddings.declared:type_name -> lagbound.v1.BackupEmbeddings.DeclaredEntry
-	145, // 95: lagbound.v1.BackupEmbeddings.serials:type_name -> lagbound.v1.BackupEmbeddings.SerialsEntry
-	13,  // 96: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	89,  // 97: lagbound.v1.ReadBackupResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
-	61,  // 98: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	13,  // 99: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	8,   // 100: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	63,  // 101: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
-	111, // 102: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	10,  // 103: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 104: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 105: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 106: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 107: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 108: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 109: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
-	10,  // 110: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 111: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 112: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
-	30,  // 113: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
-	30,  // 114: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 115: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 116: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 117: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 118: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	39,  // 119: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	42,  // 120: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	11,  // 121: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 122: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 123: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 124: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	30,  // 125: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
-	62,  // 126: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
-	60,  // 127: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	60,  // 128: lagbound.v1.BackupEmbeddings.DeclaredEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	14,  // 129: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	16,  // 130: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	18,  // 131: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	20,  // 132: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	23,  // 133: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	26,  // 134: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	34,  // 135: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	37,  // 136: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	40,  // 137: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	45,  // 138: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	47,  // 139: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
-	49,  // 140: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	51,  // 141: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	53,  // 142: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	55,  // 143: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	66,  // 144: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	68,  // 145: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	71,  // 146: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	73,  // 147: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
-	75,  // 148: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	77,  // 149: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
-	80,  // 150: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	83,  // 151: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
-	85,  // 152: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	88,  // 153: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	91,  // 154: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	93,  // 155: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	95,  // 156: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	97,  // 157: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	100, // 158: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	102, // 159: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	108, // 160: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
-	104, // 161: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
-	106, // 162: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
-	110, // 163: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	113, // 164: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	15,  // 165: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	17,  // 166: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	19,  // 167: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	21,  // 168: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	25,  // 169: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	28,  // 170: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	36,  // 171: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	38,  // 172: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	43,  // 173: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	46,  // 174: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	48,  // 175: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
-	50,  // 176: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	52,  // 177: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	54,  // 178: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	56,  // 179: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	67,  // 180: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	70,  // 181: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	72,  // 182: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	74,  // 183: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
-	76,  // 184: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	78,  // 185: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
-	81,  // 186: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	84,  // 187: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
-	87,  // 188: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	90,  // 189: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	92,  // 190: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	94,  // 191: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	96,  // 192: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	98,  // 193: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	101, // 194: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	103, // 195: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	109, // 196: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
-	105, // 197: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
-	107, // 198: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
-	112, // 199: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	114, // 200: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	165, // [165:201] is the sub-list for method output_type
-	129, // [129:165] is the sub-list for method input_type
-	129, // [129:129] is the sub-list for extension type_name
-	129, // [129:129] is the sub-list for extension extendee
-	0,   // [0:129] is the sub-list for field type_name
+	131, // 38: lagbound.v1.QueryRequest.facets:type_name -> lagbound.v1.QueryRequest.FacetsEntry
+	11,  // 39: lagbound.v1.QueryRequest.with_fields:type_name -> lagbound.v1.KeywordList
+	13,  // 40: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
+	35,  // 41: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 42: lagbound.v1.QueryResponse.text_match:type_name -> lagbound.v1.TextMatch
+	132, // 43: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
+	133, // 44: lagbound.v1.QueryResponse.facets:type_name -> lagbound.v1.QueryResponse.FacetsEntry
+	47,  // 45: lagbound.v1.QueryResponse.profile:type_name -> lagbound.v1.Profile
+	134, // 46: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	4,   // 47: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
+	35,  // 48: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 49: lagbound.v1.CountResponse.text_match:type_name -> lagbound.v1.TextMatch
+	135, // 50: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
+	10,  // 51: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
+	136, // 52: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	137, // 53: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	4,   // 54: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
+	10,  // 55: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
+	10,  // 56: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
+	10,  // 57: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
+	41,  // 58: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
+	138, // 59: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	35,  // 60: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 61: lagbound.v1.FacetsResponse.text_match:type_name -> lagbound.v1.TextMatch
+	139, // 62: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
+	140, // 63: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	4,   // 64: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
+	44,  // 65: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
+	31,  // 66: lagbound.v1.SearchRequest.text:type_name -> lagbound.v1.TextQuery
+	141, // 67: lagbound.v1.SearchRequest.facets:type_name -> lagbound.v1.SearchRequest.FacetsEntry
+	11,  // 68: lagbound.v1.SearchRequest.with_fields:type_name -> lagbound.v1.KeywordList
+	13,  // 69: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
+	35,  // 70: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 71: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
+	142, // 72: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
+	143, // 73: lagbound.v1.SearchResponse.facets:type_name -> lagbound.v1.SearchResponse.FacetsEntry
+	47,  // 74: lagbound.v1.SearchResponse.profile:type_name -> lagbound.v1.Profile
+	48,  // 75: lagbound.v1.Profile.nodes:type_name -> lagbound.v1.NodeProfile
+	144, // 76: lagbound.v1.NodeProfile.work:type_name -> lagbound.v1.NodeProfile.WorkEntry
+	145, // 77: lagbound.v1.NodeProfile.stage_us:type_name -> lagbound.v1.NodeProfile.StageUsEntry
+	146, // 78: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	147, // 79: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	5,   // 80: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 81: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	6,   // 82: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
+	148, // 83: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	7,   // 84: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
+	60,  // 85: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
+	149, // 86: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	65,  // 87: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
+	150, // 88: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
+	151, // 89: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
+	66,  // 90: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
+	5,   // 91: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
+	59,  // 92: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
+	61,  // 93: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
+	63,  // 94: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
+	101, // 95: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	113, // 96: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	67,  // 97: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
+	81,  // 98: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
+	71,  // 99: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	63,  // 100: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	84,  // 101: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	13,  // 102: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	88,  // 103: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	35,  // 104: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	152, // 105: lagbound.v1.BackupEmbeddings.declared:type_name -> lagbound.v1.BackupEmbeddings.DeclaredEntry
+	153, // 106: lagbound.v1.BackupEmbeddings.serials:type_name -> lagbound.v1.BackupEmbeddings.SerialsEntry
+	13,  // 107: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	91,  // 108: lagbound.v1.ReadBackupResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
+	63,  // 109: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	13,  // 110: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	8,   // 111: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	65,  // 112: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
+	113, // 113: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	10,  // 114: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 115: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 116: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 117: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 118: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 119: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 120: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
+	10,  // 121: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 122: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 123: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
+	30,  // 124: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	30,  // 125: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	39,  // 126: lagbound.v1.QueryRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	11,  // 127: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	42,  // 128: lagbound.v1.QueryResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	30,  // 129: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 130: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 131: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	39,  // 132: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	42,  // 133: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	11,  // 134: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 135: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	39,  // 136: lagbound.v1.SearchRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	11,  // 137: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	42,  // 138: lagbound.v1.SearchResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	30,  // 139: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	30,  // 140: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
+	64,  // 141: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
+	62,  // 142: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	62,  // 143: lagbound.v1.BackupEmbeddings.DeclaredEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	14,  // 144: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	16,  // 145: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	18,  // 146: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	20,  // 147: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	23,  // 148: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	26,  // 149: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	34,  // 150: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	37,  // 151: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	40,  // 152: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	45,  // 153: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	49,  // 154: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
+	51,  // 155: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	53,  // 156: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	55,  // 157: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	57,  // 158: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	68,  // 159: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	70,  // 160: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	73,  // 161: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	75,  // 162: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
+	77,  // 163: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	79,  // 164: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
+	82,  // 165: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	85,  // 166: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
+	87,  // 167: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	90,  // 168: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	93,  // 169: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	95,  // 170: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	97,  // 171: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	99,  // 172: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	102, // 173: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	104, // 174: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	110, // 175: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
+	106, // 176: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
+	108, // 177: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
+	112, // 178: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	115, // 179: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	15,  // 180: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	17,  // 181: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	19,  // 182: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	21,  // 183: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	25,  // 184: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	28,  // 185: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	36,  // 186: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	38,  // 187: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	43,  // 188: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	46,  // 189: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	50,  // 190: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
+	52,  // 191: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	54,  // 192: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	56,  // 193: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	58,  // 194: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	69,  // 195: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	72,  // 196: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	74,  // 197: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	76,  // 198: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
+	78,  // 199: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	80,  // 200: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
+	83,  // 201: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	86,  // 202: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
+	89,  // 203: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	92,  // 204: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	94,  // 205: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	96,  // 206: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	98,  // 207: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	100, // 208: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	103, // 209: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	105, // 210: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	111, // 211: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
+	107, // 212: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
+	109, // 213: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
+	114, // 214: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	116, // 215: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	180, // [180:216] is the sub-list for method output_type
+	144, // [144:180] is the sub-list for method input_type
+	144, // [144:144] is the sub-list for extension type_name
+	144, // [144:144] is the sub-list for extension extendee
+	0,   // [0:144] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -8831,24 +9332,28 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[21].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[22].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[25].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[27].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[28].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[30].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[31].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[32].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[35].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[36].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[38].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[37].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[40].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[53].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[73].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[76].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[90].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[91].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[42].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[55].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[75].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[78].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[92].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[93].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   137,
+			NumMessages:   145,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -14,6 +14,9 @@ const (
 	ReleaseKey = "$requires_release_0.4.0"
 )
 
+// PartialKey is true among the fields of a record that lacks some. A write with it keeps the fields that it does not name.
+const PartialKey = "$partial"
+
 // InitReleaseKey is ignored among the schema's fields in an InitRequest. The Go client of release 0.5.0 sends it.
 const InitReleaseKey = "$requires_release_0.5.0"
 
@@ -22,7 +25,8 @@ const RecordFormat = 2
 
 // IsReservedKey reports whether name is one of the keys above.
 func IsReservedKey(name string) bool {
-	return name == IDKey || name == OrKey || name == EmbeddingKey || name == TextKey || name == ReleaseKey
+	return name == IDKey || name == OrKey || name == EmbeddingKey || name == TextKey ||
+		name == ReleaseKey || name == PartialKey
 }
 
 // GetTypeName returns the type, as a Schema names it, of a field that holds v. It is empty for no kind.

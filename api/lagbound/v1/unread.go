@@ -28,12 +28,12 @@ func (r *Record) HasEmbedding() bool {
 // HasPayload reports whether r holds a payload, as opposed to none or UnreadPayload.
 func (r *Record) HasPayload() bool { return r.GetPayload() != "" && r.Payload != UnreadPayload }
 
-// KeepUnreadParts converts a put or patch that has an unread part to a patch of all its other parts.
+// KeepUnreadParts converts a put or patch that has an unread part, or PartialKey, to a patch of all that it has.
 // It returns any other operation as it is.
 func (o *Operation) KeepUnreadParts() *Operation {
 	keepsEmbedding, keepsPayload := IsUnreadEmbedding(o.GetEmbedding()), o.GetPayload() == UnreadPayload
-	isPut := o.GetOp() == OperationKind_OPERATION_KIND_PUT
-	if !keepsEmbedding && !keepsPayload || !isPut && o.Op != OperationKind_OPERATION_KIND_PATCH {
+	isPut, keepsFields := o.GetOp() == OperationKind_OPERATION_KIND_PUT, o.GetFields()[PartialKey].GetBool()
+	if !keepsEmbedding && !keepsPayload && !keepsFields || !isPut && o.Op != OperationKind_OPERATION_KIND_PATCH {
 		return o
 	}
 	patch := proto.CloneOf(o)
@@ -43,6 +43,10 @@ func (o *Operation) KeepUnreadParts() *Operation {
 		patch.Upsert = o.GetIfVersion() == 0 || !o.ClearEmbedding
 		patch.ClearEmbedding = o.ClearEmbedding || len(o.Embedding) == 0 && !o.CarriesNamedEmbedding()
 		patch.ClearPayload = o.ClearPayload || o.Payload == ""
+	}
+	if keepsFields {
+		patch.ReplaceFields = false
+		delete(patch.Fields, PartialKey)
 	}
 	if keepsEmbedding {
 		patch.Embedding = nil

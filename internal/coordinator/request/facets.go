@@ -23,6 +23,8 @@ type Facet struct {
 	Field      record.Field
 	Limit      int
 	Boundaries []int64
+	// ExcludesOwnFilter ignores the filter's top-level condition on Field.
+	ExcludesOwnFilter bool
 }
 
 // ParseFacets validates the facets of a request, and returns them in order of name.
@@ -52,7 +54,7 @@ func parseFacet(field record.Field, message *lagboundv1.Facet) (facet Facet, err
 	if message == nil {
 		message = &lagboundv1.Facet{}
 	}
-	facet.Field = field
+	facet.Field, facet.ExcludesOwnFilter = field, message.ExcludeOwnFilter
 	if field.Type == record.Int64 && field.LogicalType != record.Bool {
 		if message.Limit != nil {
 			return facet, newInvalidError(" has a limit, expected only boundaries for a field of type %s", field.GetTypeName())

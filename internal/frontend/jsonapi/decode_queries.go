@@ -1,19 +1,22 @@
 package jsonapi
 
 import (
+	"slices"
+
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 var (
-	readKeys   = []string{"ids", "with_embedding"}
-	orderKeys  = []string{"field", "descending"}
-	queryKeys  = []string{"filter", "order_by", "limit", "cursor", "consistency", "allow_partial", "with_embedding"}
-	countKeys  = []string{"filter", "consistency", "allow_partial", "with_embedding"}
-	searchKeys = []string{
+	readKeys  = []string{"ids", "with_embedding"}
+	orderKeys = []string{"field", "descending"}
+	queryKeys = slices.Concat(
+		[]string{"filter", "order_by", "limit", "cursor", "consistency", "allow_partial", "with_embedding"}, pageKeys)
+	countKeys  = slices.Concat([]string{"filter", "consistency", "allow_partial", "with_embedding"}, summaryKeys)
+	searchKeys = slices.Concat([]string{
 		"text", "embedding", "like_id", "using", "k", "filter", "ef",
-		"exact", "cursor", "group_by", "consistency", "allow_partial", "with_embedding",
-	}
+		"exact", "cursor", "group_by", "consistency", "allow_partial", "with_embedding", "max_distance",
+	}, pageKeys)
 
 	consistencies = map[string]lagboundv1.Consistency{
 		"bounded": lagboundv1.Consistency_CONSISTENCY_BOUNDED, "strong": lagboundv1.Consistency_CONSISTENCY_STRONG,
@@ -26,6 +29,7 @@ type queryOptions struct {
 	consistency   lagboundv1.Consistency
 	allowPartial  bool
 	withEmbedding bool
+	pageOptions
 }
 
 func (d *decoder) readQueryOption(key string, options *queryOptions) (err error) {
@@ -38,6 +42,8 @@ func (d *decoder) readQueryOption(key string, options *queryOptions) (err error)
 		options.allowPartial, err = d.readBool()
 	case "with_embedding":
 		options.withEmbedding, err = d.readBool()
+	default:
+		err = d.readPageOption(key, &options.pageOptions)
 	}
 	return err
 }
@@ -78,6 +84,9 @@ func DecodeQueryRequest(input Input) (*lagboundv1.QueryRequest, error) {
 		})
 		request.Filter, request.Consistency = options.filter, options.consistency
 		request.AllowPartial, request.WithEmbedding = options.allowPartial, options.withEmbedding
+		request.Count, request.Facets, request.SampleSize = options.count, options.facets, options.sampleSize
+		request.WithFields, request.WithPayload = options.withFields, options.withPayload
+		request.TimeoutMs, request.Profile = options.timeoutMs, options.profile
 		return err
 	})
 }
@@ -100,6 +109,7 @@ func DecodeCountRequest(input Input) (*lagboundv1.CountRequest, error) {
 		var options queryOptions
 		err := d.readOptions(countKeys, func(key string) error { return d.readQueryOption(key, &options) })
 		request.Filter, request.Consistency, request.AllowPartial = options.filter, options.consistency, options.allowPartial
+		request.TimeoutMs, request.SampleSize = options.timeoutMs, options.sampleSize
 		return err
 	})
 }
@@ -126,6 +136,8 @@ func DecodeSearchRequest(input Input) (*lagboundv1.SearchRequest, error) {
 				request.Cursor, err = d.readString()
 			case "group_by":
 				request.GroupBy, err = d.readGroupBy()
+			case "max_distance":
+				request.MaxDistance, err = d.readDistance()
 			case "exact":
 				request.Exact, err = d.readBool()
 			default:
@@ -135,6 +147,9 @@ func DecodeSearchRequest(input Input) (*lagboundv1.SearchRequest, error) {
 		})
 		request.Filter, request.Consistency = options.filter, options.consistency
 		request.AllowPartial, request.WithEmbedding = options.allowPartial, options.withEmbedding
+		request.Count, request.Facets, request.SampleSize = options.count, options.facets, options.sampleSize
+		request.WithFields, request.WithPayload = options.withFields, options.withPayload
+		request.TimeoutMs, request.Profile = options.timeoutMs, options.profile
 		return err
 	})
 }

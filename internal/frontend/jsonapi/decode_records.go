@@ -216,7 +216,9 @@ func (c *change) resolveNulls() error {
 	c.ClearEmbedding = c.ClearEmbedding || c.hasNullEmbedding && (c.Op == patchKind || c.CarriesNamedEmbedding())
 	if c.Op != patchKind {
 		c.ClearPayload = false
-		maps.DeleteFunc(c.Fields, func(_ string, value *lagboundv1.Value) bool { return value.GetKind() == nil })
+		if !c.Fields[lagboundv1.PartialKey].GetBool() {
+			maps.DeleteFunc(c.Fields, func(_ string, value *lagboundv1.Value) bool { return value.GetKind() == nil })
+		}
 	} else if c.hasNullFields {
 		return apierror.New(apierror.InvalidArgument, "fields is null in a patch, expected an object that sets each field to clear to null")
 	} else if c.hasNullEmbeddings {

@@ -15,6 +15,7 @@ func DecodeRecordPage(input Input) (*lagboundv1.QueryResponse, error) {
 	return decode(input, func(d *decoder, page *lagboundv1.QueryResponse) error {
 		keys := []string{
 			"records", "next_cursor", "text_match", "corrections", "incomplete_terms",
+			"count", "facets", "incomplete_facets", "estimated", "profile",
 			"missing_ranges", "missing_shards", "missing_shards_unconfirmed",
 		}
 		return d.readObject(keys, func(key string) (err error) {

@@ -179,6 +179,15 @@ func encodeList[T any](e *encoder, prefix string, elements []T, appendElement fu
 type recordPage interface {
 	GetRecords() []*lagboundv1.Record
 	GetNextCursor() string
+	GetProfile() *lagboundv1.Profile
+	FacetedResponse
+	countResponse
+}
+
+// countResponse is a CountResponse, a FacetsResponse or a recordPage.
+type countResponse interface {
+	GetCount() uint64
+	GetEstimated() bool
 	TextResponse
 	PartialResponse
 }
@@ -219,19 +228,18 @@ func (e *encoder) encodeResponse(response proto.Message) {
 		encodeList(e, `{"records":`, response.GetRecords(), func(buffer []byte, result *lagboundv1.ReadResult) []byte {
 			return e.appendLoadedRecord(buffer, result.GetRecord())
 		})
-	case recordPage:
-		encodeList(e, `{"records":`, response.GetRecords(), e.appendLoadedRecord)
-		if response.GetNextCursor() != "" {
-			e.buffer = appendString(append(e.buffer, `,"next_cursor":`...), response.GetNextCursor())
-		}
-		e.encodeTextMatch(response)
-		e.encodeMissingShards(response)
-	case *lagboundv1.CountResponse:
+	case *lagboundv1.QueryResponse:
+		e.encodePage(response, response.Count)
+	case *lagboundv1.SearchResponse:
+		e.encodePage(response, response.Count)
+	case countResponse:
 		e.buffer = appendUint64(append(e.buffer, `{"count":`...), response.GetCount())
+		if facets, hasFacets := response.(FacetedResponse); hasFacets {
+			e.encodeFacets(facets)
+		}
+		e.encodeEstimated(response.GetEstimated())
 		e.encodeTextMatch(response)
 		e.encodeMissingShards(response)
-	case *lagboundv1.FacetsResponse:
-		e.encodeFacets(response)
 	case *lagboundv1.ReadChangesResponse:
 		e.encodeChangePage(response)
 	case *lagboundv1.ReadBackupResponse:

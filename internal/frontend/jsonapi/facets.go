@@ -1,7 +1,6 @@
 package jsonapi
 
 import (
-	"maps"
 	"slices"
 	"strconv"
 
@@ -10,8 +9,8 @@ import (
 )
 
 var (
-	facetsKeys  = []string{"filter", "facets", "consistency", "allow_partial"}
-	facetKeys   = []string{"limit", "boundaries"}
+	facetsKeys  = slices.Concat([]string{"filter", "facets", "consistency", "allow_partial"}, summaryKeys)
+	facetKeys   = []string{"limit", "boundaries", "exclude_own_filter"}
 	groupByKeys = []string{"field", "limit"}
 )
 
@@ -19,13 +18,8 @@ var (
 func DecodeFacetsRequest(input Input) (*lagboundv1.FacetsRequest, error) {
 	return decode(input, func(d *decoder, request *lagboundv1.FacetsRequest) error {
 		var options queryOptions
-		err := d.readOptions(facetsKeys, func(key string) (err error) {
-			if key != "facets" {
-				return d.readQueryOption(key, &options)
-			}
-			request.Facets, err = readFieldMap(d, (*decoder).readFacet)
-			return err
-		})
+		err := d.readOptions(facetsKeys, func(key string) error { return d.readQueryOption(key, &options) })
+		request.Facets, request.TimeoutMs, request.SampleSize = options.facets, options.timeoutMs, options.sampleSize
 		request.Filter, request.Consistency, request.AllowPartial = options.filter, options.consistency, options.allowPartial
 		return err
 	})
@@ -34,12 +28,16 @@ func DecodeFacetsRequest(input Input) (*lagboundv1.FacetsRequest, error) {
 func (d *decoder) readFacet() (*lagboundv1.Facet, error) {
 	facet := &lagboundv1.Facet{}
 	return facet, d.readOptions(facetKeys, func(key string) (err error) {
-		if key == "limit" {
+		switch key {
+		case "limit":
 			facet.Limit, err = readOptionalUnsigned[uint32](d)
-			return err
+		case "exclude_own_filter":
+			facet.ExcludeOwnFilter, err = d.readBool()
+		case "boundaries":
+			var boundaries *lagboundv1.ValueList
+			boundaries, err = d.readValueList()
+			SetBoundaries(facet, boundaries.Values)
 		}
-		boundaries, err := d.readValueList()
-		SetBoundaries(facet, boundaries.Values)
 		return err
 	})
 }
@@ -65,19 +63,6 @@ func (d *decoder) readGroupBy() (*lagboundv1.GroupBy, error) {
 		}
 		return err
 	})
-}
-
-// encodeFacets omits the closing brace.
-func (e *encoder) encodeFacets(response *lagboundv1.FacetsResponse) {
-	e.buffer = appendUint64(append(e.buffer, `{"count":`...), response.GetCount())
-	e.appendText(`,"facets":{`)
-	for i, name := range slices.Sorted(maps.Keys(response.GetFacets())) {
-		e.buffer = appendString(appendSeparator(e.buffer, i), name)
-		encodeList(e, ":", response.GetFacets()[name].GetBuckets(), appendFacetBucket)
-	}
-	encodeList(e, `},"incomplete_facets":`, response.GetIncompleteFacets(), appendString)
-	e.encodeTextMatch(response)
-	e.encodeMissingShards(response)
 }
 
 func appendFacetBucket(buffer []byte, bucket *lagboundv1.FacetBucket) []byte {
