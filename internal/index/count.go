@@ -61,7 +61,7 @@ func (x *Index) countWithExclusions(r *rowtable.Reader, scope Scope) (count int,
 	i := slices.IndexFunc(scope.Filter, func(c record.Condition) bool {
 		return len(c.NotIn) > 0 && !c.HasExists && c.Matches(record.Value{})
 	})
-	if complete || i < 0 || len(scope.Filter) > 2 || len(scope.Restrictions) > 0 {
+	if complete || i < 0 || len(scope.Filter) > 2 || len(scope.Restrictions) > 0 || scope.Sample > 0 {
 		return count, complete, nil
 	}
 	others := slices.Delete(slices.Clone(scope.Filter), i, i+1)

@@ -15,7 +15,7 @@ func (m *Matcher) Estimate() int {
 	for _, restriction := range m.restrictions {
 		count = count * restriction.EstimateMatches() / max(1, m.table.GetRowCount())
 	}
-	return count
+	return count >> m.sample
 }
 
 func (m *Matcher) estimateColumnMatches() int {

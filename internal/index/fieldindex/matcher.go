@@ -27,6 +27,7 @@ type Matcher struct {
 
 	restrictions   []Restriction
 	restrictedRows []uint32
+	sample         Sample
 
 	terms []term // set by Estimate
 }
@@ -107,7 +108,7 @@ func (m *Matcher) Refresh() error {
 
 // MatchesAll reports whether the matcher has no condition and no row is outside its ranges.
 func (m *Matcher) MatchesAll() bool {
-	return len(m.predicates)+len(m.restrictions) == 0 && !m.excludesRows
+	return len(m.predicates)+len(m.restrictions) == 0 && !m.excludesRows && m.sample == 0
 }
 
 // Filter compacts live rows, in order, to those that match.
@@ -119,7 +120,7 @@ func (m *Matcher) FilterLeaf(walk *Walk, rows []uint32) []uint32 {
 }
 
 func (m *Matcher) filterExcept(rows []uint32, satisfied predicate) []uint32 {
-	return m.filterByRestrictions(m.filterByColumns(rows, satisfied), nil)
+	return m.filterByRestrictions(m.filterByColumns(m.sample.filterRows(rows), satisfied), nil)
 }
 
 func (m *Matcher) filterByColumns(rows []uint32, satisfied predicate) []uint32 {
@@ -151,7 +152,7 @@ func (m *Matcher) filterByRanges(rows []uint32) []uint32 {
 // CountByRank returns the exact number of matches from the counts in an ordered
 // index. It reports false if more than one index restricts the matches.
 func (m *Matcher) CountByRank() (count int, ok bool) {
-	if len(m.predicates)+convertToInt(m.excludesRows) > 1 || len(m.restrictions) > 0 {
+	if len(m.predicates)+convertToInt(m.excludesRows) > 1 || len(m.restrictions) > 0 || m.sample > 0 {
 		return 0, false
 	}
 	if m.MatchesAll() {

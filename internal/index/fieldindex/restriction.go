@@ -38,10 +38,11 @@ func (m *Matcher) OmitRestriction(satisfied Restriction) Remainder { return Rema
 
 // Filter is Matcher.Filter.
 func (r Remainder) Filter(rows []uint32) []uint32 {
-	return r.matcher.filterByRestrictions(r.matcher.filterByColumns(rows, nil), r.satisfied)
+	return r.matcher.filterByRestrictions(r.matcher.filterByColumns(r.matcher.sample.filterRows(rows), nil), r.satisfied)
 }
 
 // MatchesAll is Matcher.MatchesAll.
 func (r Remainder) MatchesAll() bool {
-	return len(r.matcher.predicates) == 0 && !r.matcher.excludesRows && len(r.matcher.restrictions) == 1
+	return len(r.matcher.predicates) == 0 && !r.matcher.excludesRows && len(r.matcher.restrictions) == 1 &&
+		r.matcher.sample == 0
 }

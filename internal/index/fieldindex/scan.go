@@ -200,7 +200,7 @@ func (m *Matcher) AppendMatches(rows []uint32, start int) []uint32 {
 	selected := rowSelection(t.liveRows.array.Items[start/rowsPerWord:])
 	m.predicates.narrowSelection(&selected, start)
 	rows = appendSetBits(rows, &selected, start)
-	matches := rows[first:]
+	matches := m.sample.filterRows(rows[first:])
 	for i, p := range m.predicates {
 		if p.getScanCost().perRow > 0 {
 			matches = matches[:m.predicates[i:i+1].compactRows(matches, nil)]

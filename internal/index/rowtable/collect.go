@@ -20,16 +20,18 @@ type CollectionPlan struct {
 	Lead RestrictionReader
 	// Walk, if not nil, enumerates the rows. If SieveWalk is not nil, only the rows that are in both are tested.
 	Walk, SieveWalk *fieldindex.Walk
+	// ProbesSample enumerates the rows of Scope.Sample.
+	ProbesSample bool
 	// Cost is in rows of a walk.
 	Cost int
 }
 
 // IsScan reports whether the plan tests all rows in their order.
-func (p CollectionPlan) IsScan() bool { return p.Lead == nil && p.Walk == nil }
+func (p CollectionPlan) IsScan() bool { return p.Lead == nil && p.Walk == nil && !p.ProbesSample }
 
 // PlanCollection runs under the lock, after the matcher's Estimate.
 func (r *Reader) PlanCollection() CollectionPlan {
-	return r.planRestrictedCollection(r.planColumnCollection())
+	return r.planRestrictedCollection(r.planSampledCollection(r.planColumnCollection()))
 }
 
 func (r *Reader) planColumnCollection() CollectionPlan {
@@ -55,6 +57,9 @@ func (r *Reader) planColumnCollection() CollectionPlan {
 func (r *Reader) CollectRows(plan CollectionPlan, consume RowConsumer) error {
 	if plan.Lead != nil {
 		return plan.Lead.VisitMatches(r.newSource(plan.Lead), consume)
+	}
+	if plan.ProbesSample {
+		return r.probeSample(consume)
 	}
 	if plan.SieveWalk != nil {
 		r.sieve = sieves.Get().(*rowSieve)

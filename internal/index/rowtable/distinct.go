@@ -17,6 +17,10 @@ func (r *Reader) BeginDistinct(scope Scope, plan func() error) error {
 // CollectDistinctRows passes on each key at most once, and every key that matches throughout the read. It skips
 // the rows that were created since the read began, because it may have passed on their keys before a delete.
 func (r *Reader) CollectDistinctRows(plan CollectionPlan, consume RowConsumer) error {
+	if plan.ProbesSample {
+		// A sample has each row once, and an estimate need not skip the created ones.
+		return r.probeSample(consume)
+	}
 	if plan.IsScan() {
 		// A scan repeats no row, so it need not remember them.
 		return r.ScanRows(func(rows []uint32) { consume(r.skippedRows.filterNewRows(rows)) })

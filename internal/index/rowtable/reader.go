@@ -38,6 +38,10 @@ type Scope struct {
 	Filter record.Filter
 	// Restrictions are further conditions, which components evaluate.
 	Restrictions []Restriction
+	// Sample, unless it is 0, is a further condition, for a count or facets.
+	Sample fieldindex.Sample
+	// Profile may be nil.
+	Profile *Profile
 	// OnLongRead, if not nil, is called between slices once a read has taken some milliseconds, perhaps by
 	// several goroutines. Its error ends the read. A read that has it never waits for the scratch memory of
 	// long reads, and returns ErrRepeatAsLong instead.
@@ -58,6 +62,8 @@ type Reader struct {
 	table        *Table
 	ctx          context.Context
 	restrictions []RestrictionReader
+	sample       fieldindex.Sample
+	profile      *Profile
 	// rowLimit is the table's row limit when the read began.
 	rowLimit int
 	// editPosition is the first edit that the reader has not examined.
@@ -131,12 +137,13 @@ func (r *Reader) Begin(scope Scope, plan func() error) error {
 	}
 	t := r.table
 	r.onLongRead, r.conditionCount = scope.OnLongRead, len(scope.Filter)
-	r.isCostly = scope.hasLargeFilter()
+	r.isCostly, r.sample, r.profile = scope.hasLargeFilter(), scope.Sample, scope.Profile
 	return r.runShared(func() (err error) {
 		r.rowLimit, r.editPosition, r.rowMoves = t.Columns.GetRowLimit(), t.Edits.position, t.rowMoves
 		if r.Matcher, err = t.Columns.NewMatcher(scope.Ranges, scope.Filter); err != nil {
 			return err
 		}
+		r.Matcher.SetSample(scope.Sample)
 		if err := r.openRestrictions(scope.Restrictions); err != nil {
 			return err
 		}
@@ -248,6 +255,8 @@ func (r *Reader) ScanRows(consume RowConsumer) error { return r.ScanRowRange(0, 
 // ScanRowRange is ScanRows from row next up to rowLimit. Both are multiples of
 // fieldindex.ScanBatchSize, unless rowLimit is the reader's. Scans of two ranges may both pass on a moved row.
 func (r *Reader) ScanRowRange(next, rowLimit int, consume RowConsumer) error {
+	r.profile.AddPlan("column scan")
+	r.profile.AddWork("rows_scanned", rowLimit-next)
 	sliceRowCount := r.LimitSliceRows(ScanRowsPerSlice)
 	for moves := r.rowMoves; next < rowLimit; {
 		err := r.RunSlice(func() {
@@ -275,12 +284,13 @@ func (r *Reader) ScanRowRange(next, rowLimit int, consume RowConsumer) error {
 // most matchesPerCall matches, so that the consumer can end the walk early. It
 // gives up, with complete false, after maxLength rows or if it misses edits.
 func (r *Reader) WalkRows(walk *fieldindex.Walk, maxLength, matchesPerCall int, consume RowConsumer) (complete bool, err error) {
+	r.profile.AddPlan("index walk")
 	matchesPerCall = min(matchesPerCall, r.maxMatchesPerSlice)
 	sliceRowCount := r.LimitSliceRows(WalkRowsPerSlice)
 	for length, hasAllEdits := 0, true; err == nil && hasAllEdits && length < maxLength && !complete; {
 		err = r.RunSlice(func() {
 			hasAllEdits = r.ConsumeEdits(consume)
-			rows := (*r.Rows)[:0]
+			rows, start := (*r.Rows)[:0], length
 			for end := length + sliceRowCount; length < end && len(rows) < matchesPerCall && !walk.IsDone(); {
 				first, readCount := len(rows), 0
 				rows, readCount = walk.AppendLeaf(rows, sliceRowCount)
@@ -288,6 +298,7 @@ func (r *Reader) WalkRows(walk *fieldindex.Walk, maxLength, matchesPerCall int, 
 				length += readCount
 			}
 			*r.Rows = rows
+			r.profile.AddWork("rows_tested", length-start)
 			consume(rows)
 			complete = hasAllEdits && walk.IsDone()
 		})

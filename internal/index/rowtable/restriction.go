@@ -86,5 +86,6 @@ func (r *Reader) planRestrictedCollection(best CollectionPlan) CollectionPlan {
 
 // newSource returns the argument with which lead enumerates the reader's matches.
 func (r *Reader) newSource(lead RestrictionReader) Source {
+	r.profile.AddPlan("text postings")
 	return Source{RunSlice: r.RunSlice, Filter: r.Matcher.OmitRestriction(lead), MaxRowsPerSlice: r.maxMatchesPerSlice}
 }

@@ -1,0 +1,47 @@
+package dataservice
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
+)
+
+// scanProfile has the plans and times of one call of scanIndex. It is nil unless the scope has with_profile.
+type scanProfile struct {
+	rowtable.Profile
+	start, scanStart time.Time
+}
+
+func newScanProfile(isEnabled bool) *scanProfile {
+	if !isEnabled {
+		return nil
+	}
+	return &scanProfile{start: time.Now()}
+}
+
+// beginScan ends the wait for the index, and returns the Profile of the scan's scope.
+func (p *scanProfile) beginScan() *rowtable.Profile {
+	if p == nil {
+		return nil
+	}
+	p.scanStart = time.Now()
+	return &p.Profile
+}
+
+// finishProfile returns the profile of a response. stage names the scan, which has returned resultCount rows or counted them.
+func (p *scanProfile) finishProfile(stage string, resultCount int) *lagboundv1.NodeProfile {
+	if p == nil {
+		return nil
+	}
+	p.AddWork(stage+"_results", resultCount)
+	return &lagboundv1.NodeProfile{
+		Plan: stage + ": " + cmp.Or(strings.Join(p.Plans, " + "), "index lookup"), Work: p.Work,
+		StageUs: map[string]uint64{
+			"wait_for_index": uint64(p.scanStart.Sub(p.start).Microseconds()),
+			stage:            uint64(time.Since(p.scanStart).Microseconds()),
+		},
+	}
+}

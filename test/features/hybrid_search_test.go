@@ -1,0 +1,106 @@
+package features_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHybridSearch(t *testing.T) {
+	t.Parallel()
+	c := startSearchCluster(t, 3, 1)
+	// The text order of the parkas is the reverse of their vector order, apart from ties.
+	var operations []object
+	for i := range 200 {
+		fields := object{"category": "parkas", "description": "parka" + strings.Repeat(" x", 2*(200-i)), "seller": fmt.Sprint("s", i%20)}
+		operations = append(operations, newPut(fmt.Sprint("p", i), fields, float64(i), 0))
+	}
+	for i := range 2000 {
+		fields := object{"category": "cameras", "title": "lens", "seller": "dominant", "price": 1}
+		operations = append(operations, newPut(fmt.Sprint("n", i), fields, float64(i)/100, 100))
+	}
+	c.writeOperations(append(operations,
+		newPut("far", object{"category": "cameras", "title": "Canon AE-1 with lens", "seller": "a", "price": 1}, 900, 900),
+		newPut("plain", object{"category": "cameras", "title": "Canon AE-1", "seller": "b", "price": 1}),
+		newPut("sold", object{"category": "cameras", "title": "Canon AE-1", "price": 0}, 0, 100))...)
+	c.waitForStatistics("loaded")
+	for _, check := range []func(*searchCluster){checkFusedScores, checkFusedMatches, checkFusedPages, checkExamplePages} {
+		check(c)
+	}
+}
+
+func checkFusedScores(c *searchCluster) {
+	filter, scores := object{"category": "parkas"}, map[string]float64{}
+	for _, body := range []object{{"text": "parka"}, {"embedding": []int{0, 0}, "exact": true}} {
+		body["k"], body["filter"] = 100, filter
+		for i, id := range c.search(body).listIDs() {
+			scores[id] += 1 / float64(61+i)
+		}
+	}
+	fused := c.search(object{"text": "parka", "embedding": []int{0, 0}, "k": 50, "filter": filter, "count": true})
+	require.Equal(c.t, 200, *fused.Count)
+	require.Len(c.t, fused.Records, 50)
+	for _, found := range fused.Records {
+		require.InEpsilon(c.t, scores[found.ID], found.Score, 1e-9, found.ID)
+		delete(scores, found.ID)
+	}
+	for id, score := range scores {
+		require.LessOrEqual(c.t, score, fused.Records[49].Score+1e-12, id)
+	}
+	similar := c.search(object{"text": "parka", "like_id": "p199", "k": 1000, "filter": filter}).listIDs()
+	require.Len(c.t, similar, 199)
+	require.NotContains(c.t, similar, "p199")
+}
+
+func checkFusedMatches(c *searchCluster) {
+	body := object{"text": "canon ae-1", "embedding": []int{0, 100}, "filter": object{"category": "cameras", "price": 1}}
+	ids := c.search(body).listIDs()
+	require.Subset(c.t, ids, []string{"far", "plain", "n0"})
+	require.NotContains(c.t, ids, "sold")
+	body["max_distance"] = 0
+	require.ElementsMatch(c.t, []string{"far", "plain", "n0"}, c.search(body).listIDs())
+	delete(body, "max_distance")
+
+	// One seller has the best 2,000 records of the vector ranking.
+	body["group_by"], body["text"] = object{"field": "seller"}, "unicycle"
+	require.Equal(c.t, []string{"n0", "far"}, c.search(body).listIDs())
+	delete(body, "group_by")
+	withoutMatches := c.search(body).listIDs()
+	delete(body, "text")
+	require.Equal(c.t, c.search(body).listIDs(), withoutMatches)
+	body["filter"] = object{"$text": "canon"}
+	require.Equal(c.t, []string{"sold", "far"}, c.search(body).listIDs())
+}
+
+func checkFusedPages(c *searchCluster) {
+	body := object{"text": "parka", "embedding": []int{0, 0}, "k": 24, "filter": object{"category": "parkas"}}
+	expected := c.collectPages("/v1/search", body, nil).listIDs()
+	require.Len(c.t, slices.Compact(slices.Sorted(slices.Values(expected))), 200)
+	require.Equal(c.t, expected, c.collectPages("/v1/search", body, nil).listIDs())
+
+	body["group_by"] = object{"field": "seller", "limit": 3}
+	grouped := c.collectPages("/v1/search", body, nil).Records
+	require.Len(c.t, grouped, 60)
+	require.Equal(c.t, grouped, limitGroups(grouped, 3))
+	delete(body, "group_by")
+
+	pageCount := 0
+	edited := c.collectPages("/v1/search", body, func() {
+		pageCount++
+		c.writeOperations(newPut(fmt.Sprint("new", pageCount), object{"category": "parkas", "title": "parka"}, 0, 1),
+			newPut(expected[0], object{"category": "parkas", "title": "parka"}, 500, float64(pageCount)))
+	}).listIDs()
+	require.Len(c.t, slices.Compact(slices.Sorted(slices.Values(edited))), len(edited))
+	require.Subset(c.t, edited, expected)
+}
+
+// checkExamplePages sells the listing of like_id after the first page.
+func checkExamplePages(c *searchCluster) {
+	body := object{"like_id": "n0", "k": 5, "filter": object{"seller": "dominant"}, "exact": true}
+	body["cursor"] = c.search(body).NextCursor
+	c.writeOperations(object{"op": "delete", "id": "n0"})
+	require.Equal(c.t, []string{"n6", "n7", "n8", "n9", "n10"}, c.search(body).listIDs())
+}
