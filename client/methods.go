@@ -56,11 +56,14 @@ func (c *Client) Suggest(ctx context.Context, request *lagboundv1.SuggestRequest
 // scheduled expiry field, a range without a lower bound keeps the values of 0 or less, which never expire.
 // It is not retried after OutcomeUnknown, which could start a second job.
 func (c *Client) CreatePurge(ctx context.Context, request *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
-	policy := callPolicy{kind: mutationCall, isAtMostOnce: true}
-	if request.GetDryRun() {
-		policy = readPolicy
+	return call(ctx, c, getJobPolicy(request.GetDryRun()), lagboundv1.LagboundClient.CreatePurge, request)
+}
+
+func getJobPolicy(isDryRun bool) callPolicy {
+	if isDryRun {
+		return readPolicy
 	}
-	return call(ctx, c, policy, lagboundv1.LagboundClient.CreatePurge, request)
+	return callPolicy{kind: mutationCall, isAtMostOnce: true}
 }
 
 // GetPurge reports the progress of a purge.

@@ -39,6 +39,7 @@ type commands struct {
 	Count   countCommand   `cmd:"" group:"Read and write" help:"Count the records that match a filter."`
 	Facets  facetsCommand  `cmd:"" group:"Read and write" help:"Count the records that match a filter, by the values of some fields."`
 	Search  searchCommand  `cmd:"" group:"Read and write" help:"Find the records nearest to an embedding or to a record."`
+	Update  updateCommand  `cmd:"" group:"Read and write" help:"Set fields in every record that matches a filter."`
 	Purge   purgeCommand   `cmd:"" group:"Read and write" help:"Delete every record that matches a filter."`
 	Changes changesCommand `cmd:"" group:"Read and write" help:"Print the changes to all records as they happen." set:"timeout=1m"`
 	Import  importCommand  `cmd:"" group:"Read and write" help:"Load records from a JSON Lines, CSV or Parquet file." set:"timeout=1m"`

@@ -34,11 +34,8 @@ func (c *patchCommand) Run(ctx context.Context, streams *streams) error {
 		request.Increment = map[string]int64{}
 	}
 	maps.Copy(request.Increment, c.Increment)
-	for _, name := range c.ClearField {
-		if request.Fields[name].GetKind() != nil {
-			return newInvalidArgument("field %q is both set and cleared", name)
-		}
-		request.Fields[name] = client.Null()
+	if err := clearFields(request.Fields, c.ClearField); err != nil {
+		return err
 	}
 	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Patch, request)
 	if err != nil {

@@ -40,6 +40,11 @@ func formatStatus(status *lagboundv1.StatusResponse) string {
 			summary.addRow("Purge "+purge.GetPurgeId(), fmt.Sprintf("running, %d deleted", purge.GetDeletedCount()))
 		}
 	}
+	for _, update := range status.GetUpdates() {
+		if update.GetState() == lagboundv1.PurgeState_PURGE_STATE_RUNNING {
+			summary.addRow("Update "+update.GetUpdateId(), fmt.Sprintf("running, %d updated", update.GetUpdatedCount()))
+		}
+	}
 	addSchemaRows(&summary, status)
 	addRepairRow(&summary, status.GetShards())
 	addRefusalRow(&summary, status.GetNodes())

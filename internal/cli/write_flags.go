@@ -73,31 +73,47 @@ func (f *changeFlags) overrideChange(ctx context.Context, streams *streams, chan
 		}
 		change.ClearPayload = change.Payload == ""
 	}
-	if change.Fields == nil {
-		change.Fields = client.Fields{}
-	}
-	if len(f.Field) == 0 {
-		return nil
-	}
-	fieldTypes, err := f.fetchFieldTypes(ctx)
-	if err != nil {
-		return err
-	}
-	fields, err := parseFields(f.Field, fieldTypes)
-	maps.Copy(change.Fields, fields)
+	change.Fields, err = f.overrideFields(ctx, change.Fields, f.Field)
 	return err
+}
+
+// overrideFields returns fields, which may be nil, with the values of NAME=VALUE assignments.
+func (f *clientFlags) overrideFields(ctx context.Context, fields client.Fields, assignments []string) (client.Fields, error) {
+	if fields == nil {
+		fields = client.Fields{}
+	}
+	if len(assignments) == 0 {
+		return fields, nil
+	}
+	fieldTypes, err := f.fetchFieldTypes(ctx, assignments)
+	if err != nil {
+		return nil, err
+	}
+	assigned, err := parseFields(assignments, fieldTypes)
+	maps.Copy(fields, assigned)
+	return fields, err
+}
+
+func clearFields(fields client.Fields, names []string) error {
+	for _, name := range names {
+		if fields[name].GetKind() != nil {
+			return newInvalidArgument("field %q is both set and cleared", name)
+		}
+		fields[name] = client.Null()
+	}
+	return nil
 }
 
 // fetchFieldTypes needs the metadata group only for a name that a node's copy of the schema
 // lacks, because a declared field never changes.
-func (f *changeFlags) fetchFieldTypes(ctx context.Context) (map[string]string, error) {
-	status, err := callCluster(ctx, &f.clientFlags, (*client.Client).Status, &lagboundv1.StatusRequest{})
+func (f *clientFlags) fetchFieldTypes(ctx context.Context, assignments []string) (map[string]string, error) {
+	status, err := callCluster(ctx, f, (*client.Client).Status, &lagboundv1.StatusRequest{})
 	isUndeclared := func(assignment string) bool {
 		name, _, hasValue := strings.Cut(assignment, "=")
 		return hasValue && status.GetSchema().GetFields()[name] == ""
 	}
-	if err == nil && slices.ContainsFunc(f.Field, isUndeclared) {
-		status, err = callCluster(ctx, &f.clientFlags, (*client.Client).Status, &lagboundv1.StatusRequest{Linearizable: true})
+	if err == nil && slices.ContainsFunc(assignments, isUndeclared) {
+		status, err = callCluster(ctx, f, (*client.Client).Status, &lagboundv1.StatusRequest{Linearizable: true})
 	}
 	return status.GetSchema().GetFields(), err
 }

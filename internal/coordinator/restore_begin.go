@@ -136,7 +136,7 @@ func (c *Coordinator) reserveCluster(ctx context.Context, state *metadata.State,
 	}
 	if job := purge.FindActiveJob(state); job != nil {
 		return apierror.New(apierror.Unavailable,
-			"purge %d is running, and would delete restored records: wait for it or cancel it", job.ID)
+			"%s %d is running, and would change restored records: wait for it or cancel it", job.GetKind(), job.ID)
 	}
 	// Attempts while a node is down must not interrupt other clients.
 	if err := c.publishRestore(ctx, livenessTimeout); err != nil {

@@ -85,6 +85,13 @@ func (s Service) GetRoutes(ctx context.Context, message *lagboundv1.GetRoutesReq
 	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).GetRoutes, message)
 }
 
+// CreateUpdate implements lagboundv1.LagboundServer.
+func (s Service) CreateUpdate(
+	ctx context.Context, message *lagboundv1.CreateUpdateRequest,
+) (*lagboundv1.CreateUpdateResponse, error) {
+	return callWithCurrentSchema(ctx, s.Coordinator, (*Coordinator).CreateUpdate, message)
+}
+
 // CreatePurge implements lagboundv1.LagboundServer.
 func (s Service) CreatePurge(ctx context.Context, message *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
 	return callWithCurrentSchema(ctx, s.Coordinator, (*Coordinator).CreatePurge, message)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strconv"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -16,8 +15,6 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
-
-const maxListedFinishedPurges = 5
 
 type nodeReports = map[transport.NodeID]*peerpb.NodeReport
 
@@ -65,12 +62,13 @@ func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequ
 	reports, table := c.collectReports(ctx)
 	response := &lagboundv1.StatusResponse{
 		Schema: describeSchema(table.State.Schema), LagBoundMs: uint64(table.State.LagBound.Milliseconds()),
-		Warnings: c.cluster.GetWarnings(reports), Purges: describePurges(table.State.Purges),
+		Warnings:          c.cluster.GetWarnings(reports),
 		RestoringBackupId: table.State.GetRestoringBackupID(), Linearizable: message.GetLinearizable(),
 		ClusterVersion: table.State.GetClusterVersion().GetRelease(),
 		PendingUpgrade: table.State.DescribePendingUpgrade(reports),
 	}
 	response.HasSourceVersions = hasSourceVersions(reports)
+	addJobStatus(response, table.State.Purges)
 	c.addSchemaStatus(ctx, table.State, response)
 	response.Warnings = append(response.Warnings, purge.ListExpiryWarnings(table.State, reports)...)
 	replicaCounts, lacksMajority := map[string]uint32{}, map[uint64]bool{}
@@ -102,23 +100,6 @@ func describeSchema(schema *record.Schema) *lagboundv1.Schema {
 		message.Fields[field.Name] = field.GetTypeName()
 	}
 	return message
-}
-
-func describePurges(jobs []metadata.Purge) (purges []*lagboundv1.PurgeStatus) {
-	finishedCount := 0
-	for _, job := range slices.Backward(jobs) {
-		state := purgeStates[job.State]
-		if state != lagboundv1.PurgeState_PURGE_STATE_RUNNING {
-			if finishedCount++; finishedCount > maxListedFinishedPurges {
-				continue
-			}
-		}
-		purges = append(purges, &lagboundv1.PurgeStatus{
-			PurgeId: strconv.FormatUint(job.ID, 10), State: state, DeletedCount: job.DeletedCount,
-			Filter: job.FilterJSON, CreatedAt: purge.FormatCreationTime(&job),
-		})
-	}
-	return purges
 }
 
 // describeNode takes a nil report for an unreachable node.

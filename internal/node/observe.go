@@ -45,7 +45,7 @@ func (n *node) getMetricsState() (metrics.NodeState, error) {
 	if state := n.cluster.GetState(); state != nil {
 		result.LagBound, result.ReplicaCount, result.ShardCount = state.LagBound, state.ReplicaCount, len(state.Shards)
 		for _, job := range state.Purges {
-			if job.State == metadata.PurgeRunning {
+			if job.State == metadata.PurgeRunning && !job.IsUpdate {
 				result.RunningPurges[job.ID] = job.DeletedCount
 			}
 		}

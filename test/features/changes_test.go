@@ -34,17 +34,20 @@ func startConsumer(c *testCluster) *consumer {
 	return &consumer{cursor: page.Cursor, versions: map[string][]uint64{}}
 }
 
+// readPage reports whether the page had changes.
+func (r *consumer) readPage(c *testCluster, limit uint32) bool {
+	page, err := c.client.ReadChanges(c.t.Context(), &lagboundv1.ReadChangesRequest{Cursor: r.cursor, Limit: &limit})
+	require.NoError(c.t, err)
+	require.LessOrEqual(c.t, len(page.Changes), int(limit))
+	r.cursor = page.Cursor
+	for _, change := range page.Changes {
+		r.versions[change.Record.Id] = append(r.versions[change.Record.Id], change.Record.Version)
+	}
+	return len(page.Changes) > 0
+}
+
 func (r *consumer) readToEnd(c *testCluster, limit uint32) {
-	for {
-		page, err := c.client.ReadChanges(c.t.Context(), &lagboundv1.ReadChangesRequest{Cursor: r.cursor, Limit: &limit})
-		require.NoError(c.t, err)
-		require.LessOrEqual(c.t, len(page.Changes), int(limit))
-		if r.cursor = page.Cursor; len(page.Changes) == 0 {
-			return
-		}
-		for _, change := range page.Changes {
-			r.versions[change.Record.Id] = append(r.versions[change.Record.Id], change.Record.Version)
-		}
+	for r.readPage(c, limit) {
 	}
 }
 

@@ -4388,6 +4388,457 @@ func (x *CancelPurgeResponse) GetCreatedAt() string {
 	return ""
 }
 
+type CreateUpdateRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Filter map[string]*Condition  `protobuf:"bytes,1,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// As in PatchRequest. It must not be empty.
+	Fields map[string]*Value `protobuf:"bytes,2,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The update is INVALID_ARGUMENT if a strong count of its matches exceeds this. A dry run has no limit.
+	MaxCount      *uint64 `protobuf:"varint,3,opt,name=max_count,json=maxCount,proto3,oneof" json:"max_count,omitempty"`
+	DryRun        bool    `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateUpdateRequest) Reset() {
+	*x = CreateUpdateRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateUpdateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateUpdateRequest) ProtoMessage() {}
+
+func (x *CreateUpdateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateUpdateRequest.ProtoReflect.Descriptor instead.
+func (*CreateUpdateRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *CreateUpdateRequest) GetFilter() map[string]*Condition {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *CreateUpdateRequest) GetFields() map[string]*Value {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *CreateUpdateRequest) GetMaxCount() uint64 {
+	if x != nil && x.MaxCount != nil {
+		return *x.MaxCount
+	}
+	return 0
+}
+
+func (x *CreateUpdateRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type CreateUpdateResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	UpdateId string                 `protobuf:"bytes,1,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
+	// Set with dry_run.
+	Count         uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateUpdateResponse) Reset() {
+	*x = CreateUpdateResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateUpdateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateUpdateResponse) ProtoMessage() {}
+
+func (x *CreateUpdateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateUpdateResponse.ProtoReflect.Descriptor instead.
+func (*CreateUpdateResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *CreateUpdateResponse) GetUpdateId() string {
+	if x != nil {
+		return x.UpdateId
+	}
+	return ""
+}
+
+func (x *CreateUpdateResponse) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type GetUpdateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UpdateId      string                 `protobuf:"bytes,1,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUpdateRequest) Reset() {
+	*x = GetUpdateRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUpdateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUpdateRequest) ProtoMessage() {}
+
+func (x *GetUpdateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUpdateRequest.ProtoReflect.Descriptor instead.
+func (*GetUpdateRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *GetUpdateRequest) GetUpdateId() string {
+	if x != nil {
+		return x.UpdateId
+	}
+	return ""
+}
+
+type GetUpdateResponse struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	State        PurgeState             `protobuf:"varint,1,opt,name=state,proto3,enum=lagbound.v1.PurgeState" json:"state,omitempty"`
+	UpdatedCount uint64                 `protobuf:"varint,2,opt,name=updated_count,json=updatedCount,proto3" json:"updated_count,omitempty"`
+	// As in GetPurgeResponse.
+	Filter    string `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
+	CreatedAt string `protobuf:"bytes,4,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	// The matches that stay unchanged, because the patch would take their fields or text above the size limit.
+	FailedCount   uint64 `protobuf:"varint,5,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUpdateResponse) Reset() {
+	*x = GetUpdateResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUpdateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUpdateResponse) ProtoMessage() {}
+
+func (x *GetUpdateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUpdateResponse.ProtoReflect.Descriptor instead.
+func (*GetUpdateResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *GetUpdateResponse) GetState() PurgeState {
+	if x != nil {
+		return x.State
+	}
+	return PurgeState_PURGE_STATE_UNSPECIFIED
+}
+
+func (x *GetUpdateResponse) GetUpdatedCount() uint64 {
+	if x != nil {
+		return x.UpdatedCount
+	}
+	return 0
+}
+
+func (x *GetUpdateResponse) GetFilter() string {
+	if x != nil {
+		return x.Filter
+	}
+	return ""
+}
+
+func (x *GetUpdateResponse) GetCreatedAt() string {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return ""
+}
+
+func (x *GetUpdateResponse) GetFailedCount() uint64 {
+	if x != nil {
+		return x.FailedCount
+	}
+	return 0
+}
+
+type CancelUpdateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UpdateId      string                 `protobuf:"bytes,1,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelUpdateRequest) Reset() {
+	*x = CancelUpdateRequest{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelUpdateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelUpdateRequest) ProtoMessage() {}
+
+func (x *CancelUpdateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelUpdateRequest.ProtoReflect.Descriptor instead.
+func (*CancelUpdateRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *CancelUpdateRequest) GetUpdateId() string {
+	if x != nil {
+		return x.UpdateId
+	}
+	return ""
+}
+
+// The fields are those of GetUpdateResponse.
+type CancelUpdateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         PurgeState             `protobuf:"varint,1,opt,name=state,proto3,enum=lagbound.v1.PurgeState" json:"state,omitempty"`
+	UpdatedCount  uint64                 `protobuf:"varint,2,opt,name=updated_count,json=updatedCount,proto3" json:"updated_count,omitempty"`
+	Filter        string                 `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
+	CreatedAt     string                 `protobuf:"bytes,4,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	FailedCount   uint64                 `protobuf:"varint,5,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelUpdateResponse) Reset() {
+	*x = CancelUpdateResponse{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelUpdateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelUpdateResponse) ProtoMessage() {}
+
+func (x *CancelUpdateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelUpdateResponse.ProtoReflect.Descriptor instead.
+func (*CancelUpdateResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *CancelUpdateResponse) GetState() PurgeState {
+	if x != nil {
+		return x.State
+	}
+	return PurgeState_PURGE_STATE_UNSPECIFIED
+}
+
+func (x *CancelUpdateResponse) GetUpdatedCount() uint64 {
+	if x != nil {
+		return x.UpdatedCount
+	}
+	return 0
+}
+
+func (x *CancelUpdateResponse) GetFilter() string {
+	if x != nil {
+		return x.Filter
+	}
+	return ""
+}
+
+func (x *CancelUpdateResponse) GetCreatedAt() string {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return ""
+}
+
+func (x *CancelUpdateResponse) GetFailedCount() uint64 {
+	if x != nil {
+		return x.FailedCount
+	}
+	return 0
+}
+
+// The fields are those of GetUpdateResponse.
+type UpdateStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UpdateId      string                 `protobuf:"bytes,1,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
+	State         PurgeState             `protobuf:"varint,2,opt,name=state,proto3,enum=lagbound.v1.PurgeState" json:"state,omitempty"`
+	UpdatedCount  uint64                 `protobuf:"varint,3,opt,name=updated_count,json=updatedCount,proto3" json:"updated_count,omitempty"`
+	Filter        string                 `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
+	CreatedAt     string                 `protobuf:"bytes,5,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	FailedCount   uint64                 `protobuf:"varint,6,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateStatus) Reset() {
+	*x = UpdateStatus{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateStatus) ProtoMessage() {}
+
+func (x *UpdateStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateStatus.ProtoReflect.Descriptor instead.
+func (*UpdateStatus) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *UpdateStatus) GetUpdateId() string {
+	if x != nil {
+		return x.UpdateId
+	}
+	return ""
+}
+
+func (x *UpdateStatus) GetState() PurgeState {
+	if x != nil {
+		return x.State
+	}
+	return PurgeState_PURGE_STATE_UNSPECIFIED
+}
+
+func (x *UpdateStatus) GetUpdatedCount() uint64 {
+	if x != nil {
+		return x.UpdatedCount
+	}
+	return 0
+}
+
+func (x *UpdateStatus) GetFilter() string {
+	if x != nil {
+		return x.Filter
+	}
+	return ""
+}
+
+func (x *UpdateStatus) GetCreatedAt() string {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return ""
+}
+
+func (x *UpdateStatus) GetFailedCount() uint64 {
+	if x != nil {
+		return x.FailedCount
+	}
+	return 0
+}
+
 type VerifyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4396,7 +4847,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4408,7 +4859,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4421,7 +4872,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
 }
 
 // record_count counts records. The other counts are summed over replicas.
@@ -4440,7 +4891,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4452,7 +4903,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4465,7 +4916,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *VerifyResponse) GetConsistent() bool {
@@ -4551,7 +5002,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4563,7 +5014,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4576,7 +5027,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4711,7 +5162,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4723,7 +5174,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4736,7 +5187,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -4779,7 +5230,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4791,7 +5242,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4804,7 +5255,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ShardStatus) GetId() uint64 {
@@ -4848,7 +5299,7 @@ type EmbeddingParameters struct {
 
 func (x *EmbeddingParameters) Reset() {
 	*x = EmbeddingParameters{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4860,7 +5311,7 @@ func (x *EmbeddingParameters) String() string {
 func (*EmbeddingParameters) ProtoMessage() {}
 
 func (x *EmbeddingParameters) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4873,7 +5324,7 @@ func (x *EmbeddingParameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddingParameters.ProtoReflect.Descriptor instead.
 func (*EmbeddingParameters) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *EmbeddingParameters) GetDimensions() uint32 {
@@ -4920,7 +5371,7 @@ type Schema struct {
 
 func (x *Schema) Reset() {
 	*x = Schema{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4932,7 +5383,7 @@ func (x *Schema) String() string {
 func (*Schema) ProtoMessage() {}
 
 func (x *Schema) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4945,7 +5396,7 @@ func (x *Schema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schema.ProtoReflect.Descriptor instead.
 func (*Schema) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Schema) GetDimensions() uint32 {
@@ -5017,7 +5468,7 @@ type FieldOptions struct {
 
 func (x *FieldOptions) Reset() {
 	*x = FieldOptions{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5029,7 +5480,7 @@ func (x *FieldOptions) String() string {
 func (*FieldOptions) ProtoMessage() {}
 
 func (x *FieldOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5042,7 +5493,7 @@ func (x *FieldOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldOptions.ProtoReflect.Descriptor instead.
 func (*FieldOptions) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *FieldOptions) GetWeight() float64 {
@@ -5071,7 +5522,7 @@ type TextSettings struct {
 
 func (x *TextSettings) Reset() {
 	*x = TextSettings{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5083,7 +5534,7 @@ func (x *TextSettings) String() string {
 func (*TextSettings) ProtoMessage() {}
 
 func (x *TextSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5096,7 +5547,7 @@ func (x *TextSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextSettings.ProtoReflect.Descriptor instead.
 func (*TextSettings) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *TextSettings) GetLanguage() string {
@@ -5122,7 +5573,7 @@ type SynonymGroup struct {
 
 func (x *SynonymGroup) Reset() {
 	*x = SynonymGroup{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5134,7 +5585,7 @@ func (x *SynonymGroup) String() string {
 func (*SynonymGroup) ProtoMessage() {}
 
 func (x *SynonymGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5147,7 +5598,7 @@ func (x *SynonymGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SynonymGroup.ProtoReflect.Descriptor instead.
 func (*SynonymGroup) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SynonymGroup) GetPhrases() []string {
@@ -5171,7 +5622,7 @@ type PurgeStatus struct {
 
 func (x *PurgeStatus) Reset() {
 	*x = PurgeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5183,7 +5634,7 @@ func (x *PurgeStatus) String() string {
 func (*PurgeStatus) ProtoMessage() {}
 
 func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5196,7 +5647,7 @@ func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeStatus.ProtoReflect.Descriptor instead.
 func (*PurgeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PurgeStatus) GetPurgeId() string {
@@ -5245,7 +5696,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5257,7 +5708,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5270,7 +5721,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *StatusRequest) GetLinearizable() bool {
@@ -5312,13 +5763,15 @@ type StatusResponse struct {
 	PendingUpgrade *PendingUpgrade `protobuf:"bytes,41,opt,name=pending_upgrade,json=pendingUpgrade,proto3" json:"pending_upgrade,omitempty"`
 	// A write with a source_version has applied in the cluster.
 	HasSourceVersions bool `protobuf:"varint,80,opt,name=has_source_versions,json=hasSourceVersions,proto3" json:"has_source_versions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The running updates and the five newest finished ones, newest first.
+	Updates       []*UpdateStatus `protobuf:"bytes,81,rep,name=updates,proto3" json:"updates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5330,7 +5783,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5343,7 +5796,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StatusResponse) GetRecordCount() uint64 {
@@ -5465,6 +5918,13 @@ func (x *StatusResponse) GetHasSourceVersions() bool {
 	return false
 }
 
+func (x *StatusResponse) GetUpdates() []*UpdateStatus {
+	if x != nil {
+		return x.Updates
+	}
+	return nil
+}
+
 type GetRoutesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -5473,7 +5933,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5485,7 +5945,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5498,7 +5958,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
 }
 
 // Route covers the ids whose SHA-256 digest starts with a big-endian uint64
@@ -5514,7 +5974,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5526,7 +5986,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5539,7 +5999,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -5570,7 +6030,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5582,7 +6042,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5595,7 +6055,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -5640,7 +6100,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5652,7 +6112,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5665,7 +6125,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *InitRequest) GetSchema() *Schema {
@@ -5727,7 +6187,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5739,7 +6199,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5752,7 +6212,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *InitResponse) GetCreated() bool {
@@ -5772,7 +6232,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5784,7 +6244,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5797,7 +6257,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ResumeRequest) GetWithout() []string {
@@ -5819,7 +6279,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5831,7 +6291,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5844,7 +6304,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ResumeResponse) GetResumedNodes() []string {
@@ -5870,7 +6330,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5882,7 +6342,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5895,7 +6355,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *DecommissionRequest) GetName() string {
@@ -5913,7 +6373,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5925,7 +6385,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5938,7 +6398,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -5949,7 +6409,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5961,7 +6421,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5974,7 +6434,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -5987,7 +6447,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5999,7 +6459,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6012,7 +6472,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() string {
@@ -6038,7 +6498,7 @@ type PendingUpgrade struct {
 
 func (x *PendingUpgrade) Reset() {
 	*x = PendingUpgrade{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6050,7 +6510,7 @@ func (x *PendingUpgrade) String() string {
 func (*PendingUpgrade) ProtoMessage() {}
 
 func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6063,7 +6523,7 @@ func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingUpgrade.ProtoReflect.Descriptor instead.
 func (*PendingUpgrade) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *PendingUpgrade) GetRelease() string {
@@ -6106,7 +6566,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6118,7 +6578,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6131,7 +6591,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -6164,7 +6624,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6176,7 +6636,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6189,7 +6649,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *RecoverResponse) GetRecovered() bool {
@@ -6234,7 +6694,7 @@ type RecoveredShard struct {
 
 func (x *RecoveredShard) Reset() {
 	*x = RecoveredShard{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6246,7 +6706,7 @@ func (x *RecoveredShard) String() string {
 func (*RecoveredShard) ProtoMessage() {}
 
 func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6259,7 +6719,7 @@ func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredShard.ProtoReflect.Descriptor instead.
 func (*RecoveredShard) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RecoveredShard) GetId() uint64 {
@@ -6300,7 +6760,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6312,7 +6772,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6325,7 +6785,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ForkRequest) GetWithout() []string {
@@ -6343,7 +6803,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6355,7 +6815,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6368,7 +6828,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
 }
 
 type ReadChangesRequest struct {
@@ -6387,7 +6847,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6399,7 +6859,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6412,7 +6872,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ReadChangesRequest) GetCursor() string {
@@ -6470,7 +6930,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6482,7 +6942,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6495,7 +6955,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Change) GetRecord() *Record {
@@ -6551,7 +7011,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6563,7 +7023,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6576,7 +7036,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*Change {
@@ -6631,7 +7091,7 @@ type ReadBackupRequest struct {
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6643,7 +7103,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6656,7 +7116,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ReadBackupRequest) GetFirstHash() uint64 {
@@ -6697,7 +7157,7 @@ type BackupEmbeddings struct {
 
 func (x *BackupEmbeddings) Reset() {
 	*x = BackupEmbeddings{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6709,7 +7169,7 @@ func (x *BackupEmbeddings) String() string {
 func (*BackupEmbeddings) ProtoMessage() {}
 
 func (x *BackupEmbeddings) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6722,7 +7182,7 @@ func (x *BackupEmbeddings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupEmbeddings.ProtoReflect.Descriptor instead.
 func (*BackupEmbeddings) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *BackupEmbeddings) GetSchemaVersion() uint64 {
@@ -6771,7 +7231,7 @@ type ReadBackupResponse struct {
 
 func (x *ReadBackupResponse) Reset() {
 	*x = ReadBackupResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6783,7 +7243,7 @@ func (x *ReadBackupResponse) String() string {
 func (*ReadBackupResponse) ProtoMessage() {}
 
 func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6796,7 +7256,7 @@ func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ReadBackupResponse) GetRecords() []*Record {
@@ -6847,7 +7307,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6859,7 +7319,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6872,7 +7332,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *BeginRestoreRequest) GetBackupId() string {
@@ -6908,7 +7368,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6920,7 +7380,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6933,7 +7393,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *BeginRestoreResponse) GetDone() bool {
@@ -6961,7 +7421,7 @@ type RestoreRecordsRequest struct {
 
 func (x *RestoreRecordsRequest) Reset() {
 	*x = RestoreRecordsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6973,7 +7433,7 @@ func (x *RestoreRecordsRequest) String() string {
 func (*RestoreRecordsRequest) ProtoMessage() {}
 
 func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6986,7 +7446,7 @@ func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *RestoreRecordsRequest) GetBackupId() string {
@@ -7011,7 +7471,7 @@ type RestoreRecordsResponse struct {
 
 func (x *RestoreRecordsResponse) Reset() {
 	*x = RestoreRecordsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7023,7 +7483,7 @@ func (x *RestoreRecordsResponse) String() string {
 func (*RestoreRecordsResponse) ProtoMessage() {}
 
 func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7036,7 +7496,7 @@ func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{94}
 }
 
 type FinishRestoreRequest struct {
@@ -7050,7 +7510,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7062,7 +7522,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7075,7 +7535,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *FinishRestoreRequest) GetBackupId() string {
@@ -7101,7 +7561,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7113,7 +7573,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7126,7 +7586,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *FinishRestoreResponse) GetRecordCount() uint64 {
@@ -7148,7 +7608,7 @@ type AbortRestoreRequest struct {
 
 func (x *AbortRestoreRequest) Reset() {
 	*x = AbortRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7160,7 +7620,7 @@ func (x *AbortRestoreRequest) String() string {
 func (*AbortRestoreRequest) ProtoMessage() {}
 
 func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7173,7 +7633,7 @@ func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AbortRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *AbortRestoreRequest) GetBackupId() string {
@@ -7200,7 +7660,7 @@ type AbortRestoreResponse struct {
 
 func (x *AbortRestoreResponse) Reset() {
 	*x = AbortRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7212,7 +7672,7 @@ func (x *AbortRestoreResponse) String() string {
 func (*AbortRestoreResponse) ProtoMessage() {}
 
 func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7225,7 +7685,7 @@ func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AbortRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{91}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *AbortRestoreResponse) GetAborted() bool {
@@ -7251,7 +7711,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7263,7 +7723,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7276,7 +7736,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{92}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *IndexStatus) GetField() string {
@@ -7328,7 +7788,7 @@ type AddIndexRequest struct {
 
 func (x *AddIndexRequest) Reset() {
 	*x = AddIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7340,7 +7800,7 @@ func (x *AddIndexRequest) String() string {
 func (*AddIndexRequest) ProtoMessage() {}
 
 func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7353,7 +7813,7 @@ func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
 func (*AddIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{93}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *AddIndexRequest) GetField() string {
@@ -7392,7 +7852,7 @@ type AddIndexResponse struct {
 
 func (x *AddIndexResponse) Reset() {
 	*x = AddIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7404,7 +7864,7 @@ func (x *AddIndexResponse) String() string {
 func (*AddIndexResponse) ProtoMessage() {}
 
 func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7417,7 +7877,7 @@ func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
 func (*AddIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{94}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{101}
 }
 
 type DropIndexRequest struct {
@@ -7429,7 +7889,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7441,7 +7901,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7454,7 +7914,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{95}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *DropIndexRequest) GetField() string {
@@ -7472,7 +7932,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7484,7 +7944,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7497,7 +7957,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{96}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{103}
 }
 
 // The other fields are those of EmbeddingParameters.
@@ -7513,7 +7973,7 @@ type AddEmbeddingRequest struct {
 
 func (x *AddEmbeddingRequest) Reset() {
 	*x = AddEmbeddingRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7525,7 +7985,7 @@ func (x *AddEmbeddingRequest) String() string {
 func (*AddEmbeddingRequest) ProtoMessage() {}
 
 func (x *AddEmbeddingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7538,7 +7998,7 @@ func (x *AddEmbeddingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEmbeddingRequest.ProtoReflect.Descriptor instead.
 func (*AddEmbeddingRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{97}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *AddEmbeddingRequest) GetName() string {
@@ -7577,7 +8037,7 @@ type AddEmbeddingResponse struct {
 
 func (x *AddEmbeddingResponse) Reset() {
 	*x = AddEmbeddingResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7589,7 +8049,7 @@ func (x *AddEmbeddingResponse) String() string {
 func (*AddEmbeddingResponse) ProtoMessage() {}
 
 func (x *AddEmbeddingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7602,7 +8062,7 @@ func (x *AddEmbeddingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEmbeddingResponse.ProtoReflect.Descriptor instead.
 func (*AddEmbeddingResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{98}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{105}
 }
 
 type DropEmbeddingRequest struct {
@@ -7614,7 +8074,7 @@ type DropEmbeddingRequest struct {
 
 func (x *DropEmbeddingRequest) Reset() {
 	*x = DropEmbeddingRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7626,7 +8086,7 @@ func (x *DropEmbeddingRequest) String() string {
 func (*DropEmbeddingRequest) ProtoMessage() {}
 
 func (x *DropEmbeddingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7639,7 +8099,7 @@ func (x *DropEmbeddingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropEmbeddingRequest.ProtoReflect.Descriptor instead.
 func (*DropEmbeddingRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{99}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *DropEmbeddingRequest) GetName() string {
@@ -7657,7 +8117,7 @@ type DropEmbeddingResponse struct {
 
 func (x *DropEmbeddingResponse) Reset() {
 	*x = DropEmbeddingResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7669,7 +8129,7 @@ func (x *DropEmbeddingResponse) String() string {
 func (*DropEmbeddingResponse) ProtoMessage() {}
 
 func (x *DropEmbeddingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7682,7 +8142,7 @@ func (x *DropEmbeddingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropEmbeddingResponse.ProtoReflect.Descriptor instead.
 func (*DropEmbeddingResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{100}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{107}
 }
 
 // Synonyms apply at once. A new language is built online, and the old index answers until it is ready.
@@ -7695,7 +8155,7 @@ type SetTextRequest struct {
 
 func (x *SetTextRequest) Reset() {
 	*x = SetTextRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7707,7 +8167,7 @@ func (x *SetTextRequest) String() string {
 func (*SetTextRequest) ProtoMessage() {}
 
 func (x *SetTextRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7720,7 +8180,7 @@ func (x *SetTextRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTextRequest.ProtoReflect.Descriptor instead.
 func (*SetTextRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{101}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *SetTextRequest) GetText() *TextSettings {
@@ -7738,7 +8198,7 @@ type SetTextResponse struct {
 
 func (x *SetTextResponse) Reset() {
 	*x = SetTextResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7750,7 +8210,7 @@ func (x *SetTextResponse) String() string {
 func (*SetTextResponse) ProtoMessage() {}
 
 func (x *SetTextResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7763,7 +8223,7 @@ func (x *SetTextResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTextResponse.ProtoReflect.Descriptor instead.
 func (*SetTextResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{102}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{109}
 }
 
 // Each purge deletes the records whose field is from 1 to the current Unix time.
@@ -7786,7 +8246,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7798,7 +8258,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7811,7 +8271,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{103}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *SetExpiryRequest) GetField() string {
@@ -7866,7 +8326,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7878,7 +8338,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7891,7 +8351,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{104}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *Expiry) GetField() string {
@@ -7945,7 +8405,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7957,7 +8417,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7970,7 +8430,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{105}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *SetExpiryResponse) GetExpiry() *Expiry {
@@ -7988,7 +8448,7 @@ type ClearExpiryRequest struct {
 
 func (x *ClearExpiryRequest) Reset() {
 	*x = ClearExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8000,7 +8460,7 @@ func (x *ClearExpiryRequest) String() string {
 func (*ClearExpiryRequest) ProtoMessage() {}
 
 func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8013,7 +8473,7 @@ func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{106}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{113}
 }
 
 type ClearExpiryResponse struct {
@@ -8024,7 +8484,7 @@ type ClearExpiryResponse struct {
 
 func (x *ClearExpiryResponse) Reset() {
 	*x = ClearExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8036,7 +8496,7 @@ func (x *ClearExpiryResponse) String() string {
 func (*ClearExpiryResponse) ProtoMessage() {}
 
 func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8049,7 +8509,7 @@ func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{107}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{114}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -8521,7 +8981,49 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\rdeleted_count\x18\x02 \x01(\x04R\fdeletedCount\x12\x16\n" +
 	"\x06filter\x18\x03 \x01(\tR\x06filter\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\x04 \x01(\tR\tcreatedAt\"\x0f\n" +
+	"created_at\x18\x04 \x01(\tR\tcreatedAt\"\x8c\x03\n" +
+	"\x13CreateUpdateRequest\x12D\n" +
+	"\x06filter\x18\x01 \x03(\v2,.lagbound.v1.CreateUpdateRequest.FilterEntryR\x06filter\x12D\n" +
+	"\x06fields\x18\x02 \x03(\v2,.lagbound.v1.CreateUpdateRequest.FieldsEntryR\x06fields\x12 \n" +
+	"\tmax_count\x18\x03 \x01(\x04H\x00R\bmaxCount\x88\x01\x01\x12\x17\n" +
+	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x1aQ\n" +
+	"\vFilterEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\x1aM\n" +
+	"\vFieldsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01B\f\n" +
+	"\n" +
+	"_max_count\"I\n" +
+	"\x14CreateUpdateResponse\x12\x1b\n" +
+	"\tupdate_id\x18\x01 \x01(\tR\bupdateId\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"/\n" +
+	"\x10GetUpdateRequest\x12\x1b\n" +
+	"\tupdate_id\x18\x01 \x01(\tR\bupdateId\"\xc1\x01\n" +
+	"\x11GetUpdateResponse\x12-\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x17.lagbound.v1.PurgeStateR\x05state\x12#\n" +
+	"\rupdated_count\x18\x02 \x01(\x04R\fupdatedCount\x12\x16\n" +
+	"\x06filter\x18\x03 \x01(\tR\x06filter\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\x04 \x01(\tR\tcreatedAt\x12!\n" +
+	"\ffailed_count\x18\x05 \x01(\x04R\vfailedCount\"2\n" +
+	"\x13CancelUpdateRequest\x12\x1b\n" +
+	"\tupdate_id\x18\x01 \x01(\tR\bupdateId\"\xc4\x01\n" +
+	"\x14CancelUpdateResponse\x12-\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x17.lagbound.v1.PurgeStateR\x05state\x12#\n" +
+	"\rupdated_count\x18\x02 \x01(\x04R\fupdatedCount\x12\x16\n" +
+	"\x06filter\x18\x03 \x01(\tR\x06filter\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\x04 \x01(\tR\tcreatedAt\x12!\n" +
+	"\ffailed_count\x18\x05 \x01(\x04R\vfailedCount\"\xd9\x01\n" +
+	"\fUpdateStatus\x12\x1b\n" +
+	"\tupdate_id\x18\x01 \x01(\tR\bupdateId\x12-\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x17.lagbound.v1.PurgeStateR\x05state\x12#\n" +
+	"\rupdated_count\x18\x03 \x01(\x04R\fupdatedCount\x12\x16\n" +
+	"\x06filter\x18\x04 \x01(\tR\x06filter\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\x05 \x01(\tR\tcreatedAt\x12!\n" +
+	"\ffailed_count\x18\x06 \x01(\x04R\vfailedCount\"\x0f\n" +
 	"\rVerifyRequest\"\xa5\x02\n" +
 	"\x0eVerifyResponse\x12\x1e\n" +
 	"\n" +
@@ -8617,7 +9119,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\x05 \x01(\tR\tcreatedAt\"3\n" +
 	"\rStatusRequest\x12\"\n" +
-	"\flinearizable\x18\x01 \x01(\bR\flinearizable\"\xfe\x05\n" +
+	"\flinearizable\x18\x01 \x01(\bR\flinearizable\"\xb3\x06\n" +
 	"\x0eStatusResponse\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12'\n" +
 	"\x10max_index_lag_ms\x18\x02 \x01(\x04R\rmaxIndexLagMs\x12'\n" +
@@ -8637,7 +9139,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\flinearizable\x18\x14 \x01(\bR\flinearizable\x12'\n" +
 	"\x0fcluster_version\x18( \x01(\tR\x0eclusterVersion\x12D\n" +
 	"\x0fpending_upgrade\x18) \x01(\v2\x1b.lagbound.v1.PendingUpgradeR\x0ependingUpgrade\x12.\n" +
-	"\x13has_source_versions\x18P \x01(\bR\x11hasSourceVersions\"\x12\n" +
+	"\x13has_source_versions\x18P \x01(\bR\x11hasSourceVersions\x123\n" +
+	"\aupdates\x18Q \x03(\v2\x19.lagbound.v1.UpdateStatusR\aupdates\"\x12\n" +
 	"\x10GetRoutesRequest\"I\n" +
 	"\x05Route\x12\x1d\n" +
 	"\n" +
@@ -8875,7 +9378,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x17INDEX_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11INDEX_STATE_READY\x10\x01\x12\x18\n" +
 	"\x14INDEX_STATE_BUILDING\x10\x02\x12\x17\n" +
-	"\x13INDEX_STATE_DROPPED\x10\x032\xe3\x14\n" +
+	"\x13INDEX_STATE_DROPPED\x10\x032\xd9\x16\n" +
 	"\bLagbound\x128\n" +
 	"\x03Put\x12\x17.lagbound.v1.PutRequest\x1a\x18.lagbound.v1.PutResponse\x12>\n" +
 	"\x05Patch\x12\x19.lagbound.v1.PatchRequest\x1a\x1a.lagbound.v1.PatchResponse\x12A\n" +
@@ -8890,7 +9393,10 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\aSuggest\x12\x1b.lagbound.v1.SuggestRequest\x1a\x1c.lagbound.v1.SuggestResponse\x12P\n" +
 	"\vCreatePurge\x12\x1f.lagbound.v1.CreatePurgeRequest\x1a .lagbound.v1.CreatePurgeResponse\x12G\n" +
 	"\bGetPurge\x12\x1c.lagbound.v1.GetPurgeRequest\x1a\x1d.lagbound.v1.GetPurgeResponse\x12P\n" +
-	"\vCancelPurge\x12\x1f.lagbound.v1.CancelPurgeRequest\x1a .lagbound.v1.CancelPurgeResponse\x12A\n" +
+	"\vCancelPurge\x12\x1f.lagbound.v1.CancelPurgeRequest\x1a .lagbound.v1.CancelPurgeResponse\x12S\n" +
+	"\fCreateUpdate\x12 .lagbound.v1.CreateUpdateRequest\x1a!.lagbound.v1.CreateUpdateResponse\x12J\n" +
+	"\tGetUpdate\x12\x1d.lagbound.v1.GetUpdateRequest\x1a\x1e.lagbound.v1.GetUpdateResponse\x12S\n" +
+	"\fCancelUpdate\x12 .lagbound.v1.CancelUpdateRequest\x1a!.lagbound.v1.CancelUpdateResponse\x12A\n" +
 	"\x06Verify\x12\x1a.lagbound.v1.VerifyRequest\x1a\x1b.lagbound.v1.VerifyResponse\x12A\n" +
 	"\x06Status\x12\x1a.lagbound.v1.StatusRequest\x1a\x1b.lagbound.v1.StatusResponse\x12J\n" +
 	"\tGetRoutes\x12\x1d.lagbound.v1.GetRoutesRequest\x1a\x1e.lagbound.v1.GetRoutesResponse\x12;\n" +
@@ -8928,7 +9434,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 145)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 154)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                  // 0: lagbound.v1.ErrorCode
 	(ErrorReason)(0),                // 1: lagbound.v1.ErrorReason
@@ -8987,124 +9493,133 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(*GetPurgeResponse)(nil),        // 54: lagbound.v1.GetPurgeResponse
 	(*CancelPurgeRequest)(nil),      // 55: lagbound.v1.CancelPurgeRequest
 	(*CancelPurgeResponse)(nil),     // 56: lagbound.v1.CancelPurgeResponse
-	(*VerifyRequest)(nil),           // 57: lagbound.v1.VerifyRequest
-	(*VerifyResponse)(nil),          // 58: lagbound.v1.VerifyResponse
-	(*NodeStatus)(nil),              // 59: lagbound.v1.NodeStatus
-	(*ReplicaStatus)(nil),           // 60: lagbound.v1.ReplicaStatus
-	(*ShardStatus)(nil),             // 61: lagbound.v1.ShardStatus
-	(*EmbeddingParameters)(nil),     // 62: lagbound.v1.EmbeddingParameters
-	(*Schema)(nil),                  // 63: lagbound.v1.Schema
-	(*FieldOptions)(nil),            // 64: lagbound.v1.FieldOptions
-	(*TextSettings)(nil),            // 65: lagbound.v1.TextSettings
-	(*SynonymGroup)(nil),            // 66: lagbound.v1.SynonymGroup
-	(*PurgeStatus)(nil),             // 67: lagbound.v1.PurgeStatus
-	(*StatusRequest)(nil),           // 68: lagbound.v1.StatusRequest
-	(*StatusResponse)(nil),          // 69: lagbound.v1.StatusResponse
-	(*GetRoutesRequest)(nil),        // 70: lagbound.v1.GetRoutesRequest
-	(*Route)(nil),                   // 71: lagbound.v1.Route
-	(*GetRoutesResponse)(nil),       // 72: lagbound.v1.GetRoutesResponse
-	(*InitRequest)(nil),             // 73: lagbound.v1.InitRequest
-	(*InitResponse)(nil),            // 74: lagbound.v1.InitResponse
-	(*ResumeRequest)(nil),           // 75: lagbound.v1.ResumeRequest
-	(*ResumeResponse)(nil),          // 76: lagbound.v1.ResumeResponse
-	(*DecommissionRequest)(nil),     // 77: lagbound.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),    // 78: lagbound.v1.DecommissionResponse
-	(*FinalizeUpgradeRequest)(nil),  // 79: lagbound.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil), // 80: lagbound.v1.FinalizeUpgradeResponse
-	(*PendingUpgrade)(nil),          // 81: lagbound.v1.PendingUpgrade
-	(*RecoverRequest)(nil),          // 82: lagbound.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 83: lagbound.v1.RecoverResponse
-	(*RecoveredShard)(nil),          // 84: lagbound.v1.RecoveredShard
-	(*ForkRequest)(nil),             // 85: lagbound.v1.ForkRequest
-	(*ForkResponse)(nil),            // 86: lagbound.v1.ForkResponse
-	(*ReadChangesRequest)(nil),      // 87: lagbound.v1.ReadChangesRequest
-	(*Change)(nil),                  // 88: lagbound.v1.Change
-	(*ReadChangesResponse)(nil),     // 89: lagbound.v1.ReadChangesResponse
-	(*ReadBackupRequest)(nil),       // 90: lagbound.v1.ReadBackupRequest
-	(*BackupEmbeddings)(nil),        // 91: lagbound.v1.BackupEmbeddings
-	(*ReadBackupResponse)(nil),      // 92: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),     // 93: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),    // 94: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),   // 95: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil),  // 96: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),    // 97: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),   // 98: lagbound.v1.FinishRestoreResponse
-	(*AbortRestoreRequest)(nil),     // 99: lagbound.v1.AbortRestoreRequest
-	(*AbortRestoreResponse)(nil),    // 100: lagbound.v1.AbortRestoreResponse
-	(*IndexStatus)(nil),             // 101: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),         // 102: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),        // 103: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),        // 104: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),       // 105: lagbound.v1.DropIndexResponse
-	(*AddEmbeddingRequest)(nil),     // 106: lagbound.v1.AddEmbeddingRequest
-	(*AddEmbeddingResponse)(nil),    // 107: lagbound.v1.AddEmbeddingResponse
-	(*DropEmbeddingRequest)(nil),    // 108: lagbound.v1.DropEmbeddingRequest
-	(*DropEmbeddingResponse)(nil),   // 109: lagbound.v1.DropEmbeddingResponse
-	(*SetTextRequest)(nil),          // 110: lagbound.v1.SetTextRequest
-	(*SetTextResponse)(nil),         // 111: lagbound.v1.SetTextResponse
-	(*SetExpiryRequest)(nil),        // 112: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                  // 113: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),       // 114: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),      // 115: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),     // 116: lagbound.v1.ClearExpiryResponse
-	nil,                             // 117: lagbound.v1.Record.FieldsEntry
-	nil,                             // 118: lagbound.v1.Record.EmbeddingsEntry
-	nil,                             // 119: lagbound.v1.PutRequest.FieldsEntry
-	nil,                             // 120: lagbound.v1.PutRequest.EmbeddingsEntry
-	nil,                             // 121: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                             // 122: lagbound.v1.PatchRequest.EmbeddingsEntry
-	nil,                             // 123: lagbound.v1.PatchRequest.IncrementEntry
-	nil,                             // 124: lagbound.v1.PatchResponse.FieldsEntry
-	nil,                             // 125: lagbound.v1.Operation.FieldsEntry
-	nil,                             // 126: lagbound.v1.Operation.EmbeddingsEntry
-	nil,                             // 127: lagbound.v1.Operation.IncrementEntry
-	nil,                             // 128: lagbound.v1.OperationResult.FieldsEntry
-	nil,                             // 129: lagbound.v1.Filter.ConditionsEntry
-	nil,                             // 130: lagbound.v1.QueryRequest.FilterEntry
-	nil,                             // 131: lagbound.v1.QueryRequest.FacetsEntry
-	nil,                             // 132: lagbound.v1.QueryResponse.CorrectionsEntry
-	nil,                             // 133: lagbound.v1.QueryResponse.FacetsEntry
-	nil,                             // 134: lagbound.v1.CountRequest.FilterEntry
-	nil,                             // 135: lagbound.v1.CountResponse.CorrectionsEntry
-	nil,                             // 136: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                             // 137: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                             // 138: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                             // 139: lagbound.v1.FacetsResponse.CorrectionsEntry
-	nil,                             // 140: lagbound.v1.SearchRequest.FilterEntry
-	nil,                             // 141: lagbound.v1.SearchRequest.FacetsEntry
-	nil,                             // 142: lagbound.v1.SearchResponse.CorrectionsEntry
-	nil,                             // 143: lagbound.v1.SearchResponse.FacetsEntry
-	nil,                             // 144: lagbound.v1.NodeProfile.WorkEntry
-	nil,                             // 145: lagbound.v1.NodeProfile.StageUsEntry
-	nil,                             // 146: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                             // 147: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	nil,                             // 148: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                             // 149: lagbound.v1.Schema.FieldsEntry
-	nil,                             // 150: lagbound.v1.Schema.FieldOptionsEntry
-	nil,                             // 151: lagbound.v1.Schema.EmbeddingsEntry
-	nil,                             // 152: lagbound.v1.BackupEmbeddings.DeclaredEntry
-	nil,                             // 153: lagbound.v1.BackupEmbeddings.SerialsEntry
+	(*CreateUpdateRequest)(nil),     // 57: lagbound.v1.CreateUpdateRequest
+	(*CreateUpdateResponse)(nil),    // 58: lagbound.v1.CreateUpdateResponse
+	(*GetUpdateRequest)(nil),        // 59: lagbound.v1.GetUpdateRequest
+	(*GetUpdateResponse)(nil),       // 60: lagbound.v1.GetUpdateResponse
+	(*CancelUpdateRequest)(nil),     // 61: lagbound.v1.CancelUpdateRequest
+	(*CancelUpdateResponse)(nil),    // 62: lagbound.v1.CancelUpdateResponse
+	(*UpdateStatus)(nil),            // 63: lagbound.v1.UpdateStatus
+	(*VerifyRequest)(nil),           // 64: lagbound.v1.VerifyRequest
+	(*VerifyResponse)(nil),          // 65: lagbound.v1.VerifyResponse
+	(*NodeStatus)(nil),              // 66: lagbound.v1.NodeStatus
+	(*ReplicaStatus)(nil),           // 67: lagbound.v1.ReplicaStatus
+	(*ShardStatus)(nil),             // 68: lagbound.v1.ShardStatus
+	(*EmbeddingParameters)(nil),     // 69: lagbound.v1.EmbeddingParameters
+	(*Schema)(nil),                  // 70: lagbound.v1.Schema
+	(*FieldOptions)(nil),            // 71: lagbound.v1.FieldOptions
+	(*TextSettings)(nil),            // 72: lagbound.v1.TextSettings
+	(*SynonymGroup)(nil),            // 73: lagbound.v1.SynonymGroup
+	(*PurgeStatus)(nil),             // 74: lagbound.v1.PurgeStatus
+	(*StatusRequest)(nil),           // 75: lagbound.v1.StatusRequest
+	(*StatusResponse)(nil),          // 76: lagbound.v1.StatusResponse
+	(*GetRoutesRequest)(nil),        // 77: lagbound.v1.GetRoutesRequest
+	(*Route)(nil),                   // 78: lagbound.v1.Route
+	(*GetRoutesResponse)(nil),       // 79: lagbound.v1.GetRoutesResponse
+	(*InitRequest)(nil),             // 80: lagbound.v1.InitRequest
+	(*InitResponse)(nil),            // 81: lagbound.v1.InitResponse
+	(*ResumeRequest)(nil),           // 82: lagbound.v1.ResumeRequest
+	(*ResumeResponse)(nil),          // 83: lagbound.v1.ResumeResponse
+	(*DecommissionRequest)(nil),     // 84: lagbound.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),    // 85: lagbound.v1.DecommissionResponse
+	(*FinalizeUpgradeRequest)(nil),  // 86: lagbound.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 87: lagbound.v1.FinalizeUpgradeResponse
+	(*PendingUpgrade)(nil),          // 88: lagbound.v1.PendingUpgrade
+	(*RecoverRequest)(nil),          // 89: lagbound.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 90: lagbound.v1.RecoverResponse
+	(*RecoveredShard)(nil),          // 91: lagbound.v1.RecoveredShard
+	(*ForkRequest)(nil),             // 92: lagbound.v1.ForkRequest
+	(*ForkResponse)(nil),            // 93: lagbound.v1.ForkResponse
+	(*ReadChangesRequest)(nil),      // 94: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                  // 95: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),     // 96: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),       // 97: lagbound.v1.ReadBackupRequest
+	(*BackupEmbeddings)(nil),        // 98: lagbound.v1.BackupEmbeddings
+	(*ReadBackupResponse)(nil),      // 99: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),     // 100: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),    // 101: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),   // 102: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil),  // 103: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),    // 104: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),   // 105: lagbound.v1.FinishRestoreResponse
+	(*AbortRestoreRequest)(nil),     // 106: lagbound.v1.AbortRestoreRequest
+	(*AbortRestoreResponse)(nil),    // 107: lagbound.v1.AbortRestoreResponse
+	(*IndexStatus)(nil),             // 108: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),         // 109: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),        // 110: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),        // 111: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),       // 112: lagbound.v1.DropIndexResponse
+	(*AddEmbeddingRequest)(nil),     // 113: lagbound.v1.AddEmbeddingRequest
+	(*AddEmbeddingResponse)(nil),    // 114: lagbound.v1.AddEmbeddingResponse
+	(*DropEmbeddingRequest)(nil),    // 115: lagbound.v1.DropEmbeddingRequest
+	(*DropEmbeddingResponse)(nil),   // 116: lagbound.v1.DropEmbeddingResponse
+	(*SetTextRequest)(nil),          // 117: lagbound.v1.SetTextRequest
+	(*SetTextResponse)(nil),         // 118: lagbound.v1.SetTextResponse
+	(*SetExpiryRequest)(nil),        // 119: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                  // 120: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),       // 121: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),      // 122: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),     // 123: lagbound.v1.ClearExpiryResponse
+	nil,                             // 124: lagbound.v1.Record.FieldsEntry
+	nil,                             // 125: lagbound.v1.Record.EmbeddingsEntry
+	nil,                             // 126: lagbound.v1.PutRequest.FieldsEntry
+	nil,                             // 127: lagbound.v1.PutRequest.EmbeddingsEntry
+	nil,                             // 128: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                             // 129: lagbound.v1.PatchRequest.EmbeddingsEntry
+	nil,                             // 130: lagbound.v1.PatchRequest.IncrementEntry
+	nil,                             // 131: lagbound.v1.PatchResponse.FieldsEntry
+	nil,                             // 132: lagbound.v1.Operation.FieldsEntry
+	nil,                             // 133: lagbound.v1.Operation.EmbeddingsEntry
+	nil,                             // 134: lagbound.v1.Operation.IncrementEntry
+	nil,                             // 135: lagbound.v1.OperationResult.FieldsEntry
+	nil,                             // 136: lagbound.v1.Filter.ConditionsEntry
+	nil,                             // 137: lagbound.v1.QueryRequest.FilterEntry
+	nil,                             // 138: lagbound.v1.QueryRequest.FacetsEntry
+	nil,                             // 139: lagbound.v1.QueryResponse.CorrectionsEntry
+	nil,                             // 140: lagbound.v1.QueryResponse.FacetsEntry
+	nil,                             // 141: lagbound.v1.CountRequest.FilterEntry
+	nil,                             // 142: lagbound.v1.CountResponse.CorrectionsEntry
+	nil,                             // 143: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                             // 144: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                             // 145: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                             // 146: lagbound.v1.FacetsResponse.CorrectionsEntry
+	nil,                             // 147: lagbound.v1.SearchRequest.FilterEntry
+	nil,                             // 148: lagbound.v1.SearchRequest.FacetsEntry
+	nil,                             // 149: lagbound.v1.SearchResponse.CorrectionsEntry
+	nil,                             // 150: lagbound.v1.SearchResponse.FacetsEntry
+	nil,                             // 151: lagbound.v1.NodeProfile.WorkEntry
+	nil,                             // 152: lagbound.v1.NodeProfile.StageUsEntry
+	nil,                             // 153: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                             // 154: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	nil,                             // 155: lagbound.v1.CreateUpdateRequest.FilterEntry
+	nil,                             // 156: lagbound.v1.CreateUpdateRequest.FieldsEntry
+	nil,                             // 157: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                             // 158: lagbound.v1.Schema.FieldsEntry
+	nil,                             // 159: lagbound.v1.Schema.FieldOptionsEntry
+	nil,                             // 160: lagbound.v1.Schema.EmbeddingsEntry
+	nil,                             // 161: lagbound.v1.BackupEmbeddings.DeclaredEntry
+	nil,                             // 162: lagbound.v1.BackupEmbeddings.SerialsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
 	1,   // 1: lagbound.v1.Error.reason:type_name -> lagbound.v1.ErrorReason
 	11,  // 2: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
-	117, // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	118, // 4: lagbound.v1.Record.embeddings:type_name -> lagbound.v1.Record.EmbeddingsEntry
-	119, // 5: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	120, // 6: lagbound.v1.PutRequest.embeddings:type_name -> lagbound.v1.PutRequest.EmbeddingsEntry
-	121, // 7: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
-	122, // 8: lagbound.v1.PatchRequest.embeddings:type_name -> lagbound.v1.PatchRequest.EmbeddingsEntry
-	123, // 9: lagbound.v1.PatchRequest.increment:type_name -> lagbound.v1.PatchRequest.IncrementEntry
-	124, // 10: lagbound.v1.PatchResponse.fields:type_name -> lagbound.v1.PatchResponse.FieldsEntry
+	124, // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	125, // 4: lagbound.v1.Record.embeddings:type_name -> lagbound.v1.Record.EmbeddingsEntry
+	126, // 5: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	127, // 6: lagbound.v1.PutRequest.embeddings:type_name -> lagbound.v1.PutRequest.EmbeddingsEntry
+	128, // 7: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	129, // 8: lagbound.v1.PatchRequest.embeddings:type_name -> lagbound.v1.PatchRequest.EmbeddingsEntry
+	130, // 9: lagbound.v1.PatchRequest.increment:type_name -> lagbound.v1.PatchRequest.IncrementEntry
+	131, // 10: lagbound.v1.PatchResponse.fields:type_name -> lagbound.v1.PatchResponse.FieldsEntry
 	13,  // 11: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
 	2,   // 12: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	125, // 13: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
-	126, // 14: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
-	127, // 15: lagbound.v1.Operation.increment:type_name -> lagbound.v1.Operation.IncrementEntry
+	132, // 13: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	133, // 14: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
+	134, // 15: lagbound.v1.Operation.increment:type_name -> lagbound.v1.Operation.IncrementEntry
 	22,  // 16: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
 	9,   // 17: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
-	128, // 18: lagbound.v1.OperationResult.fields:type_name -> lagbound.v1.OperationResult.FieldsEntry
+	135, // 18: lagbound.v1.OperationResult.fields:type_name -> lagbound.v1.OperationResult.FieldsEntry
 	24,  // 19: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
 	13,  // 20: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
 	27,  // 21: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
@@ -9120,193 +9635,207 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	32,  // 31: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
 	31,  // 32: lagbound.v1.Condition.text:type_name -> lagbound.v1.TextQuery
 	3,   // 33: lagbound.v1.TextQuery.match:type_name -> lagbound.v1.TextMatch
-	129, // 34: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
-	130, // 35: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	136, // 34: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	137, // 35: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
 	33,  // 36: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
 	4,   // 37: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
-	131, // 38: lagbound.v1.QueryRequest.facets:type_name -> lagbound.v1.QueryRequest.FacetsEntry
+	138, // 38: lagbound.v1.QueryRequest.facets:type_name -> lagbound.v1.QueryRequest.FacetsEntry
 	11,  // 39: lagbound.v1.QueryRequest.with_fields:type_name -> lagbound.v1.KeywordList
 	13,  // 40: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
 	35,  // 41: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
 	3,   // 42: lagbound.v1.QueryResponse.text_match:type_name -> lagbound.v1.TextMatch
-	132, // 43: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
-	133, // 44: lagbound.v1.QueryResponse.facets:type_name -> lagbound.v1.QueryResponse.FacetsEntry
+	139, // 43: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
+	140, // 44: lagbound.v1.QueryResponse.facets:type_name -> lagbound.v1.QueryResponse.FacetsEntry
 	47,  // 45: lagbound.v1.QueryResponse.profile:type_name -> lagbound.v1.Profile
-	134, // 46: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	141, // 46: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
 	4,   // 47: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
 	35,  // 48: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
 	3,   // 49: lagbound.v1.CountResponse.text_match:type_name -> lagbound.v1.TextMatch
-	135, // 50: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
+	142, // 50: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
 	10,  // 51: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
-	136, // 52: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	137, // 53: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	143, // 52: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	144, // 53: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
 	4,   // 54: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
 	10,  // 55: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
 	10,  // 56: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
 	10,  // 57: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
 	41,  // 58: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	138, // 59: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	145, // 59: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
 	35,  // 60: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
 	3,   // 61: lagbound.v1.FacetsResponse.text_match:type_name -> lagbound.v1.TextMatch
-	139, // 62: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
-	140, // 63: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	146, // 62: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
+	147, // 63: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
 	4,   // 64: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
 	44,  // 65: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
 	31,  // 66: lagbound.v1.SearchRequest.text:type_name -> lagbound.v1.TextQuery
-	141, // 67: lagbound.v1.SearchRequest.facets:type_name -> lagbound.v1.SearchRequest.FacetsEntry
+	148, // 67: lagbound.v1.SearchRequest.facets:type_name -> lagbound.v1.SearchRequest.FacetsEntry
 	11,  // 68: lagbound.v1.SearchRequest.with_fields:type_name -> lagbound.v1.KeywordList
 	13,  // 69: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
 	35,  // 70: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
 	3,   // 71: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
-	142, // 72: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
-	143, // 73: lagbound.v1.SearchResponse.facets:type_name -> lagbound.v1.SearchResponse.FacetsEntry
+	149, // 72: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
+	150, // 73: lagbound.v1.SearchResponse.facets:type_name -> lagbound.v1.SearchResponse.FacetsEntry
 	47,  // 74: lagbound.v1.SearchResponse.profile:type_name -> lagbound.v1.Profile
 	48,  // 75: lagbound.v1.Profile.nodes:type_name -> lagbound.v1.NodeProfile
-	144, // 76: lagbound.v1.NodeProfile.work:type_name -> lagbound.v1.NodeProfile.WorkEntry
-	145, // 77: lagbound.v1.NodeProfile.stage_us:type_name -> lagbound.v1.NodeProfile.StageUsEntry
-	146, // 78: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	147, // 79: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	151, // 76: lagbound.v1.NodeProfile.work:type_name -> lagbound.v1.NodeProfile.WorkEntry
+	152, // 77: lagbound.v1.NodeProfile.stage_us:type_name -> lagbound.v1.NodeProfile.StageUsEntry
+	153, // 78: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	154, // 79: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
 	5,   // 80: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	5,   // 81: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	6,   // 82: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	148, // 83: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
-	7,   // 84: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
-	60,  // 85: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	149, // 86: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
-	65,  // 87: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
-	150, // 88: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
-	151, // 89: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
-	66,  // 90: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
-	5,   // 91: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
-	59,  // 92: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
-	61,  // 93: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
-	63,  // 94: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	101, // 95: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	113, // 96: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
-	67,  // 97: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	81,  // 98: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
-	71,  // 99: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	63,  // 100: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	84,  // 101: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	13,  // 102: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	88,  // 103: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	35,  // 104: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	152, // 105: lagbound.v1.BackupEmbeddings.declared:type_name -> lagbound.v1.BackupEmbeddings.DeclaredEntry
-	153, // 106: lagbound.v1.BackupEmbeddings.serials:type_name -> lagbound.v1.BackupEmbeddings.SerialsEntry
-	13,  // 107: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	91,  // 108: lagbound.v1.ReadBackupResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
-	63,  // 109: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	13,  // 110: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	8,   // 111: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	65,  // 112: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
-	113, // 113: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	10,  // 114: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 115: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 116: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 117: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 118: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 119: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 120: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
-	10,  // 121: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 122: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 123: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
-	30,  // 124: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
-	30,  // 125: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	39,  // 126: lagbound.v1.QueryRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	11,  // 127: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	42,  // 128: lagbound.v1.QueryResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	30,  // 129: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 130: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 131: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	39,  // 132: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	42,  // 133: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	11,  // 134: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 135: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	39,  // 136: lagbound.v1.SearchRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	11,  // 137: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	42,  // 138: lagbound.v1.SearchResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	30,  // 139: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	30,  // 140: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
-	64,  // 141: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
-	62,  // 142: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	62,  // 143: lagbound.v1.BackupEmbeddings.DeclaredEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	14,  // 144: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	16,  // 145: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	18,  // 146: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	20,  // 147: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	23,  // 148: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	26,  // 149: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	34,  // 150: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	37,  // 151: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	40,  // 152: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	45,  // 153: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	49,  // 154: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
-	51,  // 155: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	53,  // 156: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	55,  // 157: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	57,  // 158: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	68,  // 159: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	70,  // 160: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	73,  // 161: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	75,  // 162: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
-	77,  // 163: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	79,  // 164: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
-	82,  // 165: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	85,  // 166: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
-	87,  // 167: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	90,  // 168: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	93,  // 169: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	95,  // 170: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	97,  // 171: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	99,  // 172: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	102, // 173: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	104, // 174: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	110, // 175: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
-	106, // 176: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
-	108, // 177: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
-	112, // 178: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	115, // 179: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	15,  // 180: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	17,  // 181: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	19,  // 182: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	21,  // 183: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	25,  // 184: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	28,  // 185: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	36,  // 186: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	38,  // 187: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	43,  // 188: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	46,  // 189: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	50,  // 190: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
-	52,  // 191: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	54,  // 192: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	56,  // 193: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	58,  // 194: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	69,  // 195: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	72,  // 196: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	74,  // 197: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	76,  // 198: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
-	78,  // 199: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	80,  // 200: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
-	83,  // 201: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	86,  // 202: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
-	89,  // 203: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	92,  // 204: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	94,  // 205: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	96,  // 206: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	98,  // 207: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	100, // 208: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	103, // 209: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	105, // 210: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	111, // 211: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
-	107, // 212: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
-	109, // 213: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
-	114, // 214: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	116, // 215: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	180, // [180:216] is the sub-list for method output_type
-	144, // [144:180] is the sub-list for method input_type
-	144, // [144:144] is the sub-list for extension type_name
-	144, // [144:144] is the sub-list for extension extendee
-	0,   // [0:144] is the sub-list for field type_name
+	155, // 82: lagbound.v1.CreateUpdateRequest.filter:type_name -> lagbound.v1.CreateUpdateRequest.FilterEntry
+	156, // 83: lagbound.v1.CreateUpdateRequest.fields:type_name -> lagbound.v1.CreateUpdateRequest.FieldsEntry
+	5,   // 84: lagbound.v1.GetUpdateResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 85: lagbound.v1.CancelUpdateResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 86: lagbound.v1.UpdateStatus.state:type_name -> lagbound.v1.PurgeState
+	6,   // 87: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
+	157, // 88: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	7,   // 89: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
+	67,  // 90: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
+	158, // 91: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	72,  // 92: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
+	159, // 93: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
+	160, // 94: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
+	73,  // 95: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
+	5,   // 96: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
+	66,  // 97: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
+	68,  // 98: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
+	70,  // 99: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
+	108, // 100: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	120, // 101: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	74,  // 102: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
+	88,  // 103: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
+	63,  // 104: lagbound.v1.StatusResponse.updates:type_name -> lagbound.v1.UpdateStatus
+	78,  // 105: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	70,  // 106: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	91,  // 107: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	13,  // 108: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	95,  // 109: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	35,  // 110: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	161, // 111: lagbound.v1.BackupEmbeddings.declared:type_name -> lagbound.v1.BackupEmbeddings.DeclaredEntry
+	162, // 112: lagbound.v1.BackupEmbeddings.serials:type_name -> lagbound.v1.BackupEmbeddings.SerialsEntry
+	13,  // 113: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	98,  // 114: lagbound.v1.ReadBackupResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
+	70,  // 115: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	13,  // 116: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	8,   // 117: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	72,  // 118: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
+	120, // 119: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	10,  // 120: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 121: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 122: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 123: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 124: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 125: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 126: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
+	10,  // 127: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 128: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 129: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
+	30,  // 130: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	30,  // 131: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	39,  // 132: lagbound.v1.QueryRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	11,  // 133: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	42,  // 134: lagbound.v1.QueryResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	30,  // 135: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 136: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 137: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	39,  // 138: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	42,  // 139: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	11,  // 140: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 141: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	39,  // 142: lagbound.v1.SearchRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	11,  // 143: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	42,  // 144: lagbound.v1.SearchResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	30,  // 145: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	30,  // 146: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
+	30,  // 147: lagbound.v1.CreateUpdateRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	10,  // 148: lagbound.v1.CreateUpdateRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	71,  // 149: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
+	69,  // 150: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	69,  // 151: lagbound.v1.BackupEmbeddings.DeclaredEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	14,  // 152: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	16,  // 153: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	18,  // 154: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	20,  // 155: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	23,  // 156: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	26,  // 157: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	34,  // 158: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	37,  // 159: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	40,  // 160: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	45,  // 161: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	49,  // 162: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
+	51,  // 163: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	53,  // 164: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	55,  // 165: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	57,  // 166: lagbound.v1.Lagbound.CreateUpdate:input_type -> lagbound.v1.CreateUpdateRequest
+	59,  // 167: lagbound.v1.Lagbound.GetUpdate:input_type -> lagbound.v1.GetUpdateRequest
+	61,  // 168: lagbound.v1.Lagbound.CancelUpdate:input_type -> lagbound.v1.CancelUpdateRequest
+	64,  // 169: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	75,  // 170: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	77,  // 171: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	80,  // 172: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	82,  // 173: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
+	84,  // 174: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	86,  // 175: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
+	89,  // 176: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	92,  // 177: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
+	94,  // 178: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	97,  // 179: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	100, // 180: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	102, // 181: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	104, // 182: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	106, // 183: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	109, // 184: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	111, // 185: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	117, // 186: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
+	113, // 187: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
+	115, // 188: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
+	119, // 189: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	122, // 190: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	15,  // 191: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	17,  // 192: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	19,  // 193: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	21,  // 194: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	25,  // 195: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	28,  // 196: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	36,  // 197: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	38,  // 198: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	43,  // 199: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	46,  // 200: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	50,  // 201: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
+	52,  // 202: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	54,  // 203: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	56,  // 204: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	58,  // 205: lagbound.v1.Lagbound.CreateUpdate:output_type -> lagbound.v1.CreateUpdateResponse
+	60,  // 206: lagbound.v1.Lagbound.GetUpdate:output_type -> lagbound.v1.GetUpdateResponse
+	62,  // 207: lagbound.v1.Lagbound.CancelUpdate:output_type -> lagbound.v1.CancelUpdateResponse
+	65,  // 208: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	76,  // 209: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	79,  // 210: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	81,  // 211: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	83,  // 212: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
+	85,  // 213: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	87,  // 214: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
+	90,  // 215: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	93,  // 216: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
+	96,  // 217: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	99,  // 218: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	101, // 219: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	103, // 220: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	105, // 221: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	107, // 222: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	110, // 223: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	112, // 224: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	118, // 225: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
+	114, // 226: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
+	116, // 227: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
+	121, // 228: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	123, // 229: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	191, // [191:230] is the sub-list for method output_type
+	152, // [152:191] is the sub-list for method input_type
+	152, // [152:152] is the sub-list for extension type_name
+	152, // [152:152] is the sub-list for extension extendee
+	0,   // [0:152] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -9342,18 +9871,19 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[37].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[40].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[42].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[55].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[75].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[78].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[92].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[93].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[48].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[62].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[82].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[85].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[99].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[100].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   145,
+			NumMessages:   154,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

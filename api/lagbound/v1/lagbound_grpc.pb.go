@@ -33,6 +33,9 @@ const (
 	Lagbound_CreatePurge_FullMethodName     = "/lagbound.v1.Lagbound/CreatePurge"
 	Lagbound_GetPurge_FullMethodName        = "/lagbound.v1.Lagbound/GetPurge"
 	Lagbound_CancelPurge_FullMethodName     = "/lagbound.v1.Lagbound/CancelPurge"
+	Lagbound_CreateUpdate_FullMethodName    = "/lagbound.v1.Lagbound/CreateUpdate"
+	Lagbound_GetUpdate_FullMethodName       = "/lagbound.v1.Lagbound/GetUpdate"
+	Lagbound_CancelUpdate_FullMethodName    = "/lagbound.v1.Lagbound/CancelUpdate"
 	Lagbound_Verify_FullMethodName          = "/lagbound.v1.Lagbound/Verify"
 	Lagbound_Status_FullMethodName          = "/lagbound.v1.Lagbound/Status"
 	Lagbound_GetRoutes_FullMethodName       = "/lagbound.v1.Lagbound/GetRoutes"
@@ -92,6 +95,12 @@ type LagboundClient interface {
 	GetPurge(ctx context.Context, in *GetPurgeRequest, opts ...grpc.CallOption) (*GetPurgeResponse, error)
 	// CancelPurge stops a purge. Records that it has deleted stay deleted.
 	CancelPurge(ctx context.Context, in *CancelPurgeRequest, opts ...grpc.CallOption) (*CancelPurgeResponse, error)
+	// CreateUpdate starts a durable job that patches each record matching a filter once.
+	CreateUpdate(ctx context.Context, in *CreateUpdateRequest, opts ...grpc.CallOption) (*CreateUpdateResponse, error)
+	// GetUpdate reports the progress of an update.
+	GetUpdate(ctx context.Context, in *GetUpdateRequest, opts ...grpc.CallOption) (*GetUpdateResponse, error)
+	// CancelUpdate stops an update. Records that it has patched stay patched.
+	CancelUpdate(ctx context.Context, in *CancelUpdateRequest, opts ...grpc.CallOption) (*CancelUpdateResponse, error)
 	// Verify compares every index with its base data, and replicas with each other.
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error)
 	// Status reports the nodes, shards and schema.
@@ -282,6 +291,36 @@ func (c *lagboundClient) CancelPurge(ctx context.Context, in *CancelPurgeRequest
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CancelPurgeResponse)
 	err := c.cc.Invoke(ctx, Lagbound_CancelPurge_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *lagboundClient) CreateUpdate(ctx context.Context, in *CreateUpdateRequest, opts ...grpc.CallOption) (*CreateUpdateResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CreateUpdateResponse)
+	err := c.cc.Invoke(ctx, Lagbound_CreateUpdate_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *lagboundClient) GetUpdate(ctx context.Context, in *GetUpdateRequest, opts ...grpc.CallOption) (*GetUpdateResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetUpdateResponse)
+	err := c.cc.Invoke(ctx, Lagbound_GetUpdate_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *lagboundClient) CancelUpdate(ctx context.Context, in *CancelUpdateRequest, opts ...grpc.CallOption) (*CancelUpdateResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CancelUpdateResponse)
+	err := c.cc.Invoke(ctx, Lagbound_CancelUpdate_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -543,6 +582,12 @@ type LagboundServer interface {
 	GetPurge(context.Context, *GetPurgeRequest) (*GetPurgeResponse, error)
 	// CancelPurge stops a purge. Records that it has deleted stay deleted.
 	CancelPurge(context.Context, *CancelPurgeRequest) (*CancelPurgeResponse, error)
+	// CreateUpdate starts a durable job that patches each record matching a filter once.
+	CreateUpdate(context.Context, *CreateUpdateRequest) (*CreateUpdateResponse, error)
+	// GetUpdate reports the progress of an update.
+	GetUpdate(context.Context, *GetUpdateRequest) (*GetUpdateResponse, error)
+	// CancelUpdate stops an update. Records that it has patched stay patched.
+	CancelUpdate(context.Context, *CancelUpdateRequest) (*CancelUpdateResponse, error)
 	// Verify compares every index with its base data, and replicas with each other.
 	Verify(context.Context, *VerifyRequest) (*VerifyResponse, error)
 	// Status reports the nodes, shards and schema.
@@ -640,6 +685,15 @@ func (UnimplementedLagboundServer) GetPurge(context.Context, *GetPurgeRequest) (
 }
 func (UnimplementedLagboundServer) CancelPurge(context.Context, *CancelPurgeRequest) (*CancelPurgeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelPurge not implemented")
+}
+func (UnimplementedLagboundServer) CreateUpdate(context.Context, *CreateUpdateRequest) (*CreateUpdateResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateUpdate not implemented")
+}
+func (UnimplementedLagboundServer) GetUpdate(context.Context, *GetUpdateRequest) (*GetUpdateResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetUpdate not implemented")
+}
+func (UnimplementedLagboundServer) CancelUpdate(context.Context, *CancelUpdateRequest) (*CancelUpdateResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CancelUpdate not implemented")
 }
 func (UnimplementedLagboundServer) Verify(context.Context, *VerifyRequest) (*VerifyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
@@ -976,6 +1030,60 @@ func _Lagbound_CancelPurge_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LagboundServer).CancelPurge(ctx, req.(*CancelPurgeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Lagbound_CreateUpdate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateUpdateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).CreateUpdate(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_CreateUpdate_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).CreateUpdate(ctx, req.(*CreateUpdateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Lagbound_GetUpdate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetUpdateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).GetUpdate(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_GetUpdate_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).GetUpdate(ctx, req.(*GetUpdateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Lagbound_CancelUpdate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CancelUpdateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LagboundServer).CancelUpdate(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lagbound_CancelUpdate_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LagboundServer).CancelUpdate(ctx, req.(*CancelUpdateRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1438,6 +1546,18 @@ var Lagbound_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CancelPurge",
 			Handler:    _Lagbound_CancelPurge_Handler,
+		},
+		{
+			MethodName: "CreateUpdate",
+			Handler:    _Lagbound_CreateUpdate_Handler,
+		},
+		{
+			MethodName: "GetUpdate",
+			Handler:    _Lagbound_GetUpdate_Handler,
+		},
+		{
+			MethodName: "CancelUpdate",
+			Handler:    _Lagbound_CancelUpdate_Handler,
 		},
 		{
 			MethodName: "Verify",

@@ -24,6 +24,9 @@ var (
 	// Increments adds to int64 fields.
 	Increments = Feature{"increment", Current}
 
+	// Updates adds jobs that patch the matches of a filter.
+	Updates = Feature{"updates by filter", Current}
+
 	// RecordFormat adds logical field types and a list of parts to records and operations.
 	RecordFormat = Feature{"the field types of release 0.6.0", Current}
 

@@ -226,7 +226,7 @@ func startExpiry(state *metadata.State, check expiryCheck, now clusterTime) erro
 	lowerBound := min(check.purgeAbove, now.lower)
 	filterJSON := fmt.Sprintf(`{%q:{"gt":%s,"lte":%s}}`,
 		field.Name, formatTimeValue(field, lowerBound), formatTimeValue(field, now.lower))
-	job, err := addJob(state, newIntervalFilter(field, lowerBound, now.lower), filterJSON)
+	job, err := addJob(state, newIntervalFilter(field, lowerBound, now.lower), filterJSON, nil)
 	state.Expiry.LastPurgeID = job.ID
 	return err
 }

@@ -259,7 +259,7 @@ func TestRequestsToAnIsolatedNodeLeaveTimeForAnother(t *testing.T) {
 		manager.cluster = isolatedCluster{c}
 		ctx, cancel := context.WithTimeout(t.Context(), requestTimeout)
 		defer cancel()
-		_, err := manager.CancelJob(ctx, 1)
+		_, err := manager.CancelJob(ctx, JobID{"purge", 1})
 		require.ErrorContains(t, err, "UNAVAILABLE")
 		_, err = manager.SetExpiry(ctx, metadata.Expiry{Field: "price", IntervalSeconds: 1})
 		require.ErrorContains(t, err, "UNAVAILABLE")
@@ -279,7 +279,7 @@ func TestGetJobWaitsForSlowDisks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		manager, c := newClockCluster(1)
 		manager.cluster = slowCluster{c}
-		job, err := manager.GetJob(t.Context(), 1)
+		job, err := manager.GetJob(t.Context(), JobID{"purge", 1})
 		require.NoError(t, err)
 		require.Equal(t, metadata.PurgeCanceling, job.State)
 	})

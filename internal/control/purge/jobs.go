@@ -1,4 +1,4 @@
-// Package purge manages jobs that delete every record matching a filter. A job
+// Package purge manages jobs that delete or patch every record matching a filter. A job
 // is an entry in the cluster's metadata. Each shard replicates its own progress,
 // so any node can resume a job by repeating its steps.
 package purge
@@ -85,7 +85,7 @@ func isActive(job *metadata.Purge) bool {
 	return job.State == metadata.PurgeRunning || job.State == metadata.PurgeCanceling
 }
 
-// FindActiveJob returns a job that may still delete records, or nil.
+// FindActiveJob returns a job that may still change records, or nil.
 func FindActiveJob(state *metadata.State) *metadata.Purge {
 	for i := range state.Purges {
 		if job := &state.Purges[i]; isActive(job) {
@@ -102,27 +102,38 @@ type JobRequest struct {
 	FilterJSON string
 	// MaxCount is the largest permitted number of matches, or nil.
 	MaxCount *uint64
+	// Patch, unless empty, is the encoded record.Operation of an update.
+	Patch []byte
+}
+
+// GetEffectiveFilter returns the filter with which the job would run in state.
+func (r *JobRequest) GetEffectiveFilter(state *metadata.State) record.Filter {
+	if len(r.Patch) > 0 {
+		return r.Filter
+	}
+	return ExcludeNonExpiring(state, r.Filter)
 }
 
 // CreateJob stores a job durably, and returns its ID.
 func (m *Manager) CreateJob(ctx context.Context, request JobRequest) (uint64, error) {
 	encodedFilter := request.Filter.Encode()
-	if len(encodedFilter) > maxFilterBytes {
-		return 0, apierror.NewTooLarge("filter has %d bytes, above the limit of %d for a purge", len(encodedFilter), maxFilterBytes)
+	if limit := maxFilterBytes - len(request.Patch); len(encodedFilter) > limit {
+		return 0, apierror.NewTooLarge("filter has %d bytes, above the limit of %d for a purge or update", len(encodedFilter), limit)
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if request.MaxCount != nil {
-		if err := m.checkMaxCount(ctx, request.Filter, *request.MaxCount); err != nil {
+		if err := m.checkMaxCount(ctx, request); err != nil {
 			return 0, apierror.From(err, apierror.Unavailable)
 		}
 	}
 	var job metadata.Purge
 	_, err := m.cluster.Update(ctx, func(state *metadata.State) (err error) {
-		if err := checkCutoffUnit(state, request.Filter, time.Now()); err != nil && request.MaxCount == nil {
+		err = checkCutoffUnit(state, request.Filter, time.Now())
+		if err != nil && request.MaxCount == nil && len(request.Patch) == 0 {
 			return err
 		}
-		job, err = addJob(state, ExcludeNonExpiring(state, request.Filter), request.FilterJSON)
+		job, err = addJob(state, request.GetEffectiveFilter(state), request.FilterJSON, request.Patch)
 		return err
 	})
 	if err != nil {
@@ -133,12 +144,13 @@ func (m *Manager) CreateJob(ctx context.Context, request JobRequest) (uint64, er
 }
 
 func (m *Manager) logCreation(job *metadata.Purge) {
-	m.logger.Info("purge created", "purge_id", job.ID, "filter", job.FilterJSON)
+	m.logger.Info(job.GetKind()+" created", job.GetKind()+"_id", job.ID, "filter", job.FilterJSON)
 }
 
 // addJob appends a running job to state, and returns it.
-func addJob(state *metadata.State, filter record.Filter, filterJSON string) (metadata.Purge, error) {
+func addJob(state *metadata.State, filter record.Filter, filterJSON string, patch []byte) (metadata.Purge, error) {
 	job := newJob(state, filter, filterJSON)
+	job.Patch, job.IsUpdate = patch, len(patch) > 0
 	if err := cmp.Or(state.CheckWritable(), checkCapacity(state, job)); err != nil {
 		return metadata.Purge{}, err
 	}
@@ -182,19 +194,21 @@ func appendJob(state *metadata.State, job metadata.Purge) {
 }
 
 func checkCapacity(state *metadata.State, added metadata.Purge) error {
-	activeCount, filterBytes := 0, len(added.Filter)
+	activeCount, filterBytes := 0, len(added.Filter)+len(added.Patch)
 	for _, job := range state.Purges {
 		if !isActive(&job) {
 			continue
 		}
 		if added.ID-job.ID >= maxIDSpan {
-			return apierror.NewOverloaded(time.Second, "purge %d is still running after %d later ones, which is the limit: wait for it or cancel it", job.ID, maxIDSpan-1)
+			return apierror.NewOverloaded(time.Second,
+				"%s %d is still running after %d later ones, which is the limit: wait for it or cancel it",
+				job.GetKind(), job.ID, maxIDSpan-1)
 		}
 		activeCount++
-		filterBytes += len(job.Filter)
+		filterBytes += len(job.Filter) + len(job.Patch)
 	}
 	if activeCount >= maxActiveJobs {
-		return apierror.NewOverloaded(time.Second, "%d purges are running, and the limit is %d", activeCount, maxActiveJobs)
+		return apierror.NewOverloaded(time.Second, "%d purges and updates are running, and the limit is %d", activeCount, maxActiveJobs)
 	}
 	if filterBytes > maxFilterBytes {
 		return apierror.NewOverloaded(time.Second, "the filters of running purges would have %d bytes, above the limit of %d", filterBytes, maxFilterBytes)
@@ -202,17 +216,25 @@ func checkCapacity(state *metadata.State, added metadata.Purge) error {
 	return nil
 }
 
-func findJob(state *metadata.State, id uint64) (metadata.Purge, error) {
-	if job := state.FindPurge(id); job != nil {
+// JobID identifies a job. Purges and updates share one sequence of numbers.
+type JobID struct {
+	// Kind is a result of metadata.Purge.GetKind.
+	Kind   string
+	Number uint64
+}
+
+func findJob(state *metadata.State, id JobID) (metadata.Purge, error) {
+	if job := state.FindPurge(id.Number); job != nil && job.GetKind() == id.Kind {
 		return *job, nil
 	}
-	return metadata.Purge{}, apierror.New(apierror.NotFound, "purge_id \"%d\" names no purge: only the newest %d finished ones are kept", id, maxFinishedJobs)
+	return metadata.Purge{}, apierror.New(apierror.NotFound,
+		"%[1]s_id \"%[2]d\" names no %[1]s: only the newest %[3]d finished jobs are kept", id.Kind, id.Number, maxFinishedJobs)
 }
 
 // GetJob returns the current state of a job.
-func (m *Manager) GetJob(ctx context.Context, id uint64) (metadata.Purge, error) {
-	if job := m.cluster.GetState().FindPurge(id); job != nil && !isActive(job) {
-		return *job, nil
+func (m *Manager) GetJob(ctx context.Context, id JobID) (metadata.Purge, error) {
+	if job, err := findJob(m.cluster.GetState(), id); err == nil && !isActive(&job) {
+		return job, nil
 	}
 	state, err := m.refreshState(ctx, requestTimeout)
 	if err != nil {
@@ -232,8 +254,8 @@ func (m *Manager) refreshState(ctx context.Context, timeout time.Duration) (*met
 }
 
 // CancelJob returns the job once it has ended in every shard, so that it can
-// delete no further record. A finished job is returned unchanged.
-func (m *Manager) CancelJob(ctx context.Context, id uint64) (metadata.Purge, error) {
+// change no further record. A finished job is returned unchanged.
+func (m *Manager) CancelJob(ctx context.Context, id JobID) (metadata.Purge, error) {
 	// Clients hedge a read, but send this request to another node only after a refusal.
 	readContext, cancelRead := context.WithTimeout(ctx, cluster.RefreshTimeout)
 	defer cancelRead()
@@ -245,7 +267,7 @@ func (m *Manager) CancelJob(ctx context.Context, id uint64) (metadata.Purge, err
 	defer cancel()
 	// The intent is stored first, so that a job which shards ended early is never
 	// recorded as done, and so that the metadata leader finishes it if this node fails.
-	state, err := m.updateActiveJob(ctx, id, func(job *metadata.Purge) { job.State = metadata.PurgeCanceling })
+	state, err := m.updateActiveJob(ctx, id.Number, func(job *metadata.Purge) { job.State = metadata.PurgeCanceling })
 	if err != nil {
 		return job, apierror.From(err, apierror.OutcomeUnknown)
 	}
@@ -253,7 +275,8 @@ func (m *Manager) CancelJob(ctx context.Context, id uint64) (metadata.Purge, err
 		return job, err
 	}
 	if state, err = m.runJob(ctx, job); err != nil {
-		return job, apierror.New(apierror.OutcomeUnknown, "purge %d is being canceled, but may still delete records: %s", id, apierror.From(err, apierror.Unavailable).Message)
+		return job, apierror.New(apierror.OutcomeUnknown, "%s %d is being canceled, but may still change records: %s",
+			id.Kind, id.Number, apierror.From(err, apierror.Unavailable).Message)
 	}
 	return findJob(state, id)
 }

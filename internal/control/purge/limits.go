@@ -13,16 +13,16 @@ import (
 // minMillisecondTime is the year 5138 in Unix seconds, and 1973 in milliseconds.
 const minMillisecondTime = 100_000_000_000
 
-// checkMaxCount refuses a filter that would delete more than maxCount records now.
-func (m *Manager) checkMaxCount(ctx context.Context, filter record.Filter, maxCount uint64) error {
+// checkMaxCount refuses a filter that matches more than request.MaxCount records now.
+func (m *Manager) checkMaxCount(ctx context.Context, request JobRequest) error {
 	state, err := m.refreshState(ctx, cluster.RefreshTimeout)
 	if err != nil {
 		return err
 	}
-	count, err := m.countByFilter(ctx, ExcludeNonExpiring(state, filter))
-	if err == nil && count > maxCount {
+	count, err := m.countByFilter(ctx, request.GetEffectiveFilter(state))
+	if err == nil && count > *request.MaxCount {
 		return apierror.New(apierror.InvalidArgument,
-			"filter matches %d records, above the max_count of %d; nothing was deleted", count, maxCount)
+			"filter matches %d records, above the max_count of %d; nothing was changed", count, *request.MaxCount)
 	}
 	return err
 }

@@ -60,39 +60,39 @@ func (m *Manager) startJob(ctx context.Context, job metadata.Purge) context.Canc
 			if err == nil || ctx.Err() != nil {
 				return
 			}
-			m.logger.Warn("purge interrupted; resuming", "purge_id", job.ID, "error", err)
+			m.logger.Warn(job.GetKind()+" interrupted; resuming", job.GetKind()+"_id", job.ID, "error", err)
 			concurrent.Sleep(ctx, progressInterval)
 		}
 	})
 	return cancel
 }
 
-// progress holds each shard's deleted count under the start of its range. A split
-// leaves the count with the lower half, which has the same start.
+// progress holds each shard's latest counts under the start of its range. A split
+// leaves the counts with the lower half, which has the same start.
 type progress struct {
-	mutex         sync.Mutex
-	deletedCounts map[uint64]uint64
+	mutex     sync.Mutex
+	responses map[uint64]*peerpb.StepPurgeResponse
 }
 
-func (p *progress) setCount(keyRange record.Range, deletedCount uint64) {
+func (p *progress) setCounts(keyRange record.Range, response *peerpb.StepPurgeResponse) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.deletedCounts[keyRange.First] = deletedCount
+	p.responses[keyRange.First] = response
 }
 
-func (p *progress) sumCounts() (sum uint64) {
+func (p *progress) sumCounts() (deletedCount, failedCount uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, count := range p.deletedCounts {
-		sum += count
+	for _, response := range p.responses {
+		deletedCount, failedCount = deletedCount+response.DeletedCount, failedCount+response.FailedCount
 	}
-	return sum
+	return deletedCount, failedCount
 }
 
 // runJob steps every shard until the job has ended there, then records its final
 // state and count. Several nodes may run one job at once.
 func (m *Manager) runJob(ctx context.Context, job metadata.Purge) (*metadata.State, error) {
-	counts := &progress{deletedCounts: map[uint64]uint64{}}
+	counts := &progress{responses: map[uint64]*peerpb.StepPurgeResponse{}}
 	reportContext, stopReports := context.WithCancel(ctx)
 	var reporter sync.WaitGroup
 	reporter.Go(func() { m.recordProgress(reportContext, job, counts) })
@@ -108,7 +108,8 @@ func (m *Manager) runJob(ctx context.Context, job metadata.Purge) (*metadata.Sta
 		} else {
 			stored.State = metadata.PurgeDone
 		}
-		stored.DeletedCount, stored.Filter = counts.sumCounts(), nil
+		stored.DeletedCount, stored.FailedCount = counts.sumCounts()
+		stored.Filter, stored.Patch = nil, nil
 	})
 }
 
@@ -117,10 +118,11 @@ func (m *Manager) stepShards(ctx context.Context, job metadata.Purge, counts *pr
 		start := time.Now()
 		response, err := client.StepPurge(ctx, &peerpb.StepPurgeRequest{
 			Range: peerpb.NewRange(keyRange), PurgeId: job.ID, Filter: job.Filter, Cancel: job.State == metadata.PurgeCanceling,
+			Patch: job.Patch,
 		})
 		// A step may be refused after it has deleted records.
-		if response.GetDeletedCount() > 0 {
-			counts.setCount(keyRange, response.DeletedCount)
+		if response.GetDeletedCount()+response.GetFailedCount() > 0 {
+			counts.setCounts(keyRange, response)
 		}
 		if err != nil || response.Refusal != nil {
 			return false, response.GetRefusal(), err
@@ -130,7 +132,8 @@ func (m *Manager) stepShards(ctx context.Context, job metadata.Purge, counts *pr
 		}
 		return response.Done, nil, nil
 	}
-	limit := routing.StepLimit{Semaphore: m.stepFilterBytes, Weight: computeStepWeight(len(job.Filter), len(m.cluster.GetState().Nodes))}
+	weight := computeStepWeight(len(job.Filter)+len(job.Patch), len(m.cluster.GetState().Nodes))
+	limit := routing.StepLimit{Semaphore: m.stepFilterBytes, Weight: weight}
 	return m.router.StepShardsWithin(ctx, limit, record.FullRange, step, func(cause *apierror.Error) bool {
 		return cause.Code != apierror.InvalidArgument
 	})
@@ -160,11 +163,13 @@ func computeProgressInterval(state *metadata.State) time.Duration {
 // recordProgress stores the deleted count whenever it has grown, until ctx ends.
 func (m *Manager) recordProgress(ctx context.Context, job metadata.Purge, counts *progress) {
 	for recorded := job.DeletedCount; concurrent.Sleep(ctx, computeProgressInterval(m.cluster.GetState())); {
-		count := counts.sumCounts()
+		count, failedCount := counts.sumCounts()
 		if count <= recorded {
 			continue
 		}
-		_, err := m.updateActiveJob(ctx, job.ID, func(stored *metadata.Purge) { stored.DeletedCount = max(stored.DeletedCount, count) })
+		_, err := m.updateActiveJob(ctx, job.ID, func(stored *metadata.Purge) {
+			stored.DeletedCount, stored.FailedCount = max(stored.DeletedCount, count), max(stored.FailedCount, failedCount)
+		})
 		if err == nil {
 			recorded = count
 		} else if ctx.Err() == nil {

@@ -169,7 +169,8 @@ func (m *Manager) DropIndex(ctx context.Context, name string) error {
 				return err
 			}
 			if filter.GetFieldSet().Contains(field.ID) {
-				return apierror.New(apierror.InvalidArgument, "purge %d uses the index on %q; wait for it or cancel it", job.ID, name)
+				return apierror.New(apierror.InvalidArgument,
+					"%s %d uses the index on %q; wait for it or cancel it", job.GetKind(), job.ID, name)
 			}
 		}
 		state.Schema.Dropped |= record.NewFieldSet(field.ID)

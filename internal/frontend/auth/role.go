@@ -19,10 +19,10 @@ func (r Role) String() string {
 
 var requiredRoles = map[string]Role{
 	"Get": Read, "Read": Read, "Query": Read, "Count": Read, "Facets": Read, "Search": Read, "Suggest": Read,
-	"GetPurge": Read, "Status": Read, "GetRoutes": Read, "ReadChanges": Read,
+	"GetPurge": Read, "GetUpdate": Read, "Status": Read, "GetRoutes": Read, "ReadChanges": Read,
 
 	"Put": Write, "Patch": Write, "Delete": Write, "Write": Write,
-	"CreatePurge": Write, "CancelPurge": Write,
+	"CreatePurge": Write, "CancelPurge": Write, "CreateUpdate": Write, "CancelUpdate": Write,
 
 	"Verify": Admin, "Init": Admin, "Decommission": Admin, "Recover": Admin, "Fork": Admin, "Resume": Admin,
 	"ReadBackup": Admin, "BeginRestore": Admin, "RestoreRecords": Admin, "FinishRestore": Admin, "AbortRestore": Admin,

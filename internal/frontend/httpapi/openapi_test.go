@@ -119,6 +119,18 @@ func (sampleService) CreatePurge(context.Context, *lagboundv1.CreatePurgeRequest
 	return newSample[lagboundv1.CreatePurgeResponse](), nil
 }
 
+func (sampleService) CreateUpdate(context.Context, *lagboundv1.CreateUpdateRequest) (*lagboundv1.CreateUpdateResponse, error) {
+	return newSample[lagboundv1.CreateUpdateResponse](), nil
+}
+
+func (sampleService) GetUpdate(context.Context, *lagboundv1.GetUpdateRequest) (*lagboundv1.GetUpdateResponse, error) {
+	return newSample[lagboundv1.GetUpdateResponse](), nil
+}
+
+func (sampleService) CancelUpdate(context.Context, *lagboundv1.CancelUpdateRequest) (*lagboundv1.CancelUpdateResponse, error) {
+	return newSample[lagboundv1.CancelUpdateResponse](), nil
+}
+
 func (sampleService) GetPurge(context.Context, *lagboundv1.GetPurgeRequest) (*lagboundv1.GetPurgeResponse, error) {
 	return newSample[lagboundv1.GetPurgeResponse](), nil
 }

@@ -129,6 +129,22 @@ func parseCancelPurge(e *exchange) (*lagboundv1.CancelPurgeRequest, error) {
 	return request, err
 }
 
+func parseGetUpdate(e *exchange) (*lagboundv1.GetUpdateRequest, error) {
+	request, err := parseEmpty[lagboundv1.GetUpdateRequest](e)
+	if err == nil {
+		request.UpdateId, err = e.getID()
+	}
+	return request, err
+}
+
+func parseCancelUpdate(e *exchange) (*lagboundv1.CancelUpdateRequest, error) {
+	request, err := parseEmpty[lagboundv1.CancelUpdateRequest](e)
+	if err == nil {
+		request.UpdateId, err = e.getID()
+	}
+	return request, err
+}
+
 // batch is a write with the errors of the operations that failed to decode.
 type batch struct {
 	request         *lagboundv1.WriteRequest

@@ -14,6 +14,7 @@ import (
 
 const (
 	recordPath = "/v1/records/{id}"
+	updatePath = "/v1/updates/{update_id}"
 	purgePath  = "/v1/purges/{purge_id}"
 )
 
@@ -37,6 +38,10 @@ func listRPCRoutes(service lagboundv1.LagboundServer) []route {
 		newRPCRoute(http.MethodPost, "/v1/purges", "CreatePurge", newBodyParser(jsonapi.DecodeCreatePurgeRequest), service.CreatePurge),
 		newRPCRoute(http.MethodGet, purgePath, "GetPurge", parseGetPurge, service.GetPurge),
 		newRPCRoute(http.MethodDelete, purgePath, "CancelPurge", parseCancelPurge, service.CancelPurge),
+		newRPCRoute(http.MethodPost, "/v1/updates", "CreateUpdate",
+			newBodyParser(jsonapi.DecodeCreateUpdateRequest), service.CreateUpdate),
+		newRPCRoute(http.MethodGet, updatePath, "GetUpdate", parseGetUpdate, service.GetUpdate),
+		newRPCRoute(http.MethodDelete, updatePath, "CancelUpdate", parseCancelUpdate, service.CancelUpdate),
 		newRPCRoute(http.MethodPost, "/v1/verify", "Verify", parseEmpty[lagboundv1.VerifyRequest], service.Verify),
 		statusRoute,
 		newRPCRoute(http.MethodGet, "/v1/routes", "GetRoutes", parseEmpty[lagboundv1.GetRoutesRequest], service.GetRoutes),

@@ -29,6 +29,25 @@ func DecodeCreatePurgeRequest(input Input) (*lagboundv1.CreatePurgeRequest, erro
 	})
 }
 
+// DecodeCreateUpdateRequest decodes the body that starts an update, in whose fields null clears a value.
+func DecodeCreateUpdateRequest(input Input) (*lagboundv1.CreateUpdateRequest, error) {
+	return decode(input, func(d *decoder, request *lagboundv1.CreateUpdateRequest) error {
+		return d.readObject([]string{"filter", "fields", "dry_run", "max_count"}, func(key string) (err error) {
+			switch key {
+			case "filter":
+				request.Filter, err = d.readFilter()
+			case "fields":
+				request.Fields, err = readFieldMap(d, (*decoder).readNullableValue)
+			case "dry_run":
+				request.DryRun, err = d.readBool()
+			case "max_count":
+				request.MaxCount, err = readOptionalUnsigned[uint64](d)
+			}
+			return err
+		})
+	})
+}
+
 // DecodeEmptyRequest decodes a body that takes no keys, so is empty or {}.
 func DecodeEmptyRequest[Request any](input Input) (*Request, error) {
 	return decode(input, func(d *decoder, _ *Request) error { return d.readObject(nil, nil) })

@@ -245,16 +245,23 @@ func (e *encoder) encodeResponse(response proto.Message) {
 	case *lagboundv1.ReadBackupResponse:
 		e.encodeBackupPage(response)
 	case *lagboundv1.CreatePurgeResponse:
-		if response.GetPurgeId() != "" {
-			e.buffer = appendString(append(e.buffer, `{"purge_id":`...), response.GetPurgeId())
-		} else {
-			e.buffer = appendUint64(append(e.buffer, `{"count":`...), response.GetCount())
-		}
+		e.encodeCreatedJob(`{"purge_id":`, response.GetPurgeId(), response.GetCount())
+	case *lagboundv1.CreateUpdateResponse:
+		e.encodeCreatedJob(`{"update_id":`, response.GetUpdateId(), response.GetCount())
 	default:
 		e.buffer = appendMessage(e.buffer, response.ProtoReflect())
 		return
 	}
 	e.appendText("}")
+}
+
+// encodeCreatedJob leaves the object open. A dry run has a count and no id.
+func (e *encoder) encodeCreatedJob(idPrefix, id string, count uint64) {
+	if id != "" {
+		e.buffer = appendString(append(e.buffer, idPrefix...), id)
+	} else {
+		e.buffer = appendUint64(append(e.buffer, `{"count":`...), count)
+	}
 }
 
 func appendUint64(buffer []byte, value uint64) []byte { return strconv.AppendUint(buffer, value, 10) }

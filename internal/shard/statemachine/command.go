@@ -33,6 +33,7 @@ const (
 	fullResultsWriteKind
 	// resultSeedKind precedes Header.ResultSeed, which is no command.
 	resultSeedKind
+	updateKind
 )
 
 // Header carries the leader's observations, so that all replicas decide alike.
@@ -94,7 +95,9 @@ func FindDeletes(command Command) (hasDelete, isDeleteOnly bool) {
 	}
 	write, isWrite := command.(*Write)
 	if !isWrite {
-		_, isPurge := command.(*Purge)
+		purge, isPurge := command.(*Purge)
+		// The command that only ends an update is admitted whenever deletes are.
+		isPurge = isPurge && (purge.Patch == nil || len(purge.Keys) == 0)
 		return isPurge, isPurge
 	}
 	deleteCount := 0
@@ -155,6 +158,8 @@ func decodeEntry(data []byte) (Header, []Command, error) {
 			commands = append(commands, readFullResultsWrite(&decoder))
 		case purgeKind:
 			commands = append(commands, readPurge(&decoder))
+		case updateKind:
+			commands = append(commands, readUpdate(&decoder))
 		case restoreKind:
 			commands = append(commands, readRestore(&decoder))
 		case dropEmbeddingsKind:

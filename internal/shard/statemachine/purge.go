@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/storage/store"
@@ -26,11 +25,13 @@ func NewPurgeFilter(encoded []byte) (PurgeFilter, error) {
 	return PurgeFilter{encoded}, err
 }
 
-// Purge deletes those of Keys that still match Filter, and records the job's
-// progress. If its entry ends early, the Result has an error at the first key that is left.
+// Purge deletes or patches those of Keys that still match Filter, and records the job's
+// progress. If its entry ends early, or a patch exceeds the capacity, the Result has an error at the first key that is left.
 type Purge struct {
 	ID     uint64
 	Filter PurgeFilter
+	// Patch, unless nil, makes the job an update. Its Key and ID are ignored.
+	Patch *record.Operation
 	// Keys are in ascending order.
 	Keys []record.Key
 	// Done ends the job in this shard. Later commands of the job do nothing.
@@ -39,14 +40,21 @@ type Purge struct {
 
 // GetWeight implements Command.
 func (p *Purge) GetWeight() uint64 {
-	return uint64(len(p.Keys)) * admission.ComputeWeight(true, false, 0)
+	return uint64(len(p.Keys)) * computeWeight(new(p.getOperation(record.Key{})))
 }
 
 // GetSize implements Command.
-func (p *Purge) GetSize() int { return len(p.Keys)*record.KeySize + len(p.Filter.encoded) + 32 }
+func (p *Purge) GetSize() int {
+	return len(p.Keys)*record.KeySize + len(p.Filter.encoded) + p.getPatchBytes() + 32
+}
 
 func (p *Purge) appendTo(buffer []byte) []byte {
-	buffer = wire.AppendBytes(binary.AppendUvarint(append(buffer, purgeKind), p.ID), p.Filter.encoded)
+	if p.Patch == nil {
+		buffer = append(buffer, purgeKind)
+	} else {
+		buffer = p.Patch.Append(append(buffer, updateKind))
+	}
+	buffer = wire.AppendBytes(binary.AppendUvarint(buffer, p.ID), p.Filter.encoded)
 	buffer = binary.AppendUvarint(wire.AppendBool(buffer, p.Done), uint64(len(p.Keys)))
 	for _, key := range p.Keys {
 		buffer = append(buffer, key[:]...)
@@ -83,7 +91,8 @@ func (p *Purge) applyTo(t *transaction) (Result, error) {
 	t.jobID = p.ID
 	defer func() { t.jobID = 0 }()
 	for i, key := range p.Keys {
-		if !t.state.Range.Contains(key.Hash()) {
+		// A patched record may still match, and any step of the job may be repeated.
+		if !t.state.Range.Contains(key.Hash()) || p.Patch != nil && key.Compare(progress.Cursor) <= 0 {
 			continue
 		}
 		if t.isEntryFull() {
@@ -93,10 +102,17 @@ func (p *Purge) applyTo(t *transaction) (Result, error) {
 		if err := t.accessRow(key); err != nil {
 			return Result{}, err
 		}
-		if target := t.getRow(key); target.exists && filter.Matches(key, &target.record) {
+		switch target := t.getRow(key); {
+		case !target.exists || !filter.Matches(key, &target.record):
+		case p.Patch == nil:
 			t.advanceVersion()
 			t.deleteRow(target, target.record.SourceVersion)
 			progress.DeletedCount++
+		default:
+			if shortage, err := p.patchMatch(t, target, &progress); shortage != nil || err != nil {
+				savePurge(t.state, progress)
+				return Result{Errors: []OperationError{{Index: i, Error: shortage}}}, err
+			}
 		}
 		if key.Compare(progress.Cursor) > 0 {
 			progress.Cursor = key

@@ -51,6 +51,10 @@ func CollectFieldTypes(entry []byte, types map[uint32]uint32) error {
 		if restore, isRestore := command.(*Restore); isRestore {
 			write = restore.Records
 		}
+		if update, isJob := command.(*Purge); isJob && update.Patch != nil {
+			update.Patch.Fields.CollectTypes(types)
+			update.Patch.Parts.CollectTypes(types)
+		}
 		for i := 0; write != nil && i < len(write.operations); i++ {
 			write.operations[i].Fields.CollectTypes(types)
 			write.operations[i].Increments.CollectTypes(types)

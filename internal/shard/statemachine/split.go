@@ -81,7 +81,7 @@ func NewChild(parent *store.ShardState, id uint64, keyRange record.Range, raftSt
 	child.Ancestors = append(child.Ancestors, store.Ancestor{ShardID: parent.ID, LastSequence: parent.Sequence})
 	child.Splits = nil
 	for i := range child.Purges {
-		child.Purges[i].DeletedCount = 0
+		child.Purges[i].DeletedCount, child.Purges[i].FailedCount = 0, 0
 	}
 	openGeneration(child)
 	return child

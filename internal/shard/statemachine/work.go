@@ -24,6 +24,10 @@ func ComputeFixedCost(command Command) admission.Cost {
 	if write != nil {
 		cost.MemoryBytes = sumValueCosts(write.operations)
 	}
+	if update, isJob := command.(*Purge); isJob && update.Patch != nil {
+		cost.MemoryBytes = uint64(len(update.Keys)) * sumValueCosts([]record.Operation{*update.Patch})
+		cost.DiskBytes += uint64(len(update.Keys) * update.getPatchBytes())
+	}
 	return cost
 }
 
@@ -44,7 +48,7 @@ func EstimateCost(
 	e := estimator{Cost: ComputeFixedCost(command), maxFieldsBytes: schema.ComputeMaxFieldsBytes()}
 	e.isNarrow = !hasCostlyKeywords && len(schema.Fields) <= maxNarrowFieldCount && e.maxFieldsBytes <= maxNarrowFieldsBytes
 	var err error
-	if write, isWrite := command.(*Write); e.isNarrow && (!isWrite || !hasTextPatch(write.operations)) {
+	if e.isNarrow && !hasTextPatch(command) {
 		err = e.addCommand(command)
 	} else {
 		err = source.WithView(func(view *store.View) error {
@@ -64,11 +68,16 @@ func isTextPatch(operation *record.Operation) bool {
 	return operation.KeepsFields() && len(operation.Parts.GetText()) > 0
 }
 
-func hasTextPatch(operations []record.Operation) bool {
-	for i := range operations {
-		if isTextPatch(&operations[i]) {
-			return true
+func hasTextPatch(command Command) bool {
+	switch command := command.(type) {
+	case *Write:
+		for i := range command.operations {
+			if isTextPatch(&command.operations[i]) {
+				return true
+			}
 		}
+	case *Purge:
+		return command.Patch != nil && isTextPatch(command.Patch)
 	}
 	return false
 }
@@ -101,7 +110,8 @@ func (e *estimator) addCommand(command Command) (err error) {
 		}
 	case *Purge:
 		for i := 0; i < len(command.Keys) && err == nil && e.entryFieldBytes < maxEntryFieldBytes; i++ {
-			err = e.readAndAddOperation(&record.Operation{Kind: record.Delete, Key: command.Keys[i]})
+			err = e.readAndAddOperation(new(command.getOperation(command.Keys[i])))
+			e.entryFieldBytes += command.getPatchBytes()
 		}
 	case *Restore:
 		for i := 0; command.Records != nil && i < len(command.Records.operations); i++ {

@@ -96,14 +96,20 @@ func listResultGroups(states ...*ShardState) (groups []resultstore.Group) {
 // Ancestor says that the changes up to LastSequence are in another shard's log.
 type Ancestor struct{ ShardID, LastSequence uint64 }
 
-// Purge is a shard's progress in one purge job.
+// Purge is a shard's progress in one purge or update job.
 type Purge struct {
 	ID uint64
 	// Cursor is the last key examined, or the zero Key before the first.
-	Cursor       record.Key
-	Done         bool
+	Cursor record.Key
+	Done   bool
+	// DeletedCount counts the records that the job has deleted or patched.
 	DeletedCount uint64
+	// FailedCount counts the matches that the patch of an update could not apply to.
+	FailedCount uint64
 }
+
+// failedCountTag starts the index and the FailedCount of a Purge that has one.
+const failedCountTag = 0x86
 
 // NewShardState returns the state of an empty shard.
 func NewShardState(id uint64, keyRange record.Range) *ShardState {
@@ -177,6 +183,11 @@ func (s *ShardState) encodeWithoutEpochs() []byte {
 	}
 	buffer = s.EmbeddingDrop.appendTo(buffer)
 	buffer = s.Markers.Append(buffer)
+	for i, purge := range s.Purges {
+		if purge.FailedCount > 0 {
+			buffer = wire.AppendUvarints(append(buffer, failedCountTag), uint64(i), purge.FailedCount)
+		}
+	}
 	if s.VersionEpoch != 0 {
 		buffer = binary.BigEndian.AppendUint64(append(buffer, versionEpochTag), s.VersionEpoch)
 	}
@@ -218,6 +229,13 @@ func readShardState(decoder *wire.Decoder) (*ShardState, error) {
 	}
 	state.EmbeddingDrop = readEmbeddingDrop(decoder)
 	state.Markers = readMarkerTable(decoder)
+	for skipTag(decoder, failedCountTag) {
+		if index := decoder.ReadUvarint(); index < uint64(len(state.Purges)) {
+			state.Purges[index].FailedCount = decoder.ReadUvarint()
+		} else {
+			decoder.Fail()
+		}
+	}
 	if skipTag(decoder, versionEpochTag) {
 		state.VersionEpoch = decoder.ReadUint64()
 	}

@@ -33,6 +33,7 @@ from lagbound._results import (
     Verification,
     Version,
 )
+from lagbound._updates import Update
 from lagbound._values import UNCHANGED, Consistency, Fields, Filter
 
 __all__ = [
@@ -70,6 +71,7 @@ __all__ = [
     "Status",
     "UnauthenticatedError",
     "UnavailableError",
+    "Update",
     "Verification",
     "Version",
     "VersionConflictError",

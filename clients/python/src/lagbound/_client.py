@@ -1,7 +1,6 @@
 """The public operations."""
 
 import os
-import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, Self
 from urllib.parse import quote
@@ -9,7 +8,6 @@ from urllib.parse import quote
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from lagbound._administration import Administration
 from lagbound._errors import BatchError, InvalidArgumentError, NotFoundError, WriteResult
 from lagbound._facets import Facet, Facets, decode_facets
 from lagbound._operations import Delete, Operation, Patch, Put
@@ -26,6 +24,7 @@ from lagbound._results import (
     decode_records,
 )
 from lagbound._transport import Policy, Timeouts, Transport
+from lagbound._updates import Updates, wait_for_job
 from lagbound._values import (
     UNCHANGED,
     Consistency,
@@ -42,11 +41,10 @@ from lagbound._values import (
 )
 from lagbound._writer import MAX_BATCH_SIZE, Writer
 
-_PURGE_POLL_INTERVAL = 0.2
 _MAX_FEED_WAIT = 30
 
 
-class Client(Administration):
+class Client(Updates):
     """A connection pool to a cluster. It connects on first use, and threads may share it.
 
     Args:
@@ -414,12 +412,7 @@ class Client(Administration):
 
     def wait_for_purge(self, purge_id: str, *, timeout: float | None = None) -> Purge:
         """Return once the purge is done or canceled, or raise TimeoutError after `timeout` s."""
-        start = time.monotonic()
-        while (purge := self.get_purge(purge_id)).state == "running":
-            if timeout is not None and time.monotonic() - start >= timeout:
-                raise TimeoutError(f"purge {purge_id} is still running after {timeout} s")
-            time.sleep(_PURGE_POLL_INTERVAL)
-        return purge
+        return wait_for_job(self.get_purge, purge_id, timeout)
 
     def read_changes(
         self,

@@ -247,6 +247,15 @@ class PurgeStatus(TypedDict):
     created_at: str
 
 
+class UpdateStatus(TypedDict):
+    update_id: str
+    state: PurgeState
+    updated_count: int
+    failed_count: int
+    filter: dict[str, Any] | None
+    created_at: str
+
+
 class PendingUpgrade(TypedDict):
     """The nodes that keep the upgrade to `release` from being finalized."""
 
@@ -270,6 +279,7 @@ class Status(TypedDict):
     indexes: list[IndexStatus]
     expiry: Expiry | None
     purges: list[PurgeStatus]
+    updates: list[UpdateStatus]
     restoring_backup_id: str
     has_source_versions: bool
     cluster_version: str

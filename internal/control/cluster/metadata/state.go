@@ -105,7 +105,7 @@ const (
 	PurgeCanceled  PurgeState = "canceled"
 )
 
-// Purge is a job that deletes every record that matches Filter.
+// Purge is a job that deletes every record that matches Filter, or with IsUpdate patches it.
 type Purge struct {
 	ID           uint64     `json:"id"`
 	Filter       []byte     `json:"filter,omitempty"`
@@ -114,6 +114,19 @@ type Purge struct {
 	// FilterJSON and CreatedAt, in Unix seconds, only describe the job. An update by release 0.5.0 drops them.
 	FilterJSON string `json:"filter_json,omitempty"`
 	CreatedAt  int64  `json:"created_at,omitempty"`
+	// In an update, DeletedCount counts the patched records, and FailedCount those that the patch would make too large.
+	IsUpdate bool `json:"is_update,omitempty"`
+	// Patch is an encoded record.Operation, which is never modified. Only an active update has it.
+	Patch       []byte `json:"patch,omitempty"`
+	FailedCount uint64 `json:"failed_count,omitempty"`
+}
+
+// GetKind returns "purge" or "update".
+func (p *Purge) GetKind() string {
+	if p.IsUpdate {
+		return "update"
+	}
+	return "purge"
 }
 
 // FindNode returns the node with the given id, or nil.
