@@ -16,7 +16,9 @@ func (s *script) addCohort() (records []Record) {
 	s.addDelete()
 	for i := range Embedding(cohortSize) {
 		content := Content{Seller: "x", Price: 10, ExpiresAt: 1, Embedding: 2 + i}
-		records = append(records, Record{fmt.Sprint("m", i), 1, content, Distances{}.Compute(1, content.Embedding)})
+		records = append(records, Record{
+			ID: fmt.Sprint("m", i), Version: 1, Content: content, Distance: Distances{}.Compute(1, content.Embedding),
+		})
 		s.addCreate(records[i].ID, content)
 	}
 	s.passLagBound()

@@ -21,10 +21,13 @@ type Content struct {
 	Sizes     List      `json:",omitempty"`
 	Embedding Embedding `json:",omitempty"`
 	Payload   string    `json:",omitempty"`
+	// These need NewTextSchema. A text has the words of a TextQuery, with one space between two.
+	Title, Description string      `json:",omitempty"`
+	Typed              TypedValues `json:",omitzero"`
 }
 
 // Parts is a set of the parts of a Content.
-type Parts uint8
+type Parts uint16
 
 // The parts that a patch can name.
 const (
@@ -35,6 +38,9 @@ const (
 	EmbeddingPart
 	PayloadPart
 	SizesPart
+	TitlePart
+	DescriptionPart
+	TypedPart
 )
 
 // applyPatch returns c with the named parts taken from patch.
@@ -46,6 +52,9 @@ func (c Content) applyPatch(patch Content, parts Parts) Content {
 	copyIf(parts&EmbeddingPart != 0, &c.Embedding, patch.Embedding)
 	copyIf(parts&PayloadPart != 0, &c.Payload, patch.Payload)
 	copyIf(parts&SizesPart != 0, &c.Sizes, patch.Sizes)
+	copyIf(parts&TitlePart != 0, &c.Title, patch.Title)
+	copyIf(parts&DescriptionPart != 0, &c.Description, patch.Description)
+	copyIf(parts&TypedPart != 0, &c.Typed, patch.Typed)
 	return c
 }
 

@@ -128,8 +128,11 @@ func selectOverlap(changes, other []Change) []Change {
 	})
 }
 
-// isSameChange ignores the payload if either change was superseded when it was read.
+// isSameChange ignores the parts that either change lacks because it was superseded when it was read.
 func isSameChange(a, b Change) bool {
+	if a.mayLackText() || b.mayLackText() {
+		a.Content.Title, a.Content.Description = b.Content.Title, b.Content.Description
+	}
 	if a.IsSuperseded || b.IsSuperseded {
 		a.IsSuperseded, a.Content.Payload = b.IsSuperseded, b.Content.Payload
 	}

@@ -113,5 +113,8 @@ func canCause(write *Write, state register, change Change) bool {
 	if change.IsSuperseded {
 		expected.Payload = ""
 	}
+	if change.mayLackText() && write.Kind != Put && write.Parts&(TitlePart|DescriptionPart) == 0 {
+		expected.Title, expected.Description = "", ""
+	}
 	return expected == change.Content
 }

@@ -38,9 +38,12 @@ type Filter struct {
 	HasPrice   *bool `json:",omitempty"`
 	ExpiresAt  int64 `json:",omitempty"`
 
-	AnySizes, AllSizes, ExcludedSizes []string `json:",omitempty"`
-	HasSizes                          *bool    `json:",omitempty"`
-	IDs, ExcludedIDs                  []string `json:",omitempty"`
+	AnySizes, AllSizes, ExcludedSizes []string    `json:",omitempty"`
+	HasSizes                          *bool       `json:",omitempty"`
+	IDs, ExcludedIDs                  []string    `json:",omitempty"`
+	Typed                             TypedFilter `json:",omitzero"`
+	// Text is $text, which no alternative may have.
+	Text *TextQuery `json:",omitempty"`
 	// Alternatives are the filters of $or.
 	Alternatives []Filter `json:",omitempty"`
 }
@@ -56,7 +59,8 @@ func (f *Filter) Matches(id string, content *Content) bool {
 		(f.HasPrice == nil || *f.HasPrice == (content.Price != 0)) &&
 		(f.ExpiresAt == 0 || content.ExpiresAt == f.ExpiresAt) &&
 		(f.IDs == nil || slices.Contains(f.IDs, id)) && !slices.Contains(f.ExcludedIDs, id) &&
-		f.matchesSizes(content.Sizes) && f.matchesAlternative(id, content)
+		f.matchesSizes(content.Sizes) && f.matchesAlternative(id, content) &&
+		f.Typed.matches(&content.Typed) && f.Text.matches(content)
 }
 
 func (f *Filter) matchesSizes(sizes List) bool {
@@ -97,6 +101,8 @@ func (f *Filter) encode() client.Filter {
 	addCondition(f.HasSizes != nil, "sizes", &lagboundv1.Condition{Exists: f.HasSizes})
 	addCondition(f.IDs != nil, "$id", client.In(f.IDs...))
 	addCondition(f.ExcludedIDs != nil, "$id", client.NotIn(f.ExcludedIDs...))
+	addCondition(f.Text != nil, "$text", &lagboundv1.Condition{Text: f.Text.encode()})
+	f.Typed.encode(addCondition)
 	for i := range f.Alternatives {
 		addCondition(true, "$or", client.AnyOf(f.Alternatives[i].encode()))
 	}

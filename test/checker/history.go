@@ -145,6 +145,7 @@ type Record struct {
 	Version  uint64  `json:",omitempty"`
 	Content  Content `json:",omitzero"`
 	Distance float64 `json:",omitempty"`
+	Score    float64 `json:",omitempty"`
 }
 
 // Read is a key read of several ids.
@@ -178,6 +179,8 @@ type QueryRequest struct {
 	IsDescending bool      `json:",omitempty"`
 	Embedding    Embedding `json:",omitempty"`
 	IsExact      bool      `json:",omitempty"`
+	// Text, unless it is nil, ranks a search that has no Embedding.
+	Text *TextQuery `json:",omitempty"`
 	// LikeID, unless it is empty, names the record whose embedding replaces Embedding.
 	LikeID string `json:",omitempty"`
 	// GroupField, unless it is empty, limits a search to GroupLimit records for each value.
@@ -186,6 +189,11 @@ type QueryRequest struct {
 	// Facets make a count a request for facets.
 	Facets []Facet `json:",omitempty"`
 }
+
+func (r *QueryRequest) isVectorSearch() bool { return r.Kind == Search && r.Text == nil }
+
+// hasExactOrder reports whether a search must return its best matches.
+func (r *QueryRequest) hasExactOrder() bool { return r.IsExact || r.Text != nil }
 
 // Query is an index query with one Page for each call. Only the last can have failed.
 type Query struct {

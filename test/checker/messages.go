@@ -2,6 +2,7 @@ package checker
 
 import (
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -34,6 +35,11 @@ func (w *Write) encode() *lagboundv1.Operation {
 		{"price", PricePart, client.Int64(content.Price), content.Price == 0},
 		{"expires_at", ExpiresAtPart, client.Int64(content.ExpiresAt), content.ExpiresAt == 0},
 		{"sizes", SizesPart, client.KeywordList(content.Sizes.listKeywords()...), content.Sizes == ""},
+		{"title", TitlePart, client.Text(content.Title), content.Title == ""},
+		{"description", DescriptionPart, client.Text(content.Description), content.Description == ""},
+		{"rating", TypedPart, client.Float64(content.Typed.Rating), content.Typed.Rating == 0},
+		{"promoted", TypedPart, client.Bool(content.Typed.Promoted == True), content.Typed.Promoted == 0},
+		{"listed_at", TypedPart, client.Timestamp(time.UnixMicro(content.Typed.ListedAt)), content.Typed.ListedAt == 0},
 	} {
 		if !field.isAbsent {
 			operation.Fields[field.name] = field.value
@@ -57,10 +63,11 @@ func (r *QueryRequest) encodeConsistency() lagboundv1.Consistency {
 func decodeRecord(record *lagboundv1.Record) Record {
 	fields := record.GetFields()
 	decoded := Record{
-		ID: record.GetId(), Version: record.GetVersion(), Distance: float64(record.GetDistance()),
+		ID: record.GetId(), Version: record.GetVersion(), Distance: float64(record.GetDistance()), Score: record.GetScore(),
 		Content: Content{
 			Seller: fields["seller"].GetKeyword(), Category: fields["category"].GetKeyword(),
 			Price: fields["price"].GetInt64(), ExpiresAt: fields["expires_at"].GetInt64(), Sizes: decodeList(fields["sizes"]),
+			Title: fields["title"].GetText(), Description: fields["description"].GetText(), Typed: decodeTypedValues(fields),
 		},
 	}
 	if record.HasEmbedding() {

@@ -72,12 +72,15 @@ func (c *queryCheck) reportQuery(promise Promise, format string, arguments ...an
 }
 
 func (c *queryCheck) matches(id string, content *Content) bool {
-	return c.query.Filter.Matches(id, content) && (c.query.Kind != Search || content.Embedding != 0 && id != c.query.LikeID)
+	return c.query.Filter.Matches(id, content) && c.query.Text.matches(content) &&
+		(!c.query.isVectorSearch() || content.Embedding != 0 && id != c.query.LikeID)
 }
 
 // computeRank returns a number that rises along the result, for content that matches.
 func (c *queryCheck) computeRank(content *Content) float64 {
 	switch {
+	case c.query.Text != nil:
+		return c.query.Text.computeRank(content)
 	case c.query.Kind == Search:
 		return c.distances.Compute(c.query.Embedding, content.Embedding)
 	case !c.query.OrderByPrice:
@@ -128,7 +131,7 @@ func (c *queryCheck) checkRecords() (pageIndexes map[string]int, lastRank float6
 				continue
 			}
 			rank := c.computeRank(&record.Content)
-			if c.query.Kind == Search && !(math.Abs(rank-record.Distance) <= distanceTolerance) {
+			if c.query.isVectorSearch() && !(math.Abs(rank-record.Distance) <= distanceTolerance) {
 				c.reportQuery(P3, "record %s has the wrong distance, expected %g", formatJSON(record), rank)
 			}
 			if rank < lastRank-distanceTolerance {
@@ -142,7 +145,7 @@ func (c *queryCheck) checkRecords() (pageIndexes map[string]int, lastRank float6
 
 // selectCandidates returns at least the ids that checkCoverage requires.
 func (c *queryCheck) selectCandidates(isTruncated bool, lastRank float64) iter.Seq[*keyHistory] {
-	unitVector, isSearch := c.query.Embedding.generateUnitVector(), c.query.Kind == Search
+	unitVector, isSearch := c.query.Embedding.generateUnitVector(), c.query.isVectorSearch()
 	return func(yield func(*keyHistory) bool) {
 		for _, cohort := range c.cohorts {
 			members := cohort.members
@@ -168,7 +171,7 @@ func (c *queryCheck) selectCandidates(isTruncated bool, lastRank float64) iter.S
 func (c *queryCheck) checkCoverage(returned map[string]int, lastRank float64) {
 	last := c.pages[len(c.pages)-1]
 	isTruncated := last.HasCursor || c.query.Kind == Search && len(last.Records) >= c.query.Limit
-	if isTruncated && !c.query.OrderByPrice && !c.query.IsExact {
+	if isTruncated && !c.query.OrderByPrice && !c.query.hasExactOrder() {
 		return
 	}
 	incompleteRanges := map[uint64]bool{}

@@ -28,7 +28,7 @@ func (c *Client) searchPages(ctx context.Context, request *QueryRequest, getNext
 	message := &lagboundv1.SearchRequest{
 		Embedding: request.Embedding.GenerateVector(), K: new(uint32(request.Limit)), Exact: request.IsExact,
 		Filter: request.Filter.encode(), Consistency: request.encodeConsistency(),
-		WithEmbedding: true, AllowPartial: request.AllowsPartial, LikeId: request.LikeID,
+		WithEmbedding: true, AllowPartial: request.AllowsPartial, LikeId: request.LikeID, Text: request.Text.encode(),
 	}
 	if request.GroupField != "" {
 		message.GroupBy = &lagboundv1.GroupBy{Field: request.GroupField, Limit: new(uint32(request.GroupLimit))}
@@ -76,13 +76,18 @@ func (a *analysis) checkSearch(query *Query, pages []Page) {
 			progress.ids[record.ID] = true
 			group := record.Content.getValue(query.GroupField)
 			progress.groupCounts[group]++
-			progress.lastGroupRanks[group] = record.Distance
+			if progress.lastGroupRanks[group] = record.Distance; query.Text != nil {
+				progress.lastGroupRanks[group] = c.computeRank(&record.Content)
+			}
 			if group != "" && progress.groupCounts[group] > query.GroupLimit {
 				c.reportQuery(P3, "id %q on page %d exceeds the limit of the group %q", record.ID, i, group)
 			}
 		}
 		if query.MaxPages > 1 && len(page.Records) == query.Limit && len(progress.ids) < maxSearchDepth && !page.HasCursor {
 			c.reportQuery(c.coverage, "page %d is full, and has no next_cursor", i)
+		}
+		if query.Text != nil {
+			c.checkScores(&page)
 		}
 		if query.LikeID != "" {
 			c.checkExamplePage()
@@ -105,5 +110,5 @@ func (c *queryCheck) hasRoomFor(id string, content *Content) bool {
 		return true
 	}
 	lastRank, isOnPage := c.search.lastGroupRanks[group]
-	return isOnPage && c.query.IsExact && c.computeRank(content) < lastRank-2*distanceTolerance
+	return isOnPage && c.query.hasExactOrder() && c.computeRank(content) < lastRank-2*distanceTolerance
 }

@@ -53,6 +53,8 @@ type Driver[N ComparableNode] struct {
 	SnapshotDivisor int
 	// UsesLists adds the field sizes, and filters with it, exists, $id and $or.
 	UsesLists atomic.Bool
+	// UsesText adds the fields of checker.NewTextSchema, filters with them, and text searches.
+	UsesText atomic.Bool
 	// ListNodes returns the nodes that have not been decommissioned, except those in excluded.
 	ListNodes func(excluded ...N) []N
 	// Fatalf must not return.

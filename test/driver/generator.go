@@ -34,6 +34,7 @@ type Generator struct {
 	hotSetIndex   int
 	recordDivisor int
 	usesLists     bool
+	usesText      bool
 }
 
 func (g Generator) scaleCount(count int) int { return count / max(g.recordDivisor, 1) }
@@ -92,6 +93,9 @@ func (g Generator) GenerateContent() checker.Content {
 	if g.usesLists {
 		content.Sizes = g.generateList()
 	}
+	if g.usesText {
+		g.addTextAndTypedValues(&content)
+	}
 	return content
 }
 
@@ -125,6 +129,9 @@ func (g Generator) GenerateWrite(id string, lastVersion uint64) *checker.Write {
 		write.Parts = checker.PayloadPart | patchedParts[g.IntN(len(patchedParts))]
 		if g.usesLists && g.IsChosen(30) {
 			write.Parts |= checker.SizesPart
+		}
+		if g.usesText {
+			write.Parts |= g.chooseTextParts()
 		}
 		write.IsUpsert = choice >= 70
 	default:
@@ -162,6 +169,9 @@ func (g Generator) GenerateQuery(kind checker.QueryKind, isStrong bool) checker.
 		request.Limit, request.MaxPages = []int{10, 40, 200}[g.IntN(3)], max(1, g.IntN(5))
 		request.OrderByPrice = g.IsChosen(70)
 		request.IsDescending = request.OrderByPrice && g.IsChosen(50)
+	}
+	if g.usesText {
+		g.addTextConditions(&request)
 	}
 	return request
 }

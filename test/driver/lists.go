@@ -19,7 +19,7 @@ const (
 // NewGenerator returns a generator of the requests that the cluster supports now.
 func (d *Driver[N]) NewGenerator(random *rand.Rand) Generator {
 	return Generator{
-		Rand: random, recordDivisor: d.RecordDivisor, usesLists: d.UsesLists.Load(),
+		Rand: random, recordDivisor: d.RecordDivisor, usesLists: d.UsesLists.Load(), usesText: d.UsesText.Load(),
 	}
 }
 

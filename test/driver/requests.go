@@ -166,6 +166,9 @@ func (d *Driver[N]) Converge() {
 		if d.UsesLists.Load() {
 			d.countBrowseMatches(node)
 		}
+		if d.UsesText.Load() {
+			d.sendFinalTextQueries(node)
+		}
 	}
 	d.Query(d.ListNodes()[1], checker.QueryRequest{Kind: checker.FieldQuery, IsStrong: true, Limit: 700, OrderByPrice: true})
 	scan := d.Query(d.ListNodes()[0], checker.QueryRequest{Kind: checker.FieldQuery, IsStrong: true, Limit: MaxBatchSize})

@@ -38,6 +38,8 @@ type clusterConfig struct {
 	binary                  string
 	// omitsLists keeps keyword_list fields, which release 0.3.0 lacks, out of the schema.
 	omitsLists bool
+	// usesText selects checker.NewTextSchema, and sets Driver.UsesText.
+	usesText bool
 	// changeRetention is the nodes' --change-retention, or 0 for its default.
 	changeRetention time.Duration
 	// replaceAfter is the nodes' --replace-after, or 0 for one minute.
@@ -116,6 +118,9 @@ func startCluster(t *testing.T, config clusterConfig) *testCluster {
 	if !config.omitsLists {
 		schema.Fields = checker.FieldTypes
 		c.UsesLists.Store(true)
+	}
+	if c.UsesText.Store(config.usesText); config.usesText {
+		schema = checker.NewTextSchema(checker.Dimensions)
 	}
 	_, err = c.processes.Init(ctx, &lagboundv1.InitRequest{
 		Schema: schema,

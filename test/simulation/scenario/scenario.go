@@ -113,11 +113,15 @@ func (c *cluster) runScenario(seed uint64) {
 	if isChosen(0.1) {
 		c.startFaults(initFaultDuration)
 	}
+	schema := &lagboundv1.Schema{Dimensions: uint32(c.dimensions), Fields: checker.FieldTypes}
+	if c.UsesText.Store(c.usesText); c.usesText {
+		schema = checker.NewTextSchema(c.dimensions)
+	}
 	c.WaitUntil("the cluster is initialized", func(ctx context.Context) error {
 		_, err := chooseOne(c.machines...).client.Service.Init(ctx, &lagboundv1.InitRequest{
 			Shards: uint32(c.shardCount), Replicas: uint32(c.replicaCount), ExpectNodes: uint32(c.nodeCount),
 			LagBoundMs: uint64(c.lagBound.Milliseconds()),
-			Schema:     &lagboundv1.Schema{Dimensions: uint32(c.dimensions), Fields: checker.FieldTypes},
+			Schema:     schema,
 		})
 		return err
 	})
@@ -160,6 +164,9 @@ func (c *cluster) startClients() *checker.Feed {
 		m.client.ReadChanges(ctx, feed, chooseOne[uint32](3, 1000))
 	})
 	w.StartClient(nil, 20*time.Millisecond, w.SendPartialQuery)
+	if c.usesText {
+		w.StartClient(nil, 100*time.Millisecond, w.ChangeLanguage)
+	}
 	return feed
 }
 

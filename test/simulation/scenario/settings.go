@@ -31,6 +31,8 @@ type settings struct {
 	losesMajority, endsWithRollback bool
 	// outdatesDisks adds runOnOutdatedDisk to the operations.
 	outdatesDisks bool
+	// usesText sets Driver.UsesText, and adds rebuilds of the text index.
+	usesText bool
 }
 
 func drawSettings() settings {
@@ -67,6 +69,7 @@ func drawSettings() settings {
 		s.nodeCount, s.replicaCount = 5, 5 // A group then has two survivors.
 	}
 	s.outdatesDisks = isChosen(0.3)
+	s.usesText = isChosen(0.4)
 	return s
 }
 
