@@ -37,10 +37,13 @@ func (a *analysis) checkExampleRefusal(query *Query) (isRefusal bool) {
 	return true
 }
 
-// checkExamplePage requires that a page is right for one embedding that its like_id had during the call.
+// checkExamplePage requires that a page is right for one embedding that its like_id had during the call of the first
+// page, which the cursor keeps, or during its own, as before an upgrade is finalized.
 func (c *queryCheck) checkExamplePage() {
 	var fewest []Violation
-	for _, embedding := range c.listExampleEmbeddings(c.query.LikeID, c.pages[0].Call) {
+	embeddings := slices.Concat(c.listExampleEmbeddings(c.query.LikeID, c.query.Pages[0].Call),
+		c.listExampleEmbeddings(c.query.LikeID, c.pages[0].Call))
+	for _, embedding := range slices.Compact(embeddings) {
 		if embedding == 0 {
 			continue
 		}
