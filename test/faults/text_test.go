@@ -18,19 +18,20 @@ var builderFaults = []fault{
 	{"corrupt-checkpoint", (*testCluster).corruptCheckpoint},
 }
 
-// TestSeededTextSchedules runs the feature workload with text and typed values, and with rebuilds of the text index,
+// TestSeededTextSchedules runs the workload and the change feeds with text and typed values, and with rebuilds of the text index,
 // through a fault of a builder, any other fault, and a join that splits and moves shards.
 func TestSeededTextSchedules(t *testing.T) {
 	runSeeds(t, 2, 200, func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 3<<32))
 		config := clusterConfig{seed: seed, lagBound: 2 * time.Second, shardCount: int(seed % 2), usesText: true}
 		f := &featureWorkload{testCluster: startCluster(t, config)}
-		f.startFeatures()
+		f.startFeeds()
 		f.Workload.StartClient(nil, 2*time.Second, f.Workload.ChangeLanguage)
 		f.injectFaults(shuffleFaults(random, []fault{
 			builderFaults[seed%uint64(len(builderFaults))], faultCatalog[random.IntN(len(faultCatalog))], joinFault,
 		}))
-		f.finishFeatures()
+		f.Converge()
+		f.drainFeeds()
 		hitCount := 0
 		for _, query := range f.Recorder.GetHistory().Queries {
 			if query.Kind == checker.Search && query.Text != nil {
