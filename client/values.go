@@ -140,3 +140,9 @@ func AtMost[T Scalar](value T) *lagboundv1.Condition {
 func InRange[T Scalar](start, end T) *lagboundv1.Condition {
 	return &lagboundv1.Condition{Gte: newValue(start), Lt: newValue(end)}
 }
+
+// HasEmbedding is the condition under lagboundv1.EmbeddingKey. It matches the records that have the embedding called
+// name, or unless exists, those that lack it.
+func HasEmbedding(name string, exists bool) *lagboundv1.Condition {
+	return &lagboundv1.Condition{Name: name, Exists: &exists}
+}

@@ -79,6 +79,10 @@ func formatRecovery(response *lagboundv1.RecoverResponse, lostNames string) stri
 		fmt.Fprintf(&text, "The names of some fields were lost. Their values are now in %s, without an index.\n",
 			escapeText(strings.Join(names, ", ")))
 	}
+	if names := response.GetRecoveredEmbeddings(); len(names) > 0 {
+		fmt.Fprintf(&text, "The names and metrics of some embeddings were lost. Their values are now in %s, with the metric l2.\n",
+			strings.Join(names, ", "))
+	}
 	if response.GetRecovered() {
 		fmt.Fprintf(&text, "Recovered. To restore redundancy, start %s on empty directories, or after `lagbound reset`, "+
 			"with a survivor in --join.\n", lostNames)

@@ -96,6 +96,8 @@ type Write struct {
 	IfVersion *uint64 `json:",omitempty"`
 	// IsUpsert makes a patch create an absent record.
 	IsUpsert bool `json:",omitempty"`
+	// NamedEmbedding, if not empty, gets the vector of Content.Embedding too. The model ignores it.
+	NamedEmbedding string `json:",omitempty"`
 	// HasPredecessor is set if the batch has an earlier operation on the id.
 	HasPredecessor bool `json:",omitempty"`
 	Attempts       []Attempt

@@ -49,6 +49,9 @@ func (w *Write) encode() *lagboundv1.Operation {
 	}
 	operation.Embedding, operation.Payload = content.Embedding.GenerateVector(), content.Payload
 	operation.ClearEmbedding = (w.Kind == Put || w.Parts&EmbeddingPart != 0) && content.Embedding == 0
+	if w.NamedEmbedding != "" {
+		operation.Embeddings = map[string]*lagboundv1.Embedding{w.NamedEmbedding: {Values: operation.Embedding}}
+	}
 	operation.ClearPayload = w.Parts&PayloadPart != 0 && content.Payload == ""
 	return operation
 }

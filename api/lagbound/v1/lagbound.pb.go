@@ -6618,8 +6618,10 @@ type RecoverResponse struct {
 	MetadataSourceNode string `protobuf:"bytes,3,opt,name=metadata_source_node,json=metadataSourceNode,proto3" json:"metadata_source_node,omitempty"`
 	// The fields that the recovery has declared for stored values whose declaration was lost.
 	RecoveredFields []string `protobuf:"bytes,4,rep,name=recovered_fields,json=recoveredFields,proto3" json:"recovered_fields,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The same for embeddings, which get the metric l2.
+	RecoveredEmbeddings []string `protobuf:"bytes,70,rep,name=recovered_embeddings,json=recoveredEmbeddings,proto3" json:"recovered_embeddings,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RecoverResponse) Reset() {
@@ -6676,6 +6678,13 @@ func (x *RecoverResponse) GetMetadataSourceNode() string {
 func (x *RecoverResponse) GetRecoveredFields() []string {
 	if x != nil {
 		return x.RecoveredFields
+	}
+	return nil
+}
+
+func (x *RecoverResponse) GetRecoveredEmbeddings() []string {
+	if x != nil {
+		return x.RecoveredEmbeddings
 	}
 	return nil
 }
@@ -9181,12 +9190,13 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x0eRecoverRequest\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x01 \x03(\tR\tlostNodes\x12(\n" +
-	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"\xc1\x01\n" +
+	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"\xf4\x01\n" +
 	"\x0fRecoverResponse\x12\x1c\n" +
 	"\trecovered\x18\x01 \x01(\bR\trecovered\x123\n" +
 	"\x06shards\x18\x02 \x03(\v2\x1b.lagbound.v1.RecoveredShardR\x06shards\x120\n" +
 	"\x14metadata_source_node\x18\x03 \x01(\tR\x12metadataSourceNode\x12)\n" +
-	"\x10recovered_fields\x18\x04 \x03(\tR\x0frecoveredFields\"\xa0\x01\n" +
+	"\x10recovered_fields\x18\x04 \x03(\tR\x0frecoveredFields\x121\n" +
+	"\x14recovered_embeddings\x18F \x03(\tR\x13recoveredEmbeddings\"\xa0\x01\n" +
 	"\x0eRecoveredShard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vsource_node\x18\x02 \x01(\tR\n" +

@@ -45,8 +45,9 @@ func (s *Schema) HasLogicalTypes() bool {
 // textTypeCode stands for Text in the results of CollectTypes, which are otherwise FieldTypes.
 const textTypeCode = 4
 
-// CollectTypes is Fields.CollectTypes for the values in the TextPart.
+// CollectTypes is Fields.CollectTypes for the values in the TextPart, and for ListCollectedEmbeddings.
 func (p Parts) CollectTypes(types map[uint32]uint32) {
+	p.collectEmbeddings(types)
 	for id := range p.GetText().All() {
 		types[uint32(id)] = textTypeCode
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -46,6 +47,7 @@ func (s *Service) stepDrop(ctx context.Context, replica *shard.Replica, schema *
 	} else if err := s.listDroppedValues(command, state); err != nil {
 		return false
 	}
+	failpoint.Reach("drop-embeddings/before-propose")
 	ctx, cancel := context.WithTimeout(ctx, dropStepTimeout)
 	defer cancel()
 	return s.execute(ctx, replica, state.Range, command, !isOutdated) == nil
@@ -54,13 +56,13 @@ func (s *Service) stepDrop(ctx context.Context, replica *shard.Replica, schema *
 // listDroppedValues sets the keys of command. The page's last key is listed in any case, to advance the cursor.
 // The store needs no barrier: it holds all entries up to state, and later ones add no such value.
 func (s *Service) listDroppedValues(command *statemachine.DropEmbeddings, state *store.ShardState) error {
-	recordCount := 0
+	recordCount, pageSize, batchSize := 0, failpoint.Vary(dropPageSize, 1), failpoint.Vary(dropBatchSize, 1)
 	command.IsLastBatch = true
 	visit := func(key record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
-		if recordCount++; recordCount == dropPageSize || command.Dropped.IsInRecord(stored) {
+		if recordCount++; recordCount == pageSize || command.Dropped.IsInRecord(stored) {
 			command.Keys = append(command.Keys, key)
 		}
-		command.IsLastBatch = recordCount < dropPageSize && len(command.Keys) < dropBatchSize
+		command.IsLastBatch = recordCount < pageSize && len(command.Keys) < batchSize
 		return command.IsLastBatch, nil
 	}
 	return s.config.Store.WithView(func(view *store.View) error {

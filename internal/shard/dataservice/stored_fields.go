@@ -1,6 +1,7 @@
 package dataservice
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -19,11 +20,19 @@ func (b *BackfillServer) ListStoredFields(
 		stored.Parts.CollectTypes(types)
 		return true, ctx.Err()
 	}
+	isNeeded := func(id record.PartID) bool { return record.NeedsCollection(id, types) }
+	response := &peerpb.ListStoredFieldsResponse{FieldTypes: types}
 	err := b.service.config.Store.WithView(func(view *store.View) error {
-		return view.ScanParts(record.FullRange, record.Key{}, isTextPart, collectTypes)
+		states, err := view.ListStates()
+		for _, state := range states {
+			if dropped := state.EmbeddingDrop.Dropped; dropped.Count > 0 {
+				response.DroppedEmbeddings = append(response.DroppedEmbeddings, dropped.Append(nil))
+			}
+		}
+		return cmp.Or(err, view.ScanParts(record.FullRange, record.Key{}, isNeeded, collectTypes))
 	})
 	if err != nil {
 		return nil, apierror.From(err, apierror.Unavailable)
 	}
-	return &peerpb.ListStoredFieldsResponse{FieldTypes: types}, nil
+	return response, nil
 }

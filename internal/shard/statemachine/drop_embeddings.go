@@ -5,6 +5,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/invariant"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/storage/store"
@@ -76,8 +77,23 @@ func (d *DropEmbeddings) applyTo(t *transaction) (Result, error) {
 			progress.Cursor = key
 		}
 	}
-	progress.IsDone = progress.IsDone || d.IsLastBatch
+	if progress.IsDone = progress.IsDone || d.IsLastBatch; progress.IsDone && invariant.Expensive {
+		return Result{}, t.checkNoDroppedEmbeddings()
+	}
 	return Result{}, nil
+}
+
+func (t *transaction) checkNoDroppedEmbeddings() error {
+	checkRecord := func(key record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
+		if index, isLoaded := t.rowIndexes[key]; isLoaded {
+			stored = &t.rows[index].record
+		}
+		if t.state.EmbeddingDrop.Dropped.IsInRecord(stored) {
+			invariant.Failf("record %x has a dropped embedding after the removal in shard %d", key, t.state.ID)
+		}
+		return true, nil
+	}
+	return t.getView().ScanParts(t.state.Range, record.Key{}, nil, checkRecord)
 }
 
 func (t *transaction) removeDroppedEmbeddings(target *row) {

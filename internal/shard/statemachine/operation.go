@@ -51,6 +51,8 @@ func (t *transaction) applyOperation(operation *record.Operation) (outcome, *api
 	}
 	if t.state.EmbeddingDrop.Dropped.IsInOperation(operation) {
 		return outcome{}, errDroppedEmbedding
+	} else if len(operation.Parts) > 0 {
+		t.removeDroppedEmbeddings(target) // They must not count toward record.MaxPartCount.
 	}
 	if operation.ProtectEmbedding && target.record.HasPart(operation.ProtectedPart) {
 		return outcome{}, ErrOmittedEmbedding

@@ -64,7 +64,7 @@ func computeChangedParts(operation *record.Operation, target *row) (changed reco
 		}
 	}
 	for id, value := range operation.Parts.All() {
-		if id > record.TextPart && (len(value) > 0 || target.record.HasPart(id)) {
+		if id > record.TextPart {
 			changed = changed.Append(id, value)
 		}
 	}

@@ -47,6 +47,9 @@ func PredictSplit(entry []byte, keyRange record.Range) (remaining record.Range, 
 func CollectFieldTypes(entry []byte, types map[uint32]uint32) error {
 	_, commands, err := decodeEntry(entry)
 	for _, command := range commands {
+		if drop, isDrop := command.(*DropEmbeddings); isDrop {
+			drop.Dropped.CollectTypes(types)
+		}
 		write, _ := command.(*Write)
 		if restore, isRestore := command.(*Restore); isRestore {
 			write = restore.Records

@@ -25,6 +25,7 @@ var operationCatalog = []func(*cluster){
 	(*cluster).restoreVolumeSnapshot,
 	(*cluster).flipBit,
 	(*cluster).rebuildIndex,
+	(*cluster).replaceNamedEmbedding,
 	(*cluster).failNodesInTurn,
 	(*cluster).divergeNode,
 	(*cluster).failLeaderDuringMove,

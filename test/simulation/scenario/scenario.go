@@ -130,6 +130,9 @@ func (c *cluster) runScenario(seed uint64) {
 		go collectGarbageOften()
 	}
 	go c.runResumeLoop()
+	if !c.losesMajority && !c.endsWithRollback && isChosen(0.2) {
+		c.replaceDefaultEmbedding()
+	}
 	feed := c.startClients()
 	c.startFaults(c.faultPhaseDuration)
 	c.runOperations()
@@ -137,6 +140,7 @@ func (c *cluster) runScenario(seed uint64) {
 	c.logEvent("the faults have ended")
 	c.WaitUntilRepaired()
 	c.RequireProgress(c.listMembers())
+	c.waitForEmbeddingRemoval()
 	c.Converge()
 	c.DrainFeed(feed)
 	c.history = *c.Recorder.GetHistory()

@@ -1,14 +1,15 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -17,19 +18,27 @@ import (
 const fieldScanTimeout = 6 * time.Hour
 
 // collectFieldTypes returns the record.FieldType of each record.FieldID in the survivors' logs and records.
-// The logs were inspected first, so an entry that is applied meanwhile is not missed.
-func (r *recovery) collectFieldTypes(ctx context.Context) (map[uint32]uint32, error) {
+// The logs were inspected first, so an entry that is applied meanwhile is not missed. It also returns the shards'
+// sets of dropped embeddings.
+func (r *recovery) collectFieldTypes(
+	ctx context.Context,
+) (types map[uint32]uint32, drops []record.DroppedEmbeddings, err error) {
 	listFields := func(ctx context.Context, node transport.NodeID) (*peerpb.ListStoredFieldsResponse, error) {
 		client := peerpb.NewBackfillClient(r.recoverer.config.Transport.GetConnection(node))
 		return client.ListStoredFields(ctx, &peerpb.ListStoredFieldsRequest{})
 	}
 	responses, err := concurrent.CallInParallel(ctx, fieldScanTimeout, r.survivors, listFields)
-	types := map[uint32]uint32{}
+	types = map[uint32]uint32{}
 	for _, node := range r.survivors {
-		maps.Copy(types, r.inspections[node].GetLoggedFieldTypes())
-		maps.Copy(types, responses[node].GetFieldTypes())
+		record.MergeTypes(types, r.inspections[node].GetLoggedFieldTypes())
+		record.MergeTypes(types, responses[node].GetFieldTypes())
+		for _, encoded := range responses[node].GetDroppedEmbeddings() {
+			decoder := wire.NewDecoder(encoded)
+			drops = append(drops, record.ReadDroppedEmbeddings(&decoder))
+			err = cmp.Or(err, decoder.Finish())
+		}
 	}
-	return types, err
+	return types, drops, err
 }
 
 // declareLostFields declares, without an index, every field ID in types that schema lacks, and returns

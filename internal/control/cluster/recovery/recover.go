@@ -260,7 +260,7 @@ func (r *recovery) updateMetadata(ctx context.Context, plan *recoveryPlan, respo
 	if !plan.isMetadataLost {
 		return r.updateState(ctx, func(state *metadata.State) { state.RecordRecovery(r.transition, plan.describeGroups()) })
 	}
-	fieldTypes, err := r.collectFieldTypes(ctx)
+	fieldTypes, drops, err := r.collectFieldTypes(ctx)
 	if err != nil {
 		return err
 	}
@@ -270,6 +270,7 @@ func (r *recovery) updateMetadata(ctx context.Context, plan *recoveryPlan, respo
 	if response.RecoveredFields, err = declareLostFields(next.Schema, fieldTypes); err != nil {
 		return err
 	}
+	response.RecoveredEmbeddings = repeatLostEmbeddingChanges(next.Schema, fieldTypes, drops)
 	next.RecordRecovery(r.transition, plan.describeGroups())
 	next.Version += recoveryVersionGap
 	next.RecoveredVersion = next.Version
