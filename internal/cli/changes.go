@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,11 +31,33 @@ type changesCommand struct {
 	Follow        bool    `default:"true" negatable:"" help:"Wait for further changes. With --no-follow, exit after the last one."`
 	WithEmbedding bool    `help:"Include the embeddings that changed."`
 	WithPayload   bool    `help:"Include the payload of each change that is still its record's newest."`
+	WithExisting  bool    `help:"Without a cursor, also print each record that exists, before its later changes."`
+	Partition     *string `placeholder:"INDEX/COUNT" help:"Read only one of COUNT equal shares of the ids, such as 0/8."`
 	clientFlags
 }
 
+// parsePartition returns nil without the flag.
+func (c *changesCommand) parsePartition() (*lagboundv1.Partition, error) {
+	if c.Partition == nil {
+		return nil, nil
+	}
+	indexText, countText, _ := strings.Cut(*c.Partition, "/")
+	index, indexError := strconv.ParseUint(indexText, 10, 32)
+	count, countError := strconv.ParseUint(countText, 10, 32)
+	if indexError != nil || countError != nil {
+		return nil, newInvalidArgument("--partition is %q, expected INDEX/COUNT such as 0/8", *c.Partition)
+	}
+	return &lagboundv1.Partition{Index: uint32(index), Count: uint32(count)}, nil
+}
+
 func (c *changesCommand) Run(ctx context.Context, streams *streams) error {
-	request := &lagboundv1.ReadChangesRequest{WithEmbedding: c.WithEmbedding, WithPayload: c.WithPayload}
+	partition, err := c.parsePartition()
+	if err != nil {
+		return err
+	}
+	request := &lagboundv1.ReadChangesRequest{
+		WithEmbedding: c.WithEmbedding, WithPayload: c.WithPayload, WithExisting: c.WithExisting, Partition: partition,
+	}
 	if c.Follow {
 		request.WaitMs = changesWaitMs
 	}
@@ -104,7 +127,9 @@ func (c *changesCommand) printChanges(ctx context.Context, streams *streams, con
 			}
 			savedCursor = page.GetCursor()
 		}
-		if request.Cursor = page.GetCursor(); !c.Follow && len(page.GetChanges()) == 0 {
+		// The response with the first cursor has no record.
+		isComplete := len(page.GetChanges()) == 0 && (request.Cursor != "" || !c.WithExisting)
+		if request.Cursor = page.GetCursor(); !c.Follow && isComplete {
 			return nil
 		}
 	}

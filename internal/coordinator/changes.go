@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/placement"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
@@ -45,6 +46,9 @@ func (c *Coordinator) ReadChanges(ctx context.Context, message *lagboundv1.ReadC
 	if err != nil {
 		return nil, err
 	}
+	if err := table.State.CheckActive(version.FeedSelection); err != nil && parsed.Cursor.IsSelective() {
+		return nil, err
+	}
 	reader := &changeReader{coordinator: c, request: message, limit: parsed.Limit, cursor: parsed.Cursor}
 	if err := reader.pollShards(ctx, time.Now().Add(parsed.Wait)); err != nil {
 		return nil, err
@@ -67,12 +71,15 @@ type changeReader struct {
 	limit       int
 	cursor      request.ChangeCursor
 
-	changes   []*lagboundv1.Change
-	byteCount int
+	changes    []*lagboundv1.Change
+	byteCount  int
+	commitTime commitTimeFormatter
 	// memory is reserved only while a pass reads changes.
 	memory reservation
 	// asksEveryShard includes the shards that are in an outage, and hasSkipped says that the last pass omitted one.
 	asksEveryShard, hasSkipped bool
+	// hasMore says that the last pass stopped before the end of a shard's log.
+	hasMore bool
 	// missingRanges did not answer in the last pass, and failure is why one did not.
 	missingRanges []record.Range
 	failure       error
@@ -87,6 +94,9 @@ func (r *changeReader) pollShards(ctx context.Context, deadline time.Time) error
 		table := c.router.GetTable()
 		if err := r.readShards(ctx, table); err != nil || len(r.changes) > 0 {
 			return err
+		}
+		if r.hasMore {
+			continue // The changes so far belong to other partitions.
 		}
 		if r.failure != nil && len(c.router.GetTable().Shards) > len(table.Shards) {
 			continue // A refusal revealed a split.
@@ -113,14 +123,15 @@ func (r *changeReader) pollShards(ctx context.Context, deadline time.Time) error
 	}
 }
 
-// splitPositions gives each shard of table its own position. Both halves of a
+// splitPositions gives each shard of the partition its own position. Both halves of a
 // split continue from the sequence and epoch of the whole.
 func (r *changeReader) splitPositions(table *routing.Table) {
 	positions := make([]request.ChangePosition, 0, len(table.Shards))
 	for _, position := range r.cursor.Positions {
 		for _, part := range table.SplitRanges(position.Range) {
-			position.Range = part
-			positions = append(positions, position)
+			if position.Range = part; part.Overlaps(r.cursor.Partition.GetRange()) {
+				positions = append(positions, position)
+			}
 		}
 	}
 	r.cursor.Positions = positions
@@ -135,7 +146,7 @@ func (r *changeReader) isFull() bool {
 func (r *changeReader) readShards(ctx context.Context, table *routing.Table) error {
 	defer r.releasePage()
 	r.splitPositions(table)
-	r.missingRanges, r.failure, r.hasSkipped = nil, nil, false
+	r.missingRanges, r.failure, r.hasSkipped, r.hasMore = nil, nil, false, false
 	positions, first := r.cursor.Positions, r.cursor.Next
 	// pages and failures hold the results of the probes from the current wave on.
 	var pages []*peerpb.ScanChangesResponse
@@ -158,7 +169,7 @@ func (r *changeReader) readShards(ctx context.Context, table *routing.Table) err
 		for i := range count {
 			position := positions[getIndex(i)]
 			hasChanges[i] = failures[i] == nil && r.request.Cursor != "" &&
-				(pages[i].LastSequence != position.Sequence || pages[i].LastEpoch != position.Epoch)
+				(pages[i].LastSequence != position.Sequence || pages[i].LastEpoch != position.Epoch || len(position.CopiedKey) > 0)
 		}
 		if slices.Contains(hasChanges, true) && !r.isFull() {
 			if err := r.reservePage(ctx); err != nil {
@@ -189,7 +200,8 @@ func (r *changeReader) readShards(ctx context.Context, table *routing.Table) err
 			case failures[i].Code == apierror.CursorExpired:
 				return routing.NewShardError(shardID, failures[i])
 			default:
-				r.missingRanges, r.failure = append(r.missingRanges, position.Range), routing.NewShardError(shardID, failures[i])
+				r.missingRanges = append(r.missingRanges, position.Range.Intersect(r.cursor.Partition.GetRange()))
+				r.failure = routing.NewShardError(shardID, failures[i])
 			}
 		}
 		if r.request.Cursor == "" && r.failure != nil {
@@ -234,36 +246,7 @@ func (r *changeReader) scanShard(ctx context.Context, table *routing.Table, posi
 	}
 	if r.request.Cursor != "" {
 		message.AfterSequence, message.AfterEpoch = &position.Sequence, position.Epoch
+		message.Partition, message.CopiedKey = peerpb.NewRange(r.cursor.Partition.GetRange()), position.CopiedKey
 	}
 	return r.coordinator.scanAnyReplica(ctx, table.FindShard(position.Range.First), message)
-}
-
-// addPage adds as many of page's changes as the limit allows, and advances position.
-func (r *changeReader) addPage(position *request.ChangePosition, page *peerpb.ScanChangesResponse) error {
-	state := r.coordinator.cluster.GetState()
-	for _, logged := range page.Changes {
-		if len(r.changes) == r.limit {
-			return nil
-		}
-		base := record.Record{ID: logged.Id, Version: logged.Version, Fields: logged.Fields, Payload: logged.Payload}
-		base.Parts, base.SourceVersion = logged.Parts, logged.SourceVersion
-		message, err := request.NewRecordMessage(state.Schema, base, logged.Embedding)
-		if err != nil {
-			return err
-		}
-		if !r.request.WithPayload && !logged.Deleted {
-			message.Payload = lagboundv1.UnreadPayload
-		}
-		r.changes = append(r.changes, &lagboundv1.Change{
-			Record: message, Deleted: logged.Deleted, EmbeddingChanged: logged.EmbeddingChanged, Superseded: logged.Superseded,
-		})
-		if err := request.DescribeChangedEmbeddings(r.changes[len(r.changes)-1], state.Schema, logged, r.request.WithEmbedding); err != nil {
-			return err
-		}
-		r.byteCount += len(logged.Id) + len(logged.Fields) + len(logged.Embedding) + len(logged.Payload) +
-			len(logged.Parts) + base.MeasureMessageOverhead()
-		position.Sequence, position.Epoch = logged.Sequence, logged.Epoch
-	}
-	position.Sequence, position.Epoch = page.LastSequence, page.LastEpoch
-	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -124,8 +125,11 @@ func TestFeedThroughCommandAndHTTP(t *testing.T) {
 	})
 	lines := strings.Split(strings.TrimSpace(c.requireSuccess(command+" --json --with-embedding --with-payload")), "\n")
 	require.Len(t, lines, 2)
-	require.JSONEq(t, `{"record": {"id": "a", "version": 1, "fields": {}, "embedding": [1, 2, 3, 0.1]}, "deleted": false, "embedding_changed": true, "superseded": true}`, lines[0])
-	require.JSONEq(t, `{"record": {"id": "a", "version": 2, "fields": {"price": 5}, "payload": [2]}, "deleted": false, "embedding_changed": false, "superseded": false}`, lines[1])
+	for i, line := range lines {
+		lines[i] = regexp.MustCompile(`"committed_at":"[^"]+",`).ReplaceAllString(line, "")
+	}
+	require.JSONEq(t, `{"record": {"id": "a", "version": 1, "fields": {}, "embedding": [1, 2, 3, 0.1]}, "deleted": false, "created": true, "embedding_changed": true, "superseded": true}`, lines[0])
+	require.JSONEq(t, `{"record": {"id": "a", "version": 2, "fields": {"price": 5}, "payload": [2]}, "deleted": false, "created": false, "embedding_changed": false, "superseded": false}`, lines[1])
 
 	var page struct{ Cursor string }
 	_, response := c.sendHTTP(http.MethodPost, "/v1/changes", "{}")
@@ -136,12 +140,15 @@ func TestFeedThroughCommandAndHTTP(t *testing.T) {
 		purged <- status
 	}()
 	_, response = c.sendHTTP(http.MethodPost, "/v1/changes", `{"wait_ms": 30000, "cursor": "`+page.Cursor+`"}`)
-	require.Contains(t, response, `"deleted":true`)
+	require.Regexp(t, `"deleted":true.*"purge_id":"1"`, response)
 	require.Zero(t, <-purged)
 	require.Equal(t, "delete a version 3\n", c.requireSuccess(command))
 
 	for body, expectedMessage := range map[string]string{
 		`{"cursor": "A` + page.Cursor + `"}`: "expected the unchanged cursor", `{"limit": 0}`: "limit is 0", `{"wait_ms": 30001}`: "wait_ms is 30001",
+		`{"partition": {"index": 8, "count": 8}}`: "partition.index is 8", `{"partition": {"count": 8}}`: "index is missing",
+		`{"partition": {"index": 0, "count": 1025}}`: "partition.count is 1025", `{"partition": {"index": 0}}`: "count is 0",
+		`{"partition": {"index": 0, "count": 2}, "cursor": "` + page.Cursor + `"}`: "but cursor has 0 and 1",
 		`{"cursor": null}`: "cursor is null", `{"cursor": ""}`: "cursor is empty",
 	} {
 		status, response := c.sendHTTP(http.MethodPost, "/v1/changes", body)

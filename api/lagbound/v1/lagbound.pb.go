@@ -6840,6 +6840,59 @@ func (*ForkResponse) Descriptor() ([]byte, []int) {
 	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
 }
 
+// Partition is one of count equal ranges of key hashes. count is from 1 to 1,024.
+type Partition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Partition) Reset() {
+	*x = Partition{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Partition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Partition) ProtoMessage() {}
+
+func (x *Partition) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Partition.ProtoReflect.Descriptor instead.
+func (*Partition) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
+}
+
+func (x *Partition) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Partition) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type ReadChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From an earlier response. Empty returns, at once, a cursor for the present.
@@ -6850,13 +6903,18 @@ type ReadChangesRequest struct {
 	WaitMs        uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	WithEmbedding bool   `protobuf:"varint,4,opt,name=with_embedding,json=withEmbedding,proto3" json:"with_embedding,omitempty"`
 	WithPayload   bool   `protobuf:"varint,5,opt,name=with_payload,json=withPayload,proto3" json:"with_payload,omitempty"`
+	// These two select what a first cursor and its successors return. Beside a cursor, partition must be the
+	// cursor's, and with_existing is ignored.
+	Partition *Partition `protobuf:"bytes,80,opt,name=partition,proto3" json:"partition,omitempty"`
+	// Also returns each record that exists, once and before its later changes.
+	WithExisting  bool `protobuf:"varint,81,opt,name=with_existing,json=withExisting,proto3" json:"with_existing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6868,7 +6926,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6881,7 +6939,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ReadChangesRequest) GetCursor() string {
@@ -6919,6 +6977,20 @@ func (x *ReadChangesRequest) GetWithPayload() bool {
 	return false
 }
 
+func (x *ReadChangesRequest) GetPartition() *Partition {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *ReadChangesRequest) GetWithExisting() bool {
+	if x != nil {
+		return x.WithExisting
+	}
+	return false
+}
+
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The id, the version and all fields after the change. With with_embedding it
@@ -6933,13 +7005,23 @@ type Change struct {
 	Superseded bool `protobuf:"varint,4,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// The names of the embeddings that the change set or cleared. It may be empty if "default" is the only embedding.
 	ChangedEmbeddings []string `protobuf:"bytes,70,rep,name=changed_embeddings,json=changedEmbeddings,proto3" json:"changed_embeddings,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The RFC 3339 time at which the shard's leader logged the change, by that node's clock. Empty with existing,
+	// and for a change from before the upgrade to release 0.6.0 was finalized, which also lacks the next three.
+	CommittedAt string `protobuf:"bytes,80,opt,name=committed_at,json=committedAt,proto3" json:"committed_at,omitempty"`
+	// The record was absent before the change.
+	Created bool `protobuf:"varint,81,opt,name=created,proto3" json:"created,omitempty"`
+	// The job that made the change, or empty.
+	PurgeId  string `protobuf:"bytes,82,opt,name=purge_id,json=purgeId,proto3" json:"purge_id,omitempty"`
+	UpdateId string `protobuf:"bytes,83,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
+	// This is no change, but the current state of a record, which with_existing asks for.
+	Existing      bool `protobuf:"varint,84,opt,name=existing,proto3" json:"existing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6951,7 +7033,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6964,7 +7046,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Change) GetRecord() *Record {
@@ -7002,6 +7084,41 @@ func (x *Change) GetChangedEmbeddings() []string {
 	return nil
 }
 
+func (x *Change) GetCommittedAt() string {
+	if x != nil {
+		return x.CommittedAt
+	}
+	return ""
+}
+
+func (x *Change) GetCreated() bool {
+	if x != nil {
+		return x.Created
+	}
+	return false
+}
+
+func (x *Change) GetPurgeId() string {
+	if x != nil {
+		return x.PurgeId
+	}
+	return ""
+}
+
+func (x *Change) GetUpdateId() string {
+	if x != nil {
+		return x.UpdateId
+	}
+	return ""
+}
+
+func (x *Change) GetExisting() bool {
+	if x != nil {
+		return x.Existing
+	}
+	return false
+}
+
 // A response without changes means that the cursor is past every change that was
 // acknowledged before the request.
 type ReadChangesResponse struct {
@@ -7020,7 +7137,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7032,7 +7149,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7045,7 +7162,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*Change {
@@ -7100,7 +7217,7 @@ type ReadBackupRequest struct {
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7112,7 +7229,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7125,7 +7242,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ReadBackupRequest) GetFirstHash() uint64 {
@@ -7166,7 +7283,7 @@ type BackupEmbeddings struct {
 
 func (x *BackupEmbeddings) Reset() {
 	*x = BackupEmbeddings{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7178,7 +7295,7 @@ func (x *BackupEmbeddings) String() string {
 func (*BackupEmbeddings) ProtoMessage() {}
 
 func (x *BackupEmbeddings) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7191,7 +7308,7 @@ func (x *BackupEmbeddings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupEmbeddings.ProtoReflect.Descriptor instead.
 func (*BackupEmbeddings) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *BackupEmbeddings) GetSchemaVersion() uint64 {
@@ -7240,7 +7357,7 @@ type ReadBackupResponse struct {
 
 func (x *ReadBackupResponse) Reset() {
 	*x = ReadBackupResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7252,7 +7369,7 @@ func (x *ReadBackupResponse) String() string {
 func (*ReadBackupResponse) ProtoMessage() {}
 
 func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7265,7 +7382,7 @@ func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ReadBackupResponse) GetRecords() []*Record {
@@ -7316,7 +7433,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7328,7 +7445,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7341,7 +7458,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{91}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *BeginRestoreRequest) GetBackupId() string {
@@ -7377,7 +7494,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7389,7 +7506,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7402,7 +7519,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{92}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *BeginRestoreResponse) GetDone() bool {
@@ -7430,7 +7547,7 @@ type RestoreRecordsRequest struct {
 
 func (x *RestoreRecordsRequest) Reset() {
 	*x = RestoreRecordsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7442,7 +7559,7 @@ func (x *RestoreRecordsRequest) String() string {
 func (*RestoreRecordsRequest) ProtoMessage() {}
 
 func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7455,7 +7572,7 @@ func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{93}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *RestoreRecordsRequest) GetBackupId() string {
@@ -7480,7 +7597,7 @@ type RestoreRecordsResponse struct {
 
 func (x *RestoreRecordsResponse) Reset() {
 	*x = RestoreRecordsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7492,7 +7609,7 @@ func (x *RestoreRecordsResponse) String() string {
 func (*RestoreRecordsResponse) ProtoMessage() {}
 
 func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7505,7 +7622,7 @@ func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{94}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{95}
 }
 
 type FinishRestoreRequest struct {
@@ -7519,7 +7636,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7531,7 +7648,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7544,7 +7661,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{95}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *FinishRestoreRequest) GetBackupId() string {
@@ -7570,7 +7687,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7582,7 +7699,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7595,7 +7712,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{96}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *FinishRestoreResponse) GetRecordCount() uint64 {
@@ -7617,7 +7734,7 @@ type AbortRestoreRequest struct {
 
 func (x *AbortRestoreRequest) Reset() {
 	*x = AbortRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7629,7 +7746,7 @@ func (x *AbortRestoreRequest) String() string {
 func (*AbortRestoreRequest) ProtoMessage() {}
 
 func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7642,7 +7759,7 @@ func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AbortRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{97}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *AbortRestoreRequest) GetBackupId() string {
@@ -7669,7 +7786,7 @@ type AbortRestoreResponse struct {
 
 func (x *AbortRestoreResponse) Reset() {
 	*x = AbortRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7681,7 +7798,7 @@ func (x *AbortRestoreResponse) String() string {
 func (*AbortRestoreResponse) ProtoMessage() {}
 
 func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7694,7 +7811,7 @@ func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AbortRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{98}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *AbortRestoreResponse) GetAborted() bool {
@@ -7720,7 +7837,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7732,7 +7849,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7745,7 +7862,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{99}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *IndexStatus) GetField() string {
@@ -7797,7 +7914,7 @@ type AddIndexRequest struct {
 
 func (x *AddIndexRequest) Reset() {
 	*x = AddIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7809,7 +7926,7 @@ func (x *AddIndexRequest) String() string {
 func (*AddIndexRequest) ProtoMessage() {}
 
 func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7822,7 +7939,7 @@ func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
 func (*AddIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{100}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *AddIndexRequest) GetField() string {
@@ -7861,7 +7978,7 @@ type AddIndexResponse struct {
 
 func (x *AddIndexResponse) Reset() {
 	*x = AddIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7873,7 +7990,7 @@ func (x *AddIndexResponse) String() string {
 func (*AddIndexResponse) ProtoMessage() {}
 
 func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7886,7 +8003,7 @@ func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
 func (*AddIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{101}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{102}
 }
 
 type DropIndexRequest struct {
@@ -7898,7 +8015,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7910,7 +8027,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7923,7 +8040,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{102}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *DropIndexRequest) GetField() string {
@@ -7941,7 +8058,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7953,7 +8070,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7966,7 +8083,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{103}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{104}
 }
 
 // The other fields are those of EmbeddingParameters.
@@ -7982,7 +8099,7 @@ type AddEmbeddingRequest struct {
 
 func (x *AddEmbeddingRequest) Reset() {
 	*x = AddEmbeddingRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7994,7 +8111,7 @@ func (x *AddEmbeddingRequest) String() string {
 func (*AddEmbeddingRequest) ProtoMessage() {}
 
 func (x *AddEmbeddingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8007,7 +8124,7 @@ func (x *AddEmbeddingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEmbeddingRequest.ProtoReflect.Descriptor instead.
 func (*AddEmbeddingRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{104}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *AddEmbeddingRequest) GetName() string {
@@ -8046,7 +8163,7 @@ type AddEmbeddingResponse struct {
 
 func (x *AddEmbeddingResponse) Reset() {
 	*x = AddEmbeddingResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8058,7 +8175,7 @@ func (x *AddEmbeddingResponse) String() string {
 func (*AddEmbeddingResponse) ProtoMessage() {}
 
 func (x *AddEmbeddingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8071,7 +8188,7 @@ func (x *AddEmbeddingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEmbeddingResponse.ProtoReflect.Descriptor instead.
 func (*AddEmbeddingResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{105}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{106}
 }
 
 type DropEmbeddingRequest struct {
@@ -8083,7 +8200,7 @@ type DropEmbeddingRequest struct {
 
 func (x *DropEmbeddingRequest) Reset() {
 	*x = DropEmbeddingRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8095,7 +8212,7 @@ func (x *DropEmbeddingRequest) String() string {
 func (*DropEmbeddingRequest) ProtoMessage() {}
 
 func (x *DropEmbeddingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8108,7 +8225,7 @@ func (x *DropEmbeddingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropEmbeddingRequest.ProtoReflect.Descriptor instead.
 func (*DropEmbeddingRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{106}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *DropEmbeddingRequest) GetName() string {
@@ -8126,7 +8243,7 @@ type DropEmbeddingResponse struct {
 
 func (x *DropEmbeddingResponse) Reset() {
 	*x = DropEmbeddingResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8138,7 +8255,7 @@ func (x *DropEmbeddingResponse) String() string {
 func (*DropEmbeddingResponse) ProtoMessage() {}
 
 func (x *DropEmbeddingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8151,7 +8268,7 @@ func (x *DropEmbeddingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropEmbeddingResponse.ProtoReflect.Descriptor instead.
 func (*DropEmbeddingResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{107}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{108}
 }
 
 // Synonyms apply at once. A new language is built online, and the old index answers until it is ready.
@@ -8164,7 +8281,7 @@ type SetTextRequest struct {
 
 func (x *SetTextRequest) Reset() {
 	*x = SetTextRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8176,7 +8293,7 @@ func (x *SetTextRequest) String() string {
 func (*SetTextRequest) ProtoMessage() {}
 
 func (x *SetTextRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8189,7 +8306,7 @@ func (x *SetTextRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTextRequest.ProtoReflect.Descriptor instead.
 func (*SetTextRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{108}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *SetTextRequest) GetText() *TextSettings {
@@ -8207,7 +8324,7 @@ type SetTextResponse struct {
 
 func (x *SetTextResponse) Reset() {
 	*x = SetTextResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8219,7 +8336,7 @@ func (x *SetTextResponse) String() string {
 func (*SetTextResponse) ProtoMessage() {}
 
 func (x *SetTextResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8232,7 +8349,7 @@ func (x *SetTextResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTextResponse.ProtoReflect.Descriptor instead.
 func (*SetTextResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{109}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{110}
 }
 
 // Each purge deletes the records whose field is from 1 to the current Unix time.
@@ -8255,7 +8372,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8267,7 +8384,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8280,7 +8397,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{110}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *SetExpiryRequest) GetField() string {
@@ -8335,7 +8452,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8347,7 +8464,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8360,7 +8477,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{111}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *Expiry) GetField() string {
@@ -8414,7 +8531,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8426,7 +8543,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8439,7 +8556,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{112}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *SetExpiryResponse) GetExpiry() *Expiry {
@@ -8457,7 +8574,7 @@ type ClearExpiryRequest struct {
 
 func (x *ClearExpiryRequest) Reset() {
 	*x = ClearExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8469,7 +8586,7 @@ func (x *ClearExpiryRequest) String() string {
 func (*ClearExpiryRequest) ProtoMessage() {}
 
 func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8482,7 +8599,7 @@ func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{113}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{114}
 }
 
 type ClearExpiryResponse struct {
@@ -8493,7 +8610,7 @@ type ClearExpiryResponse struct {
 
 func (x *ClearExpiryResponse) Reset() {
 	*x = ClearExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8505,7 +8622,7 @@ func (x *ClearExpiryResponse) String() string {
 func (*ClearExpiryResponse) ProtoMessage() {}
 
 func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8518,7 +8635,7 @@ func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{114}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{115}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -9206,14 +9323,19 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x0e_leaderless_ms\"'\n" +
 	"\vForkRequest\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\"\x0e\n" +
-	"\fForkResponse\"\xb4\x01\n" +
+	"\fForkResponse\"7\n" +
+	"\tPartition\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\x8f\x02\n" +
 	"\x12ReadChangesRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12%\n" +
 	"\x0ewith_embedding\x18\x04 \x01(\bR\rwithEmbedding\x12!\n" +
-	"\fwith_payload\x18\x05 \x01(\bR\vwithPayloadB\b\n" +
-	"\x06_limit\"\xcb\x01\n" +
+	"\fwith_payload\x18\x05 \x01(\bR\vwithPayload\x124\n" +
+	"\tpartition\x18P \x01(\v2\x16.lagbound.v1.PartitionR\tpartition\x12#\n" +
+	"\rwith_existing\x18Q \x01(\bR\fwithExistingB\b\n" +
+	"\x06_limit\"\xdc\x02\n" +
 	"\x06Change\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.lagbound.v1.RecordR\x06record\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12+\n" +
@@ -9221,7 +9343,12 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x04 \x01(\bR\n" +
 	"superseded\x12-\n" +
-	"\x12changed_embeddings\x18F \x03(\tR\x11changedEmbeddings\"\x80\x02\n" +
+	"\x12changed_embeddings\x18F \x03(\tR\x11changedEmbeddings\x12!\n" +
+	"\fcommitted_at\x18P \x01(\tR\vcommittedAt\x12\x18\n" +
+	"\acreated\x18Q \x01(\bR\acreated\x12\x19\n" +
+	"\bpurge_id\x18R \x01(\tR\apurgeId\x12\x1b\n" +
+	"\tupdate_id\x18S \x01(\tR\bupdateId\x12\x1a\n" +
+	"\bexisting\x18T \x01(\bR\bexisting\"\x80\x02\n" +
 	"\x13ReadChangesResponse\x12-\n" +
 	"\achanges\x18\x01 \x03(\v2\x13.lagbound.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12%\n" +
@@ -9444,7 +9571,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 154)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 155)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                  // 0: lagbound.v1.ErrorCode
 	(ErrorReason)(0),                // 1: lagbound.v1.ErrorReason
@@ -9540,96 +9667,97 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(*RecoveredShard)(nil),          // 91: lagbound.v1.RecoveredShard
 	(*ForkRequest)(nil),             // 92: lagbound.v1.ForkRequest
 	(*ForkResponse)(nil),            // 93: lagbound.v1.ForkResponse
-	(*ReadChangesRequest)(nil),      // 94: lagbound.v1.ReadChangesRequest
-	(*Change)(nil),                  // 95: lagbound.v1.Change
-	(*ReadChangesResponse)(nil),     // 96: lagbound.v1.ReadChangesResponse
-	(*ReadBackupRequest)(nil),       // 97: lagbound.v1.ReadBackupRequest
-	(*BackupEmbeddings)(nil),        // 98: lagbound.v1.BackupEmbeddings
-	(*ReadBackupResponse)(nil),      // 99: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),     // 100: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),    // 101: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),   // 102: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil),  // 103: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),    // 104: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),   // 105: lagbound.v1.FinishRestoreResponse
-	(*AbortRestoreRequest)(nil),     // 106: lagbound.v1.AbortRestoreRequest
-	(*AbortRestoreResponse)(nil),    // 107: lagbound.v1.AbortRestoreResponse
-	(*IndexStatus)(nil),             // 108: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),         // 109: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),        // 110: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),        // 111: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),       // 112: lagbound.v1.DropIndexResponse
-	(*AddEmbeddingRequest)(nil),     // 113: lagbound.v1.AddEmbeddingRequest
-	(*AddEmbeddingResponse)(nil),    // 114: lagbound.v1.AddEmbeddingResponse
-	(*DropEmbeddingRequest)(nil),    // 115: lagbound.v1.DropEmbeddingRequest
-	(*DropEmbeddingResponse)(nil),   // 116: lagbound.v1.DropEmbeddingResponse
-	(*SetTextRequest)(nil),          // 117: lagbound.v1.SetTextRequest
-	(*SetTextResponse)(nil),         // 118: lagbound.v1.SetTextResponse
-	(*SetExpiryRequest)(nil),        // 119: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                  // 120: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),       // 121: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),      // 122: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),     // 123: lagbound.v1.ClearExpiryResponse
-	nil,                             // 124: lagbound.v1.Record.FieldsEntry
-	nil,                             // 125: lagbound.v1.Record.EmbeddingsEntry
-	nil,                             // 126: lagbound.v1.PutRequest.FieldsEntry
-	nil,                             // 127: lagbound.v1.PutRequest.EmbeddingsEntry
-	nil,                             // 128: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                             // 129: lagbound.v1.PatchRequest.EmbeddingsEntry
-	nil,                             // 130: lagbound.v1.PatchRequest.IncrementEntry
-	nil,                             // 131: lagbound.v1.PatchResponse.FieldsEntry
-	nil,                             // 132: lagbound.v1.Operation.FieldsEntry
-	nil,                             // 133: lagbound.v1.Operation.EmbeddingsEntry
-	nil,                             // 134: lagbound.v1.Operation.IncrementEntry
-	nil,                             // 135: lagbound.v1.OperationResult.FieldsEntry
-	nil,                             // 136: lagbound.v1.Filter.ConditionsEntry
-	nil,                             // 137: lagbound.v1.QueryRequest.FilterEntry
-	nil,                             // 138: lagbound.v1.QueryRequest.FacetsEntry
-	nil,                             // 139: lagbound.v1.QueryResponse.CorrectionsEntry
-	nil,                             // 140: lagbound.v1.QueryResponse.FacetsEntry
-	nil,                             // 141: lagbound.v1.CountRequest.FilterEntry
-	nil,                             // 142: lagbound.v1.CountResponse.CorrectionsEntry
-	nil,                             // 143: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                             // 144: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                             // 145: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                             // 146: lagbound.v1.FacetsResponse.CorrectionsEntry
-	nil,                             // 147: lagbound.v1.SearchRequest.FilterEntry
-	nil,                             // 148: lagbound.v1.SearchRequest.FacetsEntry
-	nil,                             // 149: lagbound.v1.SearchResponse.CorrectionsEntry
-	nil,                             // 150: lagbound.v1.SearchResponse.FacetsEntry
-	nil,                             // 151: lagbound.v1.NodeProfile.WorkEntry
-	nil,                             // 152: lagbound.v1.NodeProfile.StageUsEntry
-	nil,                             // 153: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                             // 154: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	nil,                             // 155: lagbound.v1.CreateUpdateRequest.FilterEntry
-	nil,                             // 156: lagbound.v1.CreateUpdateRequest.FieldsEntry
-	nil,                             // 157: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                             // 158: lagbound.v1.Schema.FieldsEntry
-	nil,                             // 159: lagbound.v1.Schema.FieldOptionsEntry
-	nil,                             // 160: lagbound.v1.Schema.EmbeddingsEntry
-	nil,                             // 161: lagbound.v1.BackupEmbeddings.DeclaredEntry
-	nil,                             // 162: lagbound.v1.BackupEmbeddings.SerialsEntry
+	(*Partition)(nil),               // 94: lagbound.v1.Partition
+	(*ReadChangesRequest)(nil),      // 95: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                  // 96: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),     // 97: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),       // 98: lagbound.v1.ReadBackupRequest
+	(*BackupEmbeddings)(nil),        // 99: lagbound.v1.BackupEmbeddings
+	(*ReadBackupResponse)(nil),      // 100: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),     // 101: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),    // 102: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),   // 103: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil),  // 104: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),    // 105: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),   // 106: lagbound.v1.FinishRestoreResponse
+	(*AbortRestoreRequest)(nil),     // 107: lagbound.v1.AbortRestoreRequest
+	(*AbortRestoreResponse)(nil),    // 108: lagbound.v1.AbortRestoreResponse
+	(*IndexStatus)(nil),             // 109: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),         // 110: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),        // 111: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),        // 112: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),       // 113: lagbound.v1.DropIndexResponse
+	(*AddEmbeddingRequest)(nil),     // 114: lagbound.v1.AddEmbeddingRequest
+	(*AddEmbeddingResponse)(nil),    // 115: lagbound.v1.AddEmbeddingResponse
+	(*DropEmbeddingRequest)(nil),    // 116: lagbound.v1.DropEmbeddingRequest
+	(*DropEmbeddingResponse)(nil),   // 117: lagbound.v1.DropEmbeddingResponse
+	(*SetTextRequest)(nil),          // 118: lagbound.v1.SetTextRequest
+	(*SetTextResponse)(nil),         // 119: lagbound.v1.SetTextResponse
+	(*SetExpiryRequest)(nil),        // 120: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                  // 121: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),       // 122: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),      // 123: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),     // 124: lagbound.v1.ClearExpiryResponse
+	nil,                             // 125: lagbound.v1.Record.FieldsEntry
+	nil,                             // 126: lagbound.v1.Record.EmbeddingsEntry
+	nil,                             // 127: lagbound.v1.PutRequest.FieldsEntry
+	nil,                             // 128: lagbound.v1.PutRequest.EmbeddingsEntry
+	nil,                             // 129: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                             // 130: lagbound.v1.PatchRequest.EmbeddingsEntry
+	nil,                             // 131: lagbound.v1.PatchRequest.IncrementEntry
+	nil,                             // 132: lagbound.v1.PatchResponse.FieldsEntry
+	nil,                             // 133: lagbound.v1.Operation.FieldsEntry
+	nil,                             // 134: lagbound.v1.Operation.EmbeddingsEntry
+	nil,                             // 135: lagbound.v1.Operation.IncrementEntry
+	nil,                             // 136: lagbound.v1.OperationResult.FieldsEntry
+	nil,                             // 137: lagbound.v1.Filter.ConditionsEntry
+	nil,                             // 138: lagbound.v1.QueryRequest.FilterEntry
+	nil,                             // 139: lagbound.v1.QueryRequest.FacetsEntry
+	nil,                             // 140: lagbound.v1.QueryResponse.CorrectionsEntry
+	nil,                             // 141: lagbound.v1.QueryResponse.FacetsEntry
+	nil,                             // 142: lagbound.v1.CountRequest.FilterEntry
+	nil,                             // 143: lagbound.v1.CountResponse.CorrectionsEntry
+	nil,                             // 144: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                             // 145: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                             // 146: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                             // 147: lagbound.v1.FacetsResponse.CorrectionsEntry
+	nil,                             // 148: lagbound.v1.SearchRequest.FilterEntry
+	nil,                             // 149: lagbound.v1.SearchRequest.FacetsEntry
+	nil,                             // 150: lagbound.v1.SearchResponse.CorrectionsEntry
+	nil,                             // 151: lagbound.v1.SearchResponse.FacetsEntry
+	nil,                             // 152: lagbound.v1.NodeProfile.WorkEntry
+	nil,                             // 153: lagbound.v1.NodeProfile.StageUsEntry
+	nil,                             // 154: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                             // 155: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	nil,                             // 156: lagbound.v1.CreateUpdateRequest.FilterEntry
+	nil,                             // 157: lagbound.v1.CreateUpdateRequest.FieldsEntry
+	nil,                             // 158: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                             // 159: lagbound.v1.Schema.FieldsEntry
+	nil,                             // 160: lagbound.v1.Schema.FieldOptionsEntry
+	nil,                             // 161: lagbound.v1.Schema.EmbeddingsEntry
+	nil,                             // 162: lagbound.v1.BackupEmbeddings.DeclaredEntry
+	nil,                             // 163: lagbound.v1.BackupEmbeddings.SerialsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
 	1,   // 1: lagbound.v1.Error.reason:type_name -> lagbound.v1.ErrorReason
 	11,  // 2: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
-	124, // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	125, // 4: lagbound.v1.Record.embeddings:type_name -> lagbound.v1.Record.EmbeddingsEntry
-	126, // 5: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	127, // 6: lagbound.v1.PutRequest.embeddings:type_name -> lagbound.v1.PutRequest.EmbeddingsEntry
-	128, // 7: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
-	129, // 8: lagbound.v1.PatchRequest.embeddings:type_name -> lagbound.v1.PatchRequest.EmbeddingsEntry
-	130, // 9: lagbound.v1.PatchRequest.increment:type_name -> lagbound.v1.PatchRequest.IncrementEntry
-	131, // 10: lagbound.v1.PatchResponse.fields:type_name -> lagbound.v1.PatchResponse.FieldsEntry
+	125, // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	126, // 4: lagbound.v1.Record.embeddings:type_name -> lagbound.v1.Record.EmbeddingsEntry
+	127, // 5: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	128, // 6: lagbound.v1.PutRequest.embeddings:type_name -> lagbound.v1.PutRequest.EmbeddingsEntry
+	129, // 7: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	130, // 8: lagbound.v1.PatchRequest.embeddings:type_name -> lagbound.v1.PatchRequest.EmbeddingsEntry
+	131, // 9: lagbound.v1.PatchRequest.increment:type_name -> lagbound.v1.PatchRequest.IncrementEntry
+	132, // 10: lagbound.v1.PatchResponse.fields:type_name -> lagbound.v1.PatchResponse.FieldsEntry
 	13,  // 11: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
 	2,   // 12: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	132, // 13: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
-	133, // 14: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
-	134, // 15: lagbound.v1.Operation.increment:type_name -> lagbound.v1.Operation.IncrementEntry
+	133, // 13: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	134, // 14: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
+	135, // 15: lagbound.v1.Operation.increment:type_name -> lagbound.v1.Operation.IncrementEntry
 	22,  // 16: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
 	9,   // 17: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
-	135, // 18: lagbound.v1.OperationResult.fields:type_name -> lagbound.v1.OperationResult.FieldsEntry
+	136, // 18: lagbound.v1.OperationResult.fields:type_name -> lagbound.v1.OperationResult.FieldsEntry
 	24,  // 19: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
 	13,  // 20: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
 	27,  // 21: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
@@ -9645,207 +9773,208 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	32,  // 31: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
 	31,  // 32: lagbound.v1.Condition.text:type_name -> lagbound.v1.TextQuery
 	3,   // 33: lagbound.v1.TextQuery.match:type_name -> lagbound.v1.TextMatch
-	136, // 34: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
-	137, // 35: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	137, // 34: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	138, // 35: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
 	33,  // 36: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
 	4,   // 37: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
-	138, // 38: lagbound.v1.QueryRequest.facets:type_name -> lagbound.v1.QueryRequest.FacetsEntry
+	139, // 38: lagbound.v1.QueryRequest.facets:type_name -> lagbound.v1.QueryRequest.FacetsEntry
 	11,  // 39: lagbound.v1.QueryRequest.with_fields:type_name -> lagbound.v1.KeywordList
 	13,  // 40: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
 	35,  // 41: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
 	3,   // 42: lagbound.v1.QueryResponse.text_match:type_name -> lagbound.v1.TextMatch
-	139, // 43: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
-	140, // 44: lagbound.v1.QueryResponse.facets:type_name -> lagbound.v1.QueryResponse.FacetsEntry
+	140, // 43: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
+	141, // 44: lagbound.v1.QueryResponse.facets:type_name -> lagbound.v1.QueryResponse.FacetsEntry
 	47,  // 45: lagbound.v1.QueryResponse.profile:type_name -> lagbound.v1.Profile
-	141, // 46: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	142, // 46: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
 	4,   // 47: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
 	35,  // 48: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
 	3,   // 49: lagbound.v1.CountResponse.text_match:type_name -> lagbound.v1.TextMatch
-	142, // 50: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
+	143, // 50: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
 	10,  // 51: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
-	143, // 52: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	144, // 53: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	144, // 52: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	145, // 53: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
 	4,   // 54: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
 	10,  // 55: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
 	10,  // 56: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
 	10,  // 57: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
 	41,  // 58: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	145, // 59: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	146, // 59: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
 	35,  // 60: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
 	3,   // 61: lagbound.v1.FacetsResponse.text_match:type_name -> lagbound.v1.TextMatch
-	146, // 62: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
-	147, // 63: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	147, // 62: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
+	148, // 63: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
 	4,   // 64: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
 	44,  // 65: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
 	31,  // 66: lagbound.v1.SearchRequest.text:type_name -> lagbound.v1.TextQuery
-	148, // 67: lagbound.v1.SearchRequest.facets:type_name -> lagbound.v1.SearchRequest.FacetsEntry
+	149, // 67: lagbound.v1.SearchRequest.facets:type_name -> lagbound.v1.SearchRequest.FacetsEntry
 	11,  // 68: lagbound.v1.SearchRequest.with_fields:type_name -> lagbound.v1.KeywordList
 	13,  // 69: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
 	35,  // 70: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
 	3,   // 71: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
-	149, // 72: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
-	150, // 73: lagbound.v1.SearchResponse.facets:type_name -> lagbound.v1.SearchResponse.FacetsEntry
+	150, // 72: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
+	151, // 73: lagbound.v1.SearchResponse.facets:type_name -> lagbound.v1.SearchResponse.FacetsEntry
 	47,  // 74: lagbound.v1.SearchResponse.profile:type_name -> lagbound.v1.Profile
 	48,  // 75: lagbound.v1.Profile.nodes:type_name -> lagbound.v1.NodeProfile
-	151, // 76: lagbound.v1.NodeProfile.work:type_name -> lagbound.v1.NodeProfile.WorkEntry
-	152, // 77: lagbound.v1.NodeProfile.stage_us:type_name -> lagbound.v1.NodeProfile.StageUsEntry
-	153, // 78: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	154, // 79: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	152, // 76: lagbound.v1.NodeProfile.work:type_name -> lagbound.v1.NodeProfile.WorkEntry
+	153, // 77: lagbound.v1.NodeProfile.stage_us:type_name -> lagbound.v1.NodeProfile.StageUsEntry
+	154, // 78: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	155, // 79: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
 	5,   // 80: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
 	5,   // 81: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	155, // 82: lagbound.v1.CreateUpdateRequest.filter:type_name -> lagbound.v1.CreateUpdateRequest.FilterEntry
-	156, // 83: lagbound.v1.CreateUpdateRequest.fields:type_name -> lagbound.v1.CreateUpdateRequest.FieldsEntry
+	156, // 82: lagbound.v1.CreateUpdateRequest.filter:type_name -> lagbound.v1.CreateUpdateRequest.FilterEntry
+	157, // 83: lagbound.v1.CreateUpdateRequest.fields:type_name -> lagbound.v1.CreateUpdateRequest.FieldsEntry
 	5,   // 84: lagbound.v1.GetUpdateResponse.state:type_name -> lagbound.v1.PurgeState
 	5,   // 85: lagbound.v1.CancelUpdateResponse.state:type_name -> lagbound.v1.PurgeState
 	5,   // 86: lagbound.v1.UpdateStatus.state:type_name -> lagbound.v1.PurgeState
 	6,   // 87: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	157, // 88: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	158, // 88: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
 	7,   // 89: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
 	67,  // 90: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	158, // 91: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	159, // 91: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
 	72,  // 92: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
-	159, // 93: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
-	160, // 94: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
+	160, // 93: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
+	161, // 94: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
 	73,  // 95: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
 	5,   // 96: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
 	66,  // 97: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
 	68,  // 98: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
 	70,  // 99: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	108, // 100: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	120, // 101: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	109, // 100: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	121, // 101: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
 	74,  // 102: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
 	88,  // 103: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
 	63,  // 104: lagbound.v1.StatusResponse.updates:type_name -> lagbound.v1.UpdateStatus
 	78,  // 105: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
 	70,  // 106: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
 	91,  // 107: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	13,  // 108: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	95,  // 109: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	35,  // 110: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	161, // 111: lagbound.v1.BackupEmbeddings.declared:type_name -> lagbound.v1.BackupEmbeddings.DeclaredEntry
-	162, // 112: lagbound.v1.BackupEmbeddings.serials:type_name -> lagbound.v1.BackupEmbeddings.SerialsEntry
-	13,  // 113: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	98,  // 114: lagbound.v1.ReadBackupResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
-	70,  // 115: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	13,  // 116: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	8,   // 117: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	72,  // 118: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
-	120, // 119: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	10,  // 120: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 121: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 122: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 123: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 124: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 125: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 126: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
-	10,  // 127: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 128: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 129: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
-	30,  // 130: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
-	30,  // 131: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	39,  // 132: lagbound.v1.QueryRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	11,  // 133: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	42,  // 134: lagbound.v1.QueryResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	30,  // 135: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 136: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 137: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	39,  // 138: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	42,  // 139: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	11,  // 140: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 141: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	39,  // 142: lagbound.v1.SearchRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	11,  // 143: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	42,  // 144: lagbound.v1.SearchResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	30,  // 145: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	30,  // 146: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
-	30,  // 147: lagbound.v1.CreateUpdateRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	10,  // 148: lagbound.v1.CreateUpdateRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	71,  // 149: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
-	69,  // 150: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	69,  // 151: lagbound.v1.BackupEmbeddings.DeclaredEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	14,  // 152: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	16,  // 153: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	18,  // 154: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	20,  // 155: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	23,  // 156: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	26,  // 157: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	34,  // 158: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	37,  // 159: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	40,  // 160: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	45,  // 161: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	49,  // 162: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
-	51,  // 163: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	53,  // 164: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	55,  // 165: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	57,  // 166: lagbound.v1.Lagbound.CreateUpdate:input_type -> lagbound.v1.CreateUpdateRequest
-	59,  // 167: lagbound.v1.Lagbound.GetUpdate:input_type -> lagbound.v1.GetUpdateRequest
-	61,  // 168: lagbound.v1.Lagbound.CancelUpdate:input_type -> lagbound.v1.CancelUpdateRequest
-	64,  // 169: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	75,  // 170: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	77,  // 171: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	80,  // 172: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	82,  // 173: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
-	84,  // 174: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	86,  // 175: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
-	89,  // 176: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	92,  // 177: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
-	94,  // 178: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	97,  // 179: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	100, // 180: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	102, // 181: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	104, // 182: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	106, // 183: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	109, // 184: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	111, // 185: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	117, // 186: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
-	113, // 187: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
-	115, // 188: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
-	119, // 189: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	122, // 190: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	15,  // 191: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	17,  // 192: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	19,  // 193: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	21,  // 194: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	25,  // 195: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	28,  // 196: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	36,  // 197: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	38,  // 198: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	43,  // 199: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	46,  // 200: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	50,  // 201: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
-	52,  // 202: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	54,  // 203: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	56,  // 204: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	58,  // 205: lagbound.v1.Lagbound.CreateUpdate:output_type -> lagbound.v1.CreateUpdateResponse
-	60,  // 206: lagbound.v1.Lagbound.GetUpdate:output_type -> lagbound.v1.GetUpdateResponse
-	62,  // 207: lagbound.v1.Lagbound.CancelUpdate:output_type -> lagbound.v1.CancelUpdateResponse
-	65,  // 208: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	76,  // 209: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	79,  // 210: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	81,  // 211: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	83,  // 212: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
-	85,  // 213: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	87,  // 214: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
-	90,  // 215: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	93,  // 216: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
-	96,  // 217: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	99,  // 218: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	101, // 219: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	103, // 220: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	105, // 221: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	107, // 222: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	110, // 223: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	112, // 224: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	118, // 225: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
-	114, // 226: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
-	116, // 227: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
-	121, // 228: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	123, // 229: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	191, // [191:230] is the sub-list for method output_type
-	152, // [152:191] is the sub-list for method input_type
-	152, // [152:152] is the sub-list for extension type_name
-	152, // [152:152] is the sub-list for extension extendee
-	0,   // [0:152] is the sub-list for field type_name
+	94,  // 108: lagbound.v1.ReadChangesRequest.partition:type_name -> lagbound.v1.Partition
+	13,  // 109: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	96,  // 110: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	35,  // 111: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	162, // 112: lagbound.v1.BackupEmbeddings.declared:type_name -> lagbound.v1.BackupEmbeddings.DeclaredEntry
+	163, // 113: lagbound.v1.BackupEmbeddings.serials:type_name -> lagbound.v1.BackupEmbeddings.SerialsEntry
+	13,  // 114: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	99,  // 115: lagbound.v1.ReadBackupResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
+	70,  // 116: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	13,  // 117: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	8,   // 118: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	72,  // 119: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
+	121, // 120: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	10,  // 121: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 122: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 123: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 124: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 125: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 126: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 127: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
+	10,  // 128: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 129: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 130: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
+	30,  // 131: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	30,  // 132: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	39,  // 133: lagbound.v1.QueryRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	11,  // 134: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	42,  // 135: lagbound.v1.QueryResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	30,  // 136: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 137: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 138: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	39,  // 139: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	42,  // 140: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	11,  // 141: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 142: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	39,  // 143: lagbound.v1.SearchRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	11,  // 144: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	42,  // 145: lagbound.v1.SearchResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	30,  // 146: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	30,  // 147: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
+	30,  // 148: lagbound.v1.CreateUpdateRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	10,  // 149: lagbound.v1.CreateUpdateRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	71,  // 150: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
+	69,  // 151: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	69,  // 152: lagbound.v1.BackupEmbeddings.DeclaredEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	14,  // 153: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	16,  // 154: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	18,  // 155: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	20,  // 156: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	23,  // 157: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	26,  // 158: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	34,  // 159: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	37,  // 160: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	40,  // 161: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	45,  // 162: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	49,  // 163: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
+	51,  // 164: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	53,  // 165: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	55,  // 166: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	57,  // 167: lagbound.v1.Lagbound.CreateUpdate:input_type -> lagbound.v1.CreateUpdateRequest
+	59,  // 168: lagbound.v1.Lagbound.GetUpdate:input_type -> lagbound.v1.GetUpdateRequest
+	61,  // 169: lagbound.v1.Lagbound.CancelUpdate:input_type -> lagbound.v1.CancelUpdateRequest
+	64,  // 170: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	75,  // 171: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	77,  // 172: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	80,  // 173: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	82,  // 174: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
+	84,  // 175: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	86,  // 176: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
+	89,  // 177: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	92,  // 178: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
+	95,  // 179: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	98,  // 180: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	101, // 181: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	103, // 182: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	105, // 183: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	107, // 184: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	110, // 185: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	112, // 186: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	118, // 187: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
+	114, // 188: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
+	116, // 189: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
+	120, // 190: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	123, // 191: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	15,  // 192: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	17,  // 193: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	19,  // 194: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	21,  // 195: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	25,  // 196: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	28,  // 197: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	36,  // 198: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	38,  // 199: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	43,  // 200: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	46,  // 201: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	50,  // 202: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
+	52,  // 203: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	54,  // 204: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	56,  // 205: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	58,  // 206: lagbound.v1.Lagbound.CreateUpdate:output_type -> lagbound.v1.CreateUpdateResponse
+	60,  // 207: lagbound.v1.Lagbound.GetUpdate:output_type -> lagbound.v1.GetUpdateResponse
+	62,  // 208: lagbound.v1.Lagbound.CancelUpdate:output_type -> lagbound.v1.CancelUpdateResponse
+	65,  // 209: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	76,  // 210: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	79,  // 211: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	81,  // 212: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	83,  // 213: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
+	85,  // 214: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	87,  // 215: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
+	90,  // 216: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	93,  // 217: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
+	97,  // 218: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	100, // 219: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	102, // 220: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	104, // 221: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	106, // 222: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	108, // 223: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	111, // 224: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	113, // 225: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	119, // 226: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
+	115, // 227: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
+	117, // 228: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
+	122, // 229: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	124, // 230: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	192, // [192:231] is the sub-list for method output_type
+	153, // [153:192] is the sub-list for method input_type
+	153, // [153:153] is the sub-list for extension type_name
+	153, // [153:153] is the sub-list for extension extendee
+	0,   // [0:153] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -9884,16 +10013,16 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[48].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[62].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[82].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[85].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[99].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[86].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[100].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[101].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   154,
+			NumMessages:   155,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

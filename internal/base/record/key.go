@@ -57,6 +57,11 @@ func (r Range) Covers(other Range) bool { return r.First <= other.First && other
 // Overlaps reports whether r and other share a hash.
 func (r Range) Overlaps(other Range) bool { return r.First <= other.Last && other.First <= r.Last }
 
+// Intersect returns the hashes that r shares with other. If there are none, First is above Last.
+func (r Range) Intersect(other Range) Range {
+	return Range{First: max(r.First, other.First), Last: min(r.Last, other.Last)}
+}
+
 // Fraction returns the share of all keys that r contains.
 func (r Range) Fraction() float64 { return (float64(r.Last-r.First) + 1) / (1 << 64) }
 

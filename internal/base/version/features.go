@@ -27,6 +27,9 @@ var (
 	// Updates adds jobs that patch the matches of a filter.
 	Updates = Feature{"updates by filter", Current}
 
+	// FeedSelection adds partitions and existing records to the change feed.
+	FeedSelection = Feature{"partition or with_existing in the change feed", Current}
+
 	// RecordFormat adds logical field types and a list of parts to records and operations.
 	RecordFormat = Feature{"the field types of release 0.6.0", Current}
 

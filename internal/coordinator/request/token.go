@@ -16,6 +16,8 @@ const (
 	searchCursorFormat = 0x84
 	// epochChangeCursorFormat adds an epoch to each position of changeCursorFormat.
 	epochChangeCursorFormat = 0x85
+	// selectiveChangeCursorFormat adds a partition, and a copied key to each position, to epochChangeCursorFormat.
+	selectiveChangeCursorFormat = 0x86
 	// exampleSearchCursorFormat adds the embedding of like_id to searchCursorFormat.
 	exampleSearchCursorFormat = 0x90
 )

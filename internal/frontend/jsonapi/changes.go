@@ -7,7 +7,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 )
 
-var readChangesKeys = []string{"cursor", "limit", "wait_ms", "with_embedding", "with_payload"}
+var readChangesKeys = []string{"cursor", "limit", "wait_ms", "with_embedding", "with_payload", "partition", "with_existing"}
 
 // DecodeReadChangesRequest decodes the body that reads the change feed.
 func DecodeReadChangesRequest(input Input) (*lagboundv1.ReadChangesRequest, error) {
@@ -29,12 +29,41 @@ func DecodeReadChangesRequest(input Input) (*lagboundv1.ReadChangesRequest, erro
 				request.WaitMs, err = readUnsigned[uint32](d)
 			case "with_embedding":
 				request.WithEmbedding, err = d.readBool()
+			case "with_existing":
+				request.WithExisting, err = d.readBool()
+			case "partition":
+				request.Partition, err = d.readPartition()
 			case "with_payload":
 				request.WithPayload, err = d.readBool()
 			}
 			return err
 		})
 	})
+}
+
+// readPartition requires the index, because consumers that omit it would all read the same partition.
+func (d *decoder) readPartition() (*lagboundv1.Partition, error) {
+	partition, hasIndex := &lagboundv1.Partition{}, false
+	err := d.readObject([]string{"index", "count"}, func(key string) (err error) {
+		if key == "index" {
+			partition.Index, err = readUnsigned[uint32](d)
+			hasIndex = true
+		} else {
+			partition.Count, err = readUnsigned[uint32](d)
+		}
+		return err
+	})
+	if err == nil && !hasIndex {
+		err = apierror.New(apierror.InvalidArgument, "partition.index is missing, expected 0 to count - 1")
+	}
+	return partition, err
+}
+
+func appendNonEmptyString(buffer []byte, prefix, value string) []byte {
+	if value == "" {
+		return buffer
+	}
+	return appendString(append(buffer, prefix...), value)
 }
 
 // newEmptyCursorError keeps a consumer that has lost its cursor from skipping changes.
@@ -54,6 +83,13 @@ func AppendChange(buffer []byte, change *lagboundv1.Change) []byte {
 			buffer = appendString(appendSeparator(buffer, i), name)
 		}
 		buffer = append(buffer, ']')
+	}
+	buffer = appendNonEmptyString(buffer, `,"committed_at":`, change.GetCommittedAt())
+	buffer = strconv.AppendBool(append(buffer, `,"created":`...), change.GetCreated())
+	buffer = appendNonEmptyString(buffer, `,"purge_id":`, change.GetPurgeId())
+	buffer = appendNonEmptyString(buffer, `,"update_id":`, change.GetUpdateId())
+	if change.GetExisting() {
+		buffer = append(buffer, `,"existing":true`...)
 	}
 	return append(strconv.AppendBool(append(buffer, `,"superseded":`...), change.GetSuperseded()), '}')
 }

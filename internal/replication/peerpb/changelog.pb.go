@@ -36,8 +36,12 @@ type ScanChangesRequest struct {
 	AfterEpoch uint64 `protobuf:"fixed64,7,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
 	// The record.PartID that with_embedding adds to each change of another embedding.
 	DefaultEmbeddingPart uint32 `protobuf:"varint,70,opt,name=default_embedding_part,json=defaultEmbeddingPart,proto3" json:"default_embedding_part,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// If set, only keys in this range count.
+	Partition *Range `protobuf:"bytes,80,opt,name=partition,proto3" json:"partition,omitempty"`
+	// Unless empty, only the changes up to this key count, and the records above it follow the last change.
+	CopiedKey     []byte `protobuf:"bytes,81,opt,name=copied_key,json=copiedKey,proto3" json:"copied_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanChangesRequest) Reset() {
@@ -126,6 +130,20 @@ func (x *ScanChangesRequest) GetDefaultEmbeddingPart() uint32 {
 	return 0
 }
 
+func (x *ScanChangesRequest) GetPartition() *Range {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *ScanChangesRequest) GetCopiedKey() []byte {
+	if x != nil {
+		return x.CopiedKey
+	}
+	return nil
+}
+
 // LoggedChange is a store.Change, with the payload if it is still stored.
 type LoggedChange struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -148,8 +166,10 @@ type LoggedChange struct {
 	Created               bool     `protobuf:"varint,81,opt,name=created,proto3" json:"created,omitempty"`
 	JobId                 uint64   `protobuf:"varint,82,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	CommittedAtMicros     int64    `protobuf:"varint,83,opt,name=committed_at_micros,json=committedAtMicros,proto3" json:"committed_at_micros,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// A record above copied_key. sequence and epoch are those of the end of the log.
+	Existing      bool `protobuf:"varint,84,opt,name=existing,proto3" json:"existing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoggedChange) Reset() {
@@ -294,6 +314,13 @@ func (x *LoggedChange) GetCommittedAtMicros() int64 {
 	return 0
 }
 
+func (x *LoggedChange) GetExisting() bool {
+	if x != nil {
+		return x.Existing
+	}
+	return false
+}
+
 type ScanChangesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -301,7 +328,11 @@ type ScanChangesResponse struct {
 	// The last sequence examined, which may belong to a key outside the range.
 	LastSequence uint64 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	// The epoch of the change at last_sequence.
-	LastEpoch     uint64 `protobuf:"fixed64,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	LastEpoch uint64 `protobuf:"fixed64,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	// The log continues after last_sequence.
+	HasMore bool `protobuf:"varint,80,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// The page has the last record above copied_key, if there is any.
+	EndsCopy      bool `protobuf:"varint,81,opt,name=ends_copy,json=endsCopy,proto3" json:"ends_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,11 +395,25 @@ func (x *ScanChangesResponse) GetLastEpoch() uint64 {
 	return 0
 }
 
+func (x *ScanChangesResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+func (x *ScanChangesResponse) GetEndsCopy() bool {
+	if x != nil {
+		return x.EndsCopy
+	}
+	return false
+}
+
 var File_lagbound_peer_v1_changelog_proto protoreflect.FileDescriptor
 
 const file_lagbound_peer_v1_changelog_proto_rawDesc = "" +
 	"\n" +
-	" lagbound/peer/v1/changelog.proto\x12\x10lagbound.peer.v1\x1a\x1blagbound/peer/v1/data.proto\"\xd6\x02\n" +
+	" lagbound/peer/v1/changelog.proto\x12\x10lagbound.peer.v1\x1a\x1blagbound/peer/v1/data.proto\"\xac\x03\n" +
 	"\x12ScanChangesRequest\x12-\n" +
 	"\x05range\x18\x01 \x01(\v2\x17.lagbound.peer.v1.RangeR\x05range\x12*\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04H\x00R\rafterSequence\x88\x01\x01\x12\x14\n" +
@@ -378,8 +423,11 @@ const file_lagbound_peer_v1_changelog_proto_rawDesc = "" +
 	"\fwith_payload\x18\x06 \x01(\bR\vwithPayload\x12\x1f\n" +
 	"\vafter_epoch\x18\a \x01(\x06R\n" +
 	"afterEpoch\x124\n" +
-	"\x16default_embedding_part\x18F \x01(\rR\x14defaultEmbeddingPartB\x11\n" +
-	"\x0f_after_sequence\"\xf7\x03\n" +
+	"\x16default_embedding_part\x18F \x01(\rR\x14defaultEmbeddingPart\x125\n" +
+	"\tpartition\x18P \x01(\v2\x17.lagbound.peer.v1.RangeR\tpartition\x12\x1d\n" +
+	"\n" +
+	"copied_key\x18Q \x01(\fR\tcopiedKeyB\x11\n" +
+	"\x0f_after_sequence\"\x93\x04\n" +
 	"\fLoggedChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
@@ -399,13 +447,16 @@ const file_lagbound_peer_v1_changelog_proto_rawDesc = "" +
 	"\x0esource_version\x18P \x01(\x04R\rsourceVersion\x12\x18\n" +
 	"\acreated\x18Q \x01(\bR\acreated\x12\x15\n" +
 	"\x06job_id\x18R \x01(\x04R\x05jobId\x12.\n" +
-	"\x13committed_at_micros\x18S \x01(\x03R\x11committedAtMicros\"\xc8\x01\n" +
+	"\x13committed_at_micros\x18S \x01(\x03R\x11committedAtMicros\x12\x1a\n" +
+	"\bexisting\x18T \x01(\bR\bexisting\"\x80\x02\n" +
 	"\x13ScanChangesResponse\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.lagbound.peer.v1.RefusalR\arefusal\x128\n" +
 	"\achanges\x18\x02 \x03(\v2\x1e.lagbound.peer.v1.LoggedChangeR\achanges\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12\x1d\n" +
 	"\n" +
-	"last_epoch\x18\x04 \x01(\x06R\tlastEpoch2g\n" +
+	"last_epoch\x18\x04 \x01(\x06R\tlastEpoch\x12\x19\n" +
+	"\bhas_more\x18P \x01(\bR\ahasMore\x12\x1b\n" +
+	"\tends_copy\x18Q \x01(\bR\bendsCopy2g\n" +
 	"\tChangeLog\x12Z\n" +
 	"\vScanChanges\x12$.lagbound.peer.v1.ScanChangesRequest\x1a%.lagbound.peer.v1.ScanChangesResponseB:Z8github.com/lagbound/lagbound/internal/replication/peerpbb\x06proto3"
 
@@ -431,15 +482,16 @@ var file_lagbound_peer_v1_changelog_proto_goTypes = []any{
 }
 var file_lagbound_peer_v1_changelog_proto_depIdxs = []int32{
 	3, // 0: lagbound.peer.v1.ScanChangesRequest.range:type_name -> lagbound.peer.v1.Range
-	4, // 1: lagbound.peer.v1.ScanChangesResponse.refusal:type_name -> lagbound.peer.v1.Refusal
-	1, // 2: lagbound.peer.v1.ScanChangesResponse.changes:type_name -> lagbound.peer.v1.LoggedChange
-	0, // 3: lagbound.peer.v1.ChangeLog.ScanChanges:input_type -> lagbound.peer.v1.ScanChangesRequest
-	2, // 4: lagbound.peer.v1.ChangeLog.ScanChanges:output_type -> lagbound.peer.v1.ScanChangesResponse
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 1: lagbound.peer.v1.ScanChangesRequest.partition:type_name -> lagbound.peer.v1.Range
+	4, // 2: lagbound.peer.v1.ScanChangesResponse.refusal:type_name -> lagbound.peer.v1.Refusal
+	1, // 3: lagbound.peer.v1.ScanChangesResponse.changes:type_name -> lagbound.peer.v1.LoggedChange
+	0, // 4: lagbound.peer.v1.ChangeLog.ScanChanges:input_type -> lagbound.peer.v1.ScanChangesRequest
+	2, // 5: lagbound.peer.v1.ChangeLog.ScanChanges:output_type -> lagbound.peer.v1.ScanChangesResponse
+	5, // [5:6] is the sub-list for method output_type
+	4, // [4:5] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_peer_v1_changelog_proto_init() }

@@ -15,6 +15,9 @@ import (
 // loggedChangeBytes is the size of a peerpb.LoggedChange without its byte fields.
 const loggedChangeBytes = 224
 
+// maxExaminedChangeCount bounds the duration of a call whose partition has few of the changes.
+const maxExaminedChangeCount = 1 << 17
+
 // ChangeLogServer implements peerpb.ChangeLogServer. It keeps no state for a consumer.
 type ChangeLogServer struct {
 	peerpb.UnimplementedChangeLogServer
@@ -26,6 +29,9 @@ func NewChangeLogServer(service *Service) *ChangeLogServer { return &ChangeLogSe
 
 // ScanChanges implements peerpb.ChangeLogServer.
 func (c *ChangeLogServer) ScanChanges(ctx context.Context, request *peerpb.ScanChangesRequest) (*peerpb.ScanChangesResponse, error) {
+	if size := len(request.GetCopiedKey()); size != 0 && size != record.KeySize {
+		return nil, newMalformedError("copied_key", fmt.Errorf("%d bytes, expected 0 or %d", size, record.KeySize))
+	}
 	s, keyRange := c.service, request.GetRange().ToRange()
 	replica, refusal := s.findReplica(keyRange)
 	if refusal != nil {
@@ -53,7 +59,9 @@ type changeScan struct {
 	request  *peerpb.ScanChangesRequest
 	maxBytes int
 	response *peerpb.ScanChangesResponse
-	// keepsText holds the store.Change.KeepsText of each change in response.
+	// byteCount sums measureChange over response.
+	byteCount int
+	// keepsText holds the store.Change.KeepsText of each logged change in response.
 	keepsText []bool
 }
 
@@ -84,7 +92,7 @@ func (c *changeScan) run(view *store.View, shardID uint64) error {
 	if state == nil || state.Range != keyRange {
 		return fmt.Errorf("the replica of shard %d was split or removed", shardID)
 	}
-	response, size := c.response, 0
+	response := c.response
 	if c.request.AfterSequence == nil {
 		response.LastSequence, response.LastEpoch = getFeedPosition(state, state.Sequence)
 		return nil
@@ -93,42 +101,102 @@ func (c *changeScan) run(view *store.View, shardID uint64) error {
 	if epoch, isKnown := state.Epochs.FindEpoch(after); !exists || !isKnown || epoch != c.request.GetAfterEpoch() {
 		return apierror.New(apierror.CursorExpired, "the cursor follows changes that a recovery or a rollback has undone")
 	}
-	after, err = view.ScanChanges(state, after, func(change *store.Change) bool {
-		logged := &peerpb.LoggedChange{
-			Id: bytes.Clone(change.ID), Version: change.Version,
-			Deleted: change.Deleted, Fields: bytes.Clone(change.Fields), EmbeddingChanged: change.EmbeddingChanged,
-			SourceVersion: change.SourceVersion, Created: change.Created, JobId: change.JobID,
-			CommittedAtMicros: int64(change.CommittedAtMicros),
-		}
-		logged.Sequence, logged.Epoch = getFeedPosition(state, change.Sequence)
-		if text := change.Parts.GetText(); len(text) > 0 {
-			logged.Parts = record.Parts{}.Append(record.TextPart, text)
-		}
-		c.keepsText = append(c.keepsText, change.KeepsText)
-		if c.request.GetWithEmbedding() {
-			logged.Embedding = bytes.Clone(change.Embedding)
-		}
-		addChangedEmbeddings(logged, change, c.request.GetWithEmbedding())
-		response.Changes, size = append(response.Changes, logged), size+measureChange(logged)
-		return len(response.Changes) < int(c.request.GetLimit()) && size < c.maxBytes
-	})
-	response.LastSequence, response.LastEpoch = getFeedPosition(state, after)
-	if errors.Is(err, store.ErrChangesMissing) {
-		if len(response.Changes) == 0 {
-			return apierror.New(apierror.CursorExpired, "the changes after the cursor are no longer retained")
-		}
-		err = nil // Another replica may have the changes in the gap.
-	}
-	if err != nil {
+	if err := c.scanLog(view, state, after); err != nil {
 		return err
 	}
-	return c.readUnloggedParts(view)
+	if err := c.readUnloggedParts(view); err != nil {
+		return err
+	}
+	if response.HasMore = response.LastSequence < state.ToFeedSequence(state.Sequence); response.HasMore {
+		return nil
+	}
+	return c.copyRecords(view, state)
+}
+
+func (c *changeScan) isFull() bool {
+	return len(c.response.Changes) >= int(c.request.GetLimit()) || c.byteCount >= c.maxBytes
+}
+
+// getSelectedRange returns the keys of the shard that the consumer reads.
+func (c *changeScan) getSelectedRange(state *store.ShardState) record.Range {
+	if c.request.Partition == nil {
+		return state.Range
+	}
+	return state.Range.Intersect(c.request.Partition.ToRange())
+}
+
+// scanLog adds the selected changes that follow the sequence after.
+func (c *changeScan) scanLog(view *store.View, state *store.ShardState, after uint64) error {
+	selection, copiedKey := *state, c.request.GetCopiedKey()
+	selection.Range, selection.Sequence = c.getSelectedRange(state), min(state.Sequence, after+maxExaminedChangeCount)
+	if len(copiedKey) > 0 {
+		selection.Range.Last = min(selection.Range.Last, record.Key(copiedKey).Hash())
+	}
+	last, err := view.ScanChanges(&selection, after, func(change *store.Change) bool {
+		if len(copiedKey) == 0 || change.Key.Compare(record.Key(copiedKey)) <= 0 {
+			c.addChange(state, change, nil)
+			c.keepsText = append(c.keepsText, change.KeepsText)
+		}
+		return !c.isFull()
+	})
+	c.response.LastSequence, c.response.LastEpoch = getFeedPosition(state, last)
+	if !errors.Is(err, store.ErrChangesMissing) {
+		return err
+	}
+	if last == after {
+		return apierror.New(apierror.CursorExpired, "the changes after the cursor are no longer retained")
+	}
+	return nil // Another replica may have the changes in the gap.
+}
+
+func (c *changeScan) addChange(state *store.ShardState, change *store.Change, payload []byte) *peerpb.LoggedChange {
+	logged := &peerpb.LoggedChange{
+		Id: bytes.Clone(change.ID), Version: change.Version, Payload: bytes.Clone(payload),
+		Deleted: change.Deleted, Fields: bytes.Clone(change.Fields), EmbeddingChanged: change.EmbeddingChanged,
+		SourceVersion: change.SourceVersion, Created: change.Created, JobId: change.JobID,
+		CommittedAtMicros: int64(change.CommittedAtMicros),
+	}
+	logged.Sequence, logged.Epoch = getFeedPosition(state, change.Sequence)
+	if text := change.Parts.GetText(); len(text) > 0 {
+		logged.Parts = record.Parts{}.Append(record.TextPart, text)
+	}
+	if c.request.GetWithEmbedding() {
+		logged.Embedding = bytes.Clone(change.Embedding)
+	}
+	addChangedEmbeddings(logged, change, c.request.GetWithEmbedding())
+	c.response.Changes, c.byteCount = append(c.response.Changes, logged), c.byteCount+measureChange(logged)
+	return logged
+}
+
+// copyRecords fills the page with the records above the copied key, each as the put that would create it. The page must
+// end at the last change in view, so that exactly the later changes to these records follow.
+func (c *changeScan) copyRecords(view *store.View, state *store.ShardState) error {
+	if len(c.request.GetCopiedKey()) == 0 || c.isFull() {
+		return nil
+	}
+	isSelected := func(id record.PartID) bool {
+		return id == record.TextPart || id == record.PayloadPart && c.request.GetWithPayload() ||
+			id.IsEmbedding() && c.request.GetWithEmbedding()
+	}
+	err := view.ScanParts(c.getSelectedRange(state), record.Key(c.request.GetCopiedKey()), isSelected,
+		func(_ record.Key, stored *record.Record, embedding record.Embedding) (bool, error) {
+			if !c.request.GetWithPayload() {
+				stored.Payload = nil
+			}
+			c.addChange(state, &store.Change{
+				Sequence: state.Sequence, ID: stored.ID, Version: stored.Version, SourceVersion: stored.SourceVersion,
+				Fields: stored.Fields, Parts: stored.Parts, EmbeddingChanged: true, Embedding: embedding,
+			}, stored.Payload).Existing = true
+			return !c.isFull(), nil
+		})
+	c.response.EndsCopy = !c.isFull()
+	return err
 }
 
 // readUnloggedParts adds the payloads and unchanged texts, which only base records hold, and cuts the page
 // where that takes it past its size.
 func (c *changeScan) readUnloggedParts(view *store.View) error {
-	size := 0
+	c.byteCount = 0
 	for i, change := range c.response.Changes {
 		if needsPayload := c.request.GetWithPayload() && !change.Deleted; needsPayload || c.keepsText[i] {
 			if err := completeChange(view, change, needsPayload, c.keepsText[i]); err != nil {
@@ -140,7 +208,7 @@ func (c *changeScan) readUnloggedParts(view *store.View) error {
 				return err
 			}
 		}
-		if size += measureChange(change); size >= c.maxBytes {
+		if c.byteCount += measureChange(change); c.byteCount >= c.maxBytes {
 			c.response.Changes = c.response.Changes[:i+1]
 			c.response.LastSequence, c.response.LastEpoch = change.Sequence, change.Epoch
 			return nil

@@ -422,11 +422,15 @@ class Client(Updates):
         wait: float = 0.0,
         with_embedding: bool = False,
         with_payload: bool = False,
+        partition: tuple[int, int] | None = None,
+        with_existing: bool = False,
     ) -> ChangePage:
         """Return the changes after `cursor`, waiting up to `wait` seconds (at most 30) for one.
 
         Without `cursor`, it returns a cursor for the present. It raises CursorExpiredError once
-        the changes are past retention.
+        the changes are past retention. A first cursor with `partition=(index, count)` follows one
+        of `count` equal shares of the ids. One with `with_existing` also returns each record that
+        exists, before its later changes.
         """
         if not 0 <= wait <= _MAX_FEED_WAIT:
             raise InvalidArgumentError(f"wait is {wait}, expected 0 to {_MAX_FEED_WAIT} seconds")
@@ -434,6 +438,8 @@ class Client(Updates):
             cursor=cursor,
             limit=limit,
             wait_ms=round(1000 * wait),
+            partition=partition and {"index": partition[0], "count": partition[1]},
+            with_existing=with_existing or None,  # A node of release 0.5.0 refuses the key.
             with_embedding=with_embedding,
             with_payload=with_payload,
         )

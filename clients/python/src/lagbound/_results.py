@@ -151,6 +151,7 @@ class Change:
     `superseded` means that the payload is unknown, because a later change to the id follows.
     An embedding that the change omits is an empty array, and such a payload is UNCHANGED.
     A write that is given either keeps the stored value.
+    `committed_at` is an RFC 3339 time. `existing` marks a record that `with_existing` returns.
     """
 
     record: Record
@@ -158,6 +159,11 @@ class Change:
     embedding_changed: bool
     superseded: bool
     changed_embeddings: Sequence[str] = field(default=(), kw_only=True)
+    committed_at: str | None = field(default=None, kw_only=True)
+    created: bool = field(default=False, kw_only=True)
+    purge_id: str | None = field(default=None, kw_only=True)
+    update_id: str | None = field(default=None, kw_only=True)
+    existing: bool = field(default=False, kw_only=True)
 
 
 @dataclass(frozen=True, slots=True)
@@ -344,6 +350,11 @@ def decode_changes(
             item["embedding_changed"],
             item["superseded"],
             changed_embeddings=item.get("changed_embeddings", ()),
+            committed_at=item.get("committed_at"),
+            created=item.get("created", False),
+            purge_id=item.get("purge_id"),
+            update_id=item.get("update_id"),
+            existing=item.get("existing", False),
         )
         for item, record in zip(
             items, decode_records([item["record"] for item in items]), strict=True
