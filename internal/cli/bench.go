@@ -78,6 +78,7 @@ type benchEventFlags struct {
 	PurgeMethod    string          `default:"job" enum:"job,client" help:"job, or client for batches of deletes at full speed."`
 	PurgeSelection string          `default:"random" enum:"random,nearest" help:"random, or the listings nearest one point."`
 	Period         []bench.Event   `placeholder:"NAME@START-END" help:"Report this part of the run by itself, for a fault that another program injects: slow@2m-3m."`
+	Window         time.Duration   `placeholder:"DURATION" help:"Report the run in windows of this length, and compare each with those before the first fault: 10s."`
 	StartTime      time.Time       `placeholder:"RFC3339" help:"Start the run at this time (default: after the load)."`
 }
 
@@ -126,7 +127,7 @@ func (c *benchCommand) buildConfig(streams *streams) (bench.Config, error) {
 		Progress: streams.stderr, Seed: c.Data.Seed, RecallQueryCount: c.RecallQueries, RecallAfterLoad: c.RecallAfterLoad,
 		SearchOnlyDuration: c.SearchOnlyDuration, WriteTimeout: c.WriteTimeout, SettleTimeout: c.SettleTimeout,
 		Dataset: c.Data.Dataset, ModelFile: c.Data.ModelFile, ReadBackFraction: c.ReadBackFraction, SkipVerify: c.SkipVerify,
-		Events: c.Events.Period, StartTime: c.Events.StartTime,
+		Events: c.Events.Period, StartTime: c.Events.StartTime, WindowLength: c.Events.Window,
 		SearchSteps: bench.SearchSteps{Rates: c.SearchSteps, Duration: c.StepDuration},
 	}
 	recordCount, duration, purgeFraction := 1_000_000, time.Minute, 0.0
@@ -164,8 +165,10 @@ func (c *benchCommand) buildConfig(streams *streams) (bench.Config, error) {
 		return config, err
 	}
 	switch local := c.Local; {
-	case local.Nodes == 0 && (c.initFlags != initFlags{} || local.DataDir != "" || local.MemoryLimit != 0 || local.CPUsPerNode != 0 || local.Secure || len(config.Faults) > 0):
-		return config, errors.New("--data-dir, --memory-limit, --cpus-per-node, --secure, --kill, --pause, --isolate and the flags of a new cluster require --nodes")
+	case local.Nodes == 0 && (c.initFlags != initFlags{} || local.DataDir != "" || local.MemoryLimit != 0 || local.CPUsPerNode != 0 ||
+		local.Secure || local.Zones != 0 || local.ReplaceAfter != 0 || len(config.Faults) > 0):
+		return config, errors.New("--data-dir, --memory-limit, --cpus-per-node, --secure, --zones, --replace-after, " +
+			"the faults and the flags of a new cluster require --nodes")
 	case local.Nodes != 0 && config.ModelFile != "":
 		return config, errors.New("--model-file requires --endpoints instead of --nodes")
 	case local.Nodes != 0 && config.PartitionCount > 1:

@@ -40,6 +40,8 @@ type runner struct {
 	// recorder belongs to the current phase.
 	recorder     atomic.Pointer[recorder]
 	requestCount atomic.Uint64
+	// windows is set during the run phase, if Config.WindowLength is.
+	windows atomic.Pointer[windowLog]
 
 	// mutex guards Progress and, while a phase runs, report and sampledSearches.
 	mutex           sync.Mutex

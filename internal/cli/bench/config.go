@@ -41,6 +41,8 @@ type Config struct {
 	Purge   PurgeSchedule `json:"purge"`
 	Faults  []Fault       `json:"kills"`
 	Events  []Event       `json:"events"`
+	// WindowLength, if not 0, divides the run into windows, which are compared with those before the first fault.
+	WindowLength time.Duration `json:"window_length_ns,omitempty"`
 	// StartTime, unless it is zero, delays the run phase.
 	StartTime   time.Time   `json:"start_time,omitzero"`
 	SearchSteps SearchSteps `json:"search_steps"`
@@ -157,6 +159,8 @@ func (c *Config) Validate() error {
 		require(len(starts) <= workload.MaxPurgeCount && slices.IsSorted(starts) && starts[0] >= 0 && slices.Max(starts) <= t.Duration,
 			"purge-start", starts, fmt.Sprintf("at most %d ascending times from %s", workload.MaxPurgeCount, withinRun))
 	}
+	require(c.WindowLength == 0 || c.WindowLength >= time.Second && c.WindowLength <= t.Duration && c.PartitionCount == 1,
+		"window", c.WindowLength, fmt.Sprintf("1s to --duration (%s), and no --partition", t.Duration))
 	for _, event := range c.Events {
 		require(event.Start < event.End && event.End <= t.Duration, "period", event, "two ascending times from "+withinRun)
 	}

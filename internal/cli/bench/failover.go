@@ -32,7 +32,7 @@ type Failover struct {
 // and returns when all have finished. It returns nil if every node has failed.
 func (r *runner) measureFailover(ctx context.Context, failed []*localcluster.Node, duration time.Duration) *Failover {
 	var healthy []*client.Client
-	for index, node := range r.config.Local.GetNodes() {
+	for index, node := range r.config.Local.GetNodes()[:len(r.clients.byEndpoint)] {
 		if !slices.Contains(failed, node) {
 			healthy = append(healthy, r.clients.byEndpoint[index])
 		}

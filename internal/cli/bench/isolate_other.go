@@ -10,6 +10,6 @@ import (
 
 var errNoFaultInjection = errors.New("--isolate requires a binary that was built with -tags faults")
 
-func (c *LocalCluster) enableIsolation() error { return errNoFaultInjection }
+func enableIsolation(*localcluster.Node) error { return errNoFaultInjection }
 
 func (c *LocalCluster) setIsolatedNodes([]*localcluster.Node) error { return errNoFaultInjection }

@@ -160,6 +160,7 @@ func (m *monitor) sampleStatus(ctx context.Context) (*ClusterSample, error) {
 		return nil, fmt.Errorf("get status: %w", err)
 	}
 	m.runner.recorder.Load().recordServerLag(status.GetMaxIndexLagMs())
+	m.runner.windows.Load().recordHealth(status.GetMaxIndexLagMs(), 0)
 	sample := &ClusterSample{MaxIndexLagMs: status.GetMaxIndexLagMs(), RecordCount: status.GetRecordCount(), TombstoneCount: status.GetTombstoneCount()}
 	for _, node := range status.GetNodes() {
 		if node.GetState() == lagboundv1.NodeState_NODE_STATE_DOWN || node.GetCpuSeconds() == 0 {

@@ -133,6 +133,7 @@ func (r *runner) runTraffic(ctx context.Context) error {
 		return err
 	}
 	group, groupContext := errgroup.WithContext(ctx)
+	r.startWindows(groupContext, group, m.start)
 	r.startReads(groupContext, group, m.start, &r.config.Traffic)
 	r.startEvents(groupContext, group, m)
 	group.Go(func() error { return r.runPurges(groupContext, m.start) })
@@ -142,7 +143,12 @@ func (r *runner) runTraffic(ctx context.Context) error {
 		r.report.Run, err = r.summarizeWrites(groupContext, m)
 		return err
 	})
-	if err := group.Wait(); err != nil {
+	err = group.Wait()
+	if log := r.windows.Swap(nil); log != nil && r.report.Run != nil {
+		r.report.Windows = log.computeWindows(r.config.WindowLength, r.config.Traffic.Duration, r.config.Burst)
+		evaluateWindows(r.report.Windows, r.report.Environment.LagBoundMs)
+	}
+	if err != nil {
 		return err
 	}
 	if err := r.mergePurges(ctx); err != nil {
@@ -153,6 +159,21 @@ func (r *runner) runTraffic(ctx context.Context) error {
 		return err
 	}
 	return r.finishWrites(ctx, m, r.report.Run)
+}
+
+// startWindows begins the log of the run's windows, and samples the readiness of a local cluster in group.
+func (r *runner) startWindows(ctx context.Context, group *errgroup.Group, start time.Time) {
+	if r.config.WindowLength == 0 {
+		return
+	}
+	log := &windowLog{start: start}
+	r.windows.Store(log)
+	group.Go(func() error {
+		for r.config.Local != nil && time.Since(start) < r.config.Traffic.Duration && concurrent.Sleep(ctx, sampleInterval/2) {
+			log.recordHealth(0, r.config.Local.countUnreadyNodes(ctx))
+		}
+		return nil
+	})
 }
 
 func (r *runner) runWrites(ctx context.Context, start time.Time, traffic *Traffic, burst Burst) {

@@ -149,6 +149,7 @@ func (r *runner) beginRequest(requestType string, scheduled time.Time) request {
 func (q request) finish(counts Counts) {
 	latency := time.Since(q.scheduled)
 	q.runner.monitor.countRequest(q.requestType, counts, latency)
+	q.runner.windows.Load().recordRequest(q.requestType, counts, latency)
 	q.recorder.mutex.Lock()
 	defer q.recorder.mutex.Unlock()
 	q.recorder.requests.Total.getDistribution(q.requestType).addRequest(counts, latency)

@@ -24,6 +24,7 @@ type Report struct {
 	Run             *WritePhase     `json:"run"`
 	Purges          []PurgeResult   `json:"purges"`
 	Faults          []FaultResult   `json:"kills"`
+	Windows         []Window        `json:"windows,omitempty"`
 	SearchOnly      *SearchPhase    `json:"search_only"`
 	SearchMixOnly   *SearchPhase    `json:"search_mix_only"`
 	QueryOnly       *SearchPhase    `json:"query_only"`
@@ -158,6 +159,9 @@ func (r *Report) evaluateConditions() []Condition {
 	conditions = append(conditions, r.evaluateRecall())
 	run := cmp.Or(r.Run, &WritePhase{})
 	conditions = append(conditions, r.evaluateTraffic(run.Total)...)
+	if r.Config.WindowLength > 0 {
+		conditions = append(conditions, newWindowCondition(r.Windows))
+	}
 	return append(conditions, newCondition("tombstones return to 0", run.Total.Requests != nil,
 		run.RemainingTombstoneCount == 0, fmt.Sprintf("%d after %.1f s", run.RemainingTombstoneCount, run.SettleSeconds)))
 }

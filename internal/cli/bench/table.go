@@ -26,6 +26,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	writeRecall(w, "recall after load", r.RecallAfterLoad)
 	writePhase(w, "run ("+r.Config.Traffic.Mix.Name+")", r.Run)
 	r.writeEvents(w)
+	writeWindows(w, r.Windows)
 	writeRecall(w, "recall under load", r.RecallUnderLoad)
 	writeReadPhase(w, "\nunfiltered searches only", r.SearchOnly)
 	writeReadPhase(w, "search mix only", r.SearchMixOnly)

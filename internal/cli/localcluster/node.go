@@ -219,7 +219,7 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 		if !n.IsRunning() {
 			return n.Wait(ctx)
 		}
-		err := n.checkReady(ctx)
+		err := n.CheckReady(ctx)
 		if err == nil {
 			return nil
 		}
@@ -229,7 +229,8 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 	}
 }
 
-func (n *Node) checkReady(ctx context.Context) error {
+// CheckReady requests /readyz once.
+func (n *Node) CheckReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.GetURL("/readyz"), nil)
