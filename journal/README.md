@@ -11,6 +11,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Cluster metadata](metadata.md)
 - [Placement](placement.md)
 - [Catch-up and repair](repair.md)
+- [The loss and return of a zone](zone-recovery.md)
 - [Replicas that skip a split](skipped-splits.md)
 - [One `--join` name for several nodes](join-names.md)
 - [Changing the log's meaning during a rolling upgrade](rolling-upgrade.md)

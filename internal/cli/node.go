@@ -28,6 +28,7 @@ type nodeCommand struct {
 	Join                 []string      `type:"addresses" placeholder:"PEER_ADDR" help:"Peer addresses of some of the nodes, which may include this one."`
 	MovedFrom            string        `placeholder:"PEER_ADDR" help:"The peer address that this node has left for good. Without it, a node at a new peer address waits."`
 	Zone                 string        `help:"Failure domain. A shard's replicas are spread over zones."`
+	Spare                bool          `help:"Hold no replica until a node is lost, and then take all of that node's."`
 	ReplaceAfter         time.Duration `default:"15m" help:"How long the changes that a down node misses are kept for it, before its replicas are re-created elsewhere."`
 	PostponeFinalization bool          `help:"Keep a return to the previous release possible until lagbound finalize-upgrade."`
 	SnapshotRate         byteSize      `default:"256MiB" help:"Bytes per second that this node sends to new replicas."`
@@ -77,7 +78,7 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 		}()
 	}
 	err := node.Run(ctx, node.Config{
-		Name: c.Name, Zone: c.Zone, DataDirectory: c.DataDir, MemoryLimit: int64(c.MemoryLimit),
+		Name: c.Name, Zone: c.Zone, IsSpare: c.Spare, DataDirectory: c.DataDir, MemoryLimit: int64(c.MemoryLimit),
 		RunDirectory: c.RunDir, TrustsDisk: c.TrustDisk, SourceVersionRetention: c.SourceVersionRetention,
 		ChangeRetention: c.ChangeRetention, ChangeRetentionBytes: int64(c.ChangeRetentionSize),
 		SnapshotBytesPerSecond: int64(c.SnapshotRate),

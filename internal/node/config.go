@@ -39,6 +39,8 @@ type Config struct {
 	// ReplaceAfter is how long a node stays down before its replicas are re-created.
 	// The Raft log is kept for it that long.
 	ReplaceAfter time.Duration
+	// IsSpare keeps the node without replicas until it succeeds a lost node.
+	IsSpare bool
 	// PostponeFinalization keeps the cluster from finalizing an upgrade by itself.
 	PostponeFinalization bool
 	// SnapshotBytesPerSecond limits the snapshots that the node sends. Zero means 256 MiB.

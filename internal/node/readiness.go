@@ -1,21 +1,37 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/version"
-
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/shard/dataservice"
+	"github.com/lagbound/lagbound/internal/shard/divergence"
 )
 
-// checkReady returns nil if every replica that the cluster assigns to the node
-// votes, and all its replicas answer index queries. Another node may then be
-// taken down.
+const peerCheckInterval = 500 * time.Millisecond
+
+// readiness is what checkReady remembers.
+type readiness struct {
+	// hasRecovered is set once all replicas vote and serve, until one is found damaged.
+	hasRecovered atomic.Bool
+	// unservedShard is one that neither this node nor a peer within its reach served at the last check, or 0.
+	unservedShard atomic.Uint64
+}
+
+// checkReady returns nil if the node can answer requests, and another node may be taken down.
+//
+// A node becomes ready once every replica that the cluster assigns to it votes and answers index queries.
+// It then stays ready while a replica is added or falls behind, as long as a peer answers for that shard.
 func (n *node) checkReady() error {
 	state, data := n.cluster.GetState(), n.data.Load()
 	if n.isDraining.Load() {
@@ -40,19 +56,56 @@ func (n *node) checkReady() error {
 		}
 		return err
 	}
-	if n.isAwaitingVote(metadata.MetadataGroup, state.Metadata) {
-		return errors.New("the replica of the metadata is recovering")
+	if err := checkReplicasAreIntact(data); err != nil {
+		n.readiness.hasRecovered.Store(false)
+		return err
 	}
-	for _, assigned := range state.Shards {
-		replica := data.Replicas.Get(assigned.ID)
-		if replica != nil && replica.GetIndexStatus().IndexFull {
-			return fmt.Errorf("shard %d: %w", assigned.ID, builder.ErrIndexFull)
-		}
-		if n.isAwaitingVote(membership.GroupID(assigned.ID), assigned) || replica != nil && !replica.GetIndexStatus().Serving {
-			return fmt.Errorf("the replica of shard %d is recovering", assigned.ID)
+	recovering := n.listRecoveringShards(state, data)
+	switch unserved := n.readiness.unservedShard.Load(); {
+	case n.readiness.hasRecovered.Load() && slices.Contains(recovering, unserved):
+		return fmt.Errorf("the replica of shard %d is recovering, and no node that this one reaches serves that shard", unserved)
+	case n.readiness.hasRecovered.Load():
+	case n.isAwaitingVote(metadata.MetadataGroup, state.Metadata):
+		return errors.New("the replica of the metadata is recovering")
+	case len(recovering) > 0:
+		return fmt.Errorf("the replica of shard %d is recovering", recovering[0])
+	}
+	n.readiness.hasRecovered.Store(true)
+	return nil
+}
+
+func checkReplicasAreIntact(data *dataservice.Data) error {
+	for _, replica := range data.Replicas.List() {
+		switch id, verdict := replica.GetState().ID, replica.GetVerdict(); {
+		case replica.GetIndexStatus().IndexFull:
+			return fmt.Errorf("shard %d: %w", id, builder.ErrIndexFull)
+		case verdict == divergence.Diverged || verdict == divergence.Disputed:
+			return fmt.Errorf("the replica of shard %d differs from another", id)
+		case replica.GetRaftStatus().IsFenced:
+			return fmt.Errorf("the replica of shard %d is fenced", id)
 		}
 	}
 	return nil
+}
+
+// listRecoveringShards returns the shards that the node should vote in and does not, or whose replica does not serve.
+func (n *node) listRecoveringShards(state *metadata.State, data *dataservice.Data) (ids []uint64) {
+	for _, assigned := range state.Shards {
+		replica := data.Replicas.Get(assigned.ID)
+		if n.isAwaitingVote(membership.GroupID(assigned.ID), assigned) || replica != nil && !replica.GetIndexStatus().Serving {
+			ids = append(ids, assigned.ID)
+		}
+	}
+	return ids
+}
+
+// watchRecoveringShards keeps readiness.unservedShard current. It calls no peer while all replicas serve.
+func (n *node) watchRecoveringShards(ctx context.Context, findUnserved func(context.Context, []uint64) uint64) {
+	for concurrent.WaitForTick(ctx, peerCheckInterval) {
+		if state, data := n.cluster.GetState(), n.data.Load(); state != nil && n.readiness.hasRecovered.Load() {
+			n.readiness.unservedShard.Store(findUnserved(ctx, n.listRecoveringShards(state, data)))
+		}
+	}
 }
 
 // isAwaitingVote reports whether the node should be a voter of a group, and is not.

@@ -24,6 +24,9 @@ const (
 	maxProbeInterval = time.Second
 	// clockRateMargin shortens the lag bound to allow for a slow local clock.
 	clockRateMargin = 0.98
+	// A replica begins to serve only with a backlog below resumeLagShare of the bound. It would
+	// otherwise take its share of the reads while it still needs the processors to catch up.
+	resumeLagShare = 0.4
 )
 
 // barrier says that every write acknowledged before sentAt has a sequence of at
@@ -42,6 +45,8 @@ type freshness struct {
 	// isConnected means that the last background barrier succeeded. Otherwise
 	// requests are refused at once, so that they go to another replica.
 	isConnected atomic.Bool
+	// wasServing is the latest IndexStatus.Serving.
+	wasServing atomic.Bool
 
 	mutex     sync.Mutex
 	coveredAt time.Time
@@ -66,6 +71,7 @@ func (f *freshness) inherit(parent *freshness) {
 	parent.mutex.Lock()
 	defer parent.mutex.Unlock()
 	f.isConnected.Store(parent.isConnected.Load())
+	f.wasServing.Store(parent.wasServing.Load())
 	f.coveredAt, f.pending, f.latestAt = parent.coveredAt, slices.Clone(parent.pending), parent.latestAt
 }
 
@@ -82,6 +88,15 @@ func (f *freshness) getTimes(watermark uint64) (coveredAt, latestAt time.Time) {
 		return true
 	})
 	return f.coveredAt, f.latestAt
+}
+
+// updateServing takes whether the index is within lagBound, and the age of its backlog.
+func (f *freshness) updateServing(isFresh bool, lag, lagBound time.Duration) (isServing bool) {
+	isServing = isFresh && (f.wasServing.Load() || lag.Seconds() <= resumeLagShare*lagBound.Seconds())
+	if f.wasServing.Load() != isServing {
+		f.wasServing.Store(isServing)
+	}
+	return isServing
 }
 
 func (r *Replica) getBarrierInterval() time.Duration { return r.set.config.LagBound / barriersPerBound }
@@ -126,11 +141,12 @@ type IndexStatus struct {
 func (r *Replica) GetIndexStatus() IndexStatus {
 	status := IndexStatus{Progress: r.feed.GetProgress()}
 	if !status.Ready {
+		r.freshness.wasServing.Store(false)
 		return status
 	}
 	coveredAt, latestAt := r.freshness.getTimes(status.Watermark)
-	status.Serving = isWithinBound(coveredAt, time.Now(), r.set.config.LagBound)
-	status.Serving = status.Serving && r.checkContent() == nil
+	isFresh := isWithinBound(coveredAt, time.Now(), r.set.config.LagBound) && r.checkContent() == nil
+	status.Serving = r.freshness.updateServing(isFresh, status.Lag, r.set.config.LagBound)
 	if !latestAt.IsZero() {
 		status.Lag = max(status.Lag, time.Since(latestAt)-r.getBarrierInterval()-barrierRetryDelay)
 	}

@@ -63,3 +63,12 @@ func TestReplicaServesOnlyAfterABarrierThatFollowsASuspend(t *testing.T) {
 	replica.freshness.add(barrier{sentAt: time.Now()}, time.Minute)
 	require.True(t, replica.GetIndexStatus().Serving)
 }
+
+func TestReplicaResumesServingWellWithinTheBound(t *testing.T) {
+	var f freshness
+	require.True(t, f.updateServing(true, 0, 5*time.Second))
+	require.True(t, f.updateServing(true, 4*time.Second, 5*time.Second))
+	require.False(t, f.updateServing(false, 6*time.Second, 5*time.Second))
+	require.False(t, f.updateServing(true, 4*time.Second, 5*time.Second))
+	require.True(t, f.updateServing(true, time.Second, 5*time.Second))
+}

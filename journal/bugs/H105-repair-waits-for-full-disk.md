@@ -16,3 +16,5 @@ Reports may miss other causes, so it also waits for no node that has been unread
 **Tests.** `TestRepairDoesNotWaitForAVoterWithAFullDisk` and `TestRepairStopsWaitingForNodesThatStayUnready` fail without the fix.
 
 **Cost.** If every other survivor indexes for more than 15 minutes, the last ready node gets its replicas too, and no node is ready until one has finished.
+
+**Superseded** by the fix of [R113](R113-repair-waits-for-another-repair.md), which removed this wait and its tests.

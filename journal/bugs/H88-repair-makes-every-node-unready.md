@@ -18,3 +18,5 @@ where one probe governs both the Service and the disruption budget.
 
 **Cost.** Where every survivor is a destination, the shards of one keep two copies until another has indexed its own, so the repair takes two rounds instead of one.
 One node can be a load balancer's only target meanwhile. The fix needs an upgraded metadata leader.
+
+**Superseded** by the fix of [R113](R113-repair-waits-for-another-repair.md), which removed this wait and its tests.

@@ -1,12 +1,13 @@
-# R113: a repair whose destination is the last ready node starts late (open)
+# R113: a repair whose destination is the last ready node started late
 
 **Found by** a model reviewer of the documents.
 
-**What it narrows.** Replicas are re-created after `--replace-after`. With one of four nodes lost and slow links, one of three repairs had not started 10 s after the first.
-It waits for up to 15 minutes, the limit from the fix of [H105](H105-repair-waits-for-full-disk.md).
+**Symptom.** With one of four nodes lost and slow links, one of three repairs had not started 10 s after the first. It waited for up to 15 minutes.
 
-**What it prevents.** [H88](H88-repair-makes-every-node-unready.md): no node was ready, so a load balancer had no target.
+**Cause.** A node failed `/readyz` until it had indexed a new replica, so the fix of [H88](H88-repair-makes-every-node-unready.md) kept one node out of the repair.
 
-**Why both cannot hold.** A node fails `/readyz` until it has indexed a new replica, and rolling restarts rely on that. If every survivor starts a repair at once, none is ready.
+**Wrong belief.** That both could not hold, because rolling restarts rely on `/readyz`. They rely on it only after a start.
 
-**Test.** `r113_repair_waits_for_another_repair.py`, which is expected to fail.
+**Fix.** A ready node [stays ready](../zone-recovery.md#readiness) while it receives a replica. Placement no longer considers readiness.
+
+**Tests.** `TestRepairsStartAtOnceAtEveryDestination` and `TestNodesStayReadyWhileTheyReceiveReplicas`.

@@ -450,7 +450,7 @@
 - [R110: concurrent `status` requests get `OVERLOADED` while a node is paused (open)](R110-concurrent-status-is-refused.md)
 - [R111: a node with many replicas has less than the documented capacity (open)](R111-many-replicas-lower-capacity.md)
 - [R112: searches that read thousands of candidates wait 3 s for memory (open)](R112-tied-searches-wait-for-memory.md)
-- [R113: a repair whose destination is the last ready node starts late (open)](R113-repair-waits-for-another-repair.md)
+- [R113: a repair whose destination is the last ready node started late](R113-repair-waits-for-another-repair.md)
 - [R116: a batch that frees its own room waits for new reports](R116-replacements-wait-for-reports.md)
 - [R126: setting a schedule again did not confirm its field](R126-repeated-set-confirms-no-field.md)
 - [R127: two nodes whose clocks differ by over 5 s confirm no expiry field](R127-two-nodes-with-skew-confirm-no-field.md)
@@ -501,6 +501,8 @@
 - [T13: the import crash fixture raced with its third batch](T13-crash-fixture-races-with-third-batch.md)
 - [T14: a test read the key directory while the cleaner changed it](T14-test-races-with-cleaner.md)
 - [Lead: an empty or null feed cursor silently started at the present](lead-empty-feed-cursor.md)
+- [H201: the repair of a lost zone filled the survivors](H201-zone-repair-fills-survivors.md)
+- [H202: a repair left one ready node](H202-repair-leaves-one-ready-node.md)
 - [H203: a log that was not read stopped a node's replicas](H203-blocked-log.md)
 - [H204: a search near a stock photo read every copy](H204-search-reads-every-copy.md)
 - [R200: eight seconds of S3 throttling ended a backup](R200-throttled-backup.md)

@@ -36,6 +36,8 @@ type clusterConfig struct {
 	lagBound                time.Duration
 	memoryLimit             int64
 	binary                  string
+	// hasZones spreads the first nodes over three zones.
+	hasZones bool
 	// omitsLists keeps keyword_list fields, which release 0.3.0 lacks, out of the schema.
 	omitsLists bool
 	// usesText selects checker.NewTextSchema, and sets Driver.UsesText.
@@ -109,7 +111,10 @@ func startCluster(t *testing.T, config clusterConfig) *testCluster {
 	})
 	require.NoError(t, err)
 	t.Cleanup(c.finish)
-	for _, process := range c.processes.GetNodes() {
+	for i, process := range c.processes.GetNodes() {
+		if config.hasZones {
+			process.Arguments = append(process.Arguments, formatZoneFlag(i))
+		}
 		c.addNode(process).start()
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)

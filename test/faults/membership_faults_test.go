@@ -32,9 +32,10 @@ func (c *testCluster) crashDuringChange(candidates []*testNode) (poll, finish fu
 }
 
 // startNewNode starts a node that joins the cluster, and its clients.
-func (c *testCluster) startNewNode() *testNode {
+func (c *testCluster) startNewNode(arguments ...string) *testNode {
 	process, err := c.processes.AddNode()
 	require.NoError(c.t, err)
+	process.Arguments = append(process.Arguments, arguments...)
 	node := c.addNode(process)
 	node.start()
 	if c.Workload != nil {

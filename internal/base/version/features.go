@@ -30,6 +30,12 @@ var (
 	// FeedSelection adds partitions and existing records to the change feed.
 	FeedSelection = Feature{"partition or with_existing in the change feed", Current}
 
+	// LinkReports tells a leader which of its followers reach all voters.
+	LinkReports = Feature{"reports of broken links", Current}
+
+	// SpareNodes marks the members that wait for the loss of another.
+	SpareNodes = Feature{"spare nodes", Current}
+
 	// RecordFormat adds logical field types and a list of parts to records and operations.
 	RecordFormat = Feature{"the field types of release 0.6.0", Current}
 

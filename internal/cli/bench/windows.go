@@ -116,7 +116,7 @@ func (l *windowLog) computeWindows(length, duration time.Duration, burst Burst) 
 	slices.SortStableFunc(transitions, func(a, b transition) int { return cmp.Compare(a.start, b.start) })
 	label, start := baselineLabel, time.Duration(0)
 	addSteadyWindows := func(end time.Duration) {
-		for next := start; next < end; next += length {
+		for next := start; next+length/10 < end; next += length {
 			first := max(start, min(next, end-length))
 			windows = append(windows, l.summarize(label, span{first, min(first+length, end)}, false, end))
 		}

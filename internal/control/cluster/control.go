@@ -29,26 +29,25 @@ type liveness struct {
 	// downtimes has an entry for every member, which is 0 if it is live.
 	downtimes      map[transport.NodeID]time.Duration
 	stableDuration time.Duration
-	// unreadySince has an entry for each node that the last plan found unready.
-	unreadySince map[placement.NodeID]time.Time
+	// isAwaited holds each node's placement.Node.IsAwaited of the last plan.
+	isAwaited map[placement.NodeID]bool
 
 	outdatedStates outdatedStates
 }
 
-// runPlanner calls model.Plan with the time for which each node has been unready, and whether its disk may be hung.
+// runPlanner calls model.Plan with whether each node was awaited, and whether its disk may be hung.
 func (l *liveness) runPlanner(model *placement.Cluster) {
 	for i, node := range model.Nodes {
 		outdated, isOutdated := l.outdatedStates[transport.NodeID(node.ID)]
 		model.Nodes[i].MayBeHung = node.Downtime == 0 && isOutdated && !outdated.hasAdvanced
-		if since, isUnready := l.unreadySince[node.ID]; isUnready {
-			model.Nodes[i].UnreadyDuration = l.lastPoll.Sub(since)
-		}
+		model.Nodes[i].IsAwaited = l.isAwaited[node.ID]
 	}
 	model.Plan()
-	l.unreadySince = map[placement.NodeID]time.Time{}
+	l.isAwaited = map[placement.NodeID]bool{}
 	for _, node := range model.Nodes {
-		if node.IsUnready {
-			l.unreadySince[node.ID] = l.lastPoll.Add(-node.UnreadyDuration)
+		l.isAwaited[node.ID] = node.IsAwaited
+		if id := transport.NodeID(node.ID); node.Downtime < l.downtimes[id] {
+			l.downtimes[id] = node.Downtime
 		}
 	}
 }

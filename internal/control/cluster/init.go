@@ -150,8 +150,10 @@ func (m *Manager) createCluster(ctx context.Context, proposer *proposer, cluster
 				nodes[i-1].PeerAddress, nodes[i].PeerAddress, nodes[i].Name)
 		}
 	}
-	if len(nodes) < options.expectedNodeCount {
-		return apierror.New(apierror.Unavailable, "found %d nodes, expected %d; check that the others run, and their --join", len(nodes), options.expectedNodeCount)
+	nodeCount := countRegularNodes(nodes)
+	if nodeCount < options.expectedNodeCount {
+		return apierror.New(apierror.Unavailable, "found %d nodes, expected %d; check that the others run, and their --join, "+
+			"and that they have no --spare", nodeCount, options.expectedNodeCount)
 	}
 	if err := m.discoverer.CheckSeedQuorum(ctx, hasAnswered); err != nil {
 		return err
@@ -163,6 +165,9 @@ func (m *Manager) createCluster(ctx context.Context, proposer *proposer, cluster
 	if err := state.CheckActive(version.NamedEmbeddings); err != nil && !state.Schema.HasOnlyFixedEmbedding() {
 		return err
 	}
+	if err := state.CheckActive(version.SpareNodes); err != nil && nodeCount < len(nodes) {
+		return err
+	}
 	proposal, err := metadata.EncodeState(state)
 	if err != nil {
 		return err
@@ -170,15 +175,19 @@ func (m *Manager) createCluster(ctx context.Context, proposer *proposer, cluster
 	return proposer.chooseState(ctx, nodes, proposal)
 }
 
+func countRegularNodes(nodes []metadata.Node) int {
+	return len(slices.DeleteFunc(slices.Clone(nodes), func(node metadata.Node) bool { return node.IsSpare }))
+}
+
 func newInitialState(clusterID uint64, nodes []metadata.Node, options *initOptions) *metadata.State {
 	state := &metadata.State{
 		Version: 1, ClusterID: clusterID, Schema: options.schema, LagBound: options.lagBound, ReplicaCount: options.replicaCount,
-		Nodes: nodes, InitialNodeCount: len(nodes), NextShardID: 1, NextPurgeID: 1,
+		Nodes: nodes, InitialNodeCount: countRegularNodes(nodes), NextShardID: 1, NextPurgeID: 1,
 	}
 	if len(state.ListNodesBelow(version.Current)) == 0 {
 		state.ClusterVersion = version.Current
 	}
-	for _, keyRange := range record.FullRange.Divide(cmp.Or(options.shardCount, len(nodes))) {
+	for _, keyRange := range record.FullRange.Divide(cmp.Or(options.shardCount, state.InitialNodeCount)) {
 		state.Shards = append(state.Shards, metadata.Shard{ID: state.AllocateShardID(), Range: keyRange})
 	}
 	model := metadata.NewModel(state, nil, nil)

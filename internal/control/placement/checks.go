@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -15,7 +16,7 @@ func (c *Cluster) CheckDecommission(id NodeID) error {
 	trial := *c
 	trial.Nodes = slices.Clone(c.Nodes)
 	newPlanner(&trial).nodesByID[id].Decommissioning = true
-	p := newPlanner(&trial)
+	p := trial.updateRoles()
 	name := p.nodesByID[id].Name
 	if remainingCount := countMatches(p.eligible, (*Node).isLive); remainingCount < c.ReplicaCount {
 		return fmt.Errorf("decommissioning %s would leave %d live nodes, fewer than the %d replicas of each shard; add a node first",
@@ -47,19 +48,21 @@ func (p *planner) findShortage(isLeaving func(NodeID) bool) (required, available
 		}
 		// The source of a move in progress can take the shard again.
 		isTarget := func(id NodeID) bool { return slices.Contains(shard.Target, id) }
-		if shardAvailable := p.sumRoom(shard, isTarget); shardRequired > shardAvailable {
+		if shardAvailable := p.sumRoom(shard, drainFillLimit, isTarget); shardRequired > shardAvailable {
 			return shardRequired, shardAvailable
 		}
 		required += shardRequired
 		total.RecordCount += shard.RecordCount
 		total.LiveBytes += shard.LiveBytes
 	}
-	return required, p.sumRoom(&total, isLeaving)
+	return required, p.sumRoom(&total, drainFillLimit, isLeaving)
 }
 
 // GetWarnings describes the conditions that need an operator's attention.
 func (c *Cluster) GetWarnings() []string {
-	p := newPlanner(c)
+	trial := *c
+	trial.Nodes = slices.Clone(c.Nodes)
+	p := trial.updateRoles()
 	var unavailable, leaderless, underReplicated, concentrated []string
 	for i := range c.Shards {
 		shard := &c.Shards[i]
@@ -81,7 +84,7 @@ func (c *Cluster) GetWarnings() []string {
 	for i := range c.Nodes {
 		if node := &c.Nodes[i]; !node.isLive() {
 			down = append(down, node.Name)
-		} else if node.Full || p.getFreeRecordCount(node, repairFillLimit) < 0 {
+		} else if node.Full || p.getFreeRecordCount(node, drainFillLimit) < 0 {
 			full = append(full, node.Name)
 		}
 	}
@@ -89,9 +92,51 @@ func (c *Cluster) GetWarnings() []string {
 	warnings = appendWarning(warnings, "shards without a leader", leaderless)
 	warnings = appendWarning(warnings, fmt.Sprintf("under-replicated shards, with fewer than %d live replicas", c.ReplicaCount), underReplicated)
 	warnings = appendWarning(warnings, fmt.Sprintf("shards with more than %d of their replicas in one zone", p.zoneLimit), concentrated)
+	warnings = p.appendVitalZones(warnings)
 	warnings = appendWarning(warnings, "nodes that are down", down)
+	warnings = p.appendWaitingRepairs(warnings)
 	warnings = appendWarning(warnings, "nodes at the limit of their memory or disk", full)
 	return appendWarning(warnings, "no room to re-create the replicas of these nodes elsewhere", p.listIrreplaceableNodes())
+}
+
+// appendVitalZones warns of the declared zones whose loss would stop shards that outlast the loss of a node.
+func (p *planner) appendVitalZones(warnings []string) []string {
+	shardsByZone := map[string][]string{}
+	for i := range p.Shards {
+		if zone := p.findVitalZone(p.Shards[i].Target); zone != "" && p.ReplicaCount >= 3 {
+			shardsByZone[zone] = append(shardsByZone[zone], fmt.Sprint(p.Shards[i].ID))
+		}
+	}
+	for _, zone := range slices.Sorted(maps.Keys(shardsByZone)) {
+		warnings = appendWarning(warnings,
+			fmt.Sprintf("the loss of zone %s would stop shards, until nodes in enough other zones hold them", zone), shardsByZone[zone])
+	}
+	return warnings
+}
+
+// appendWaitingRepairs names the nodes whose replicas ReplaceAfter will not re-create, and the cause.
+func (p *planner) appendWaitingRepairs(warnings []string) []string {
+	awaitedByZone := map[string][]string{}
+	var blocked []string
+	for i := range p.Nodes {
+		node := &p.Nodes[i]
+		isBlocked := func(shard Shard) bool {
+			return slices.Contains(shard.Target, node.ID) && p.hasQuorum(&shard) && p.findReplacement(&shard, node.ID) == nil
+		}
+		switch {
+		case node.isLive():
+		case p.isAwaited(node):
+			awaitedByZone[node.Zone] = append(awaitedByZone[node.Zone], node.Name)
+		case len(p.eligible) >= p.ReplicaCount && slices.ContainsFunc(p.Shards, isBlocked):
+			blocked = append(blocked, node.Name)
+		}
+	}
+	for _, zone := range slices.Sorted(maps.Keys(awaitedByZone)) {
+		warnings = appendWarning(warnings, fmt.Sprintf("repairs wait for zone %s, because no other zone may get a majority of a shard; "+
+			"start these nodes, add nodes in that zone or a new one, or decommission them", zone), awaitedByZone[zone])
+	}
+	return appendWarning(warnings, fmt.Sprintf("repairs wait for room, because no node in a suitable zone has the disk space "+
+		"and would stay below %.0f%% of its capacity; add nodes, or start or decommission these", 100*repairFillLimit), blocked)
 }
 
 // listIrreplaceableNodes names the nodes whose replicas would not fit on the

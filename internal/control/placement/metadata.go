@@ -24,17 +24,18 @@ func (c *Cluster) PlanMetadata(target, voters []NodeID) []NodeID {
 
 // PlaceMetadata returns the voters of the metadata group: 1 below three nodes,
 // 3 below five, and otherwise 5, but at least ReplicaCount, in as many zones as possible.
+// It has 3 instead of 5 if only those outlast the loss of any zone.
 // It keeps the current voters where it can.
 func (c *Cluster) PlaceMetadata(current []NodeID) []NodeID {
 	p := newPlanner(c)
 	var candidates []*Node
 	for i := range c.Nodes {
-		if node := &c.Nodes[i]; !node.Decommissioning {
+		if node := &c.Nodes[i]; p.isInLayout(node) || !node.isLive() && !node.Decommissioning {
 			candidates = append(candidates, node)
 		}
 	}
 	voterCount := min(5, len(candidates)-1+len(candidates)%2)
-	if len(p.eligible) < 5 {
+	if len(p.eligible) < 5 || countUsableNodes(p.eligible, 2) < 5 && countUsableNodes(p.eligible, 1) >= 3 {
 		voterCount = min(3, voterCount)
 	}
 	voterCount = max(voterCount, c.ReplicaCount)

@@ -24,7 +24,6 @@ func (p *planner) moveReplica(shard *Shard, source NodeID, destination *Node) {
 	if !slices.Contains(shard.Voters, destination.ID) {
 		p.usage[destination.ID].addTransfer(shard)
 	}
-	p.addReadiness(shard, destination.ID)
 	p.usage[destination.ID].fraction += shard.Fraction
 	if sourceUsage := p.usage[source]; sourceUsage != nil {
 		sourceUsage.fraction -= shard.Fraction
@@ -57,8 +56,7 @@ func (p *planner) balanceReplicas() {
 			if isAway != phase.isAway || (isAway && insideCount > 0) != phase.isScattered {
 				continue
 			}
-			if source, destination := p.findBalancingMove(shard, isAway); source != nil && p.canStartMove(shard, destination) &&
-				!p.mustStayReady(destination) {
+			if source, destination := p.findBalancingMove(shard, isAway); source != nil && p.canStartMove(shard, destination) {
 				p.moveReplica(shard, source.ID, destination)
 			}
 		}
@@ -67,12 +65,18 @@ func (p *planner) balanceReplicas() {
 
 // findBalancingMove returns the best move that spreads shard over more zones,
 // or else brings it into its copyset, or else evens out that copyset's nodes.
-// No move concentrates the shard in a zone, or takes a serving replica while another does not serve.
-func (p *planner) findBalancingMove(shard *Shard, isAway bool) (bestSource, bestDestination *Node) {
-	bestGain, sources := 0.0, shard.listNonServing()
-	if len(sources) == 0 {
-		sources = shard.Target
+// No move concentrates the shard in a zone, or takes a serving replica while another on a live node does not serve.
+func (p *planner) findBalancingMove(shard *Shard, isAway bool) (source, destination *Node) {
+	nonServing := shard.listNonServing()
+	source, destination = p.findMoveFrom(nonServing, shard, isAway)
+	if source == nil && !slices.ContainsFunc(nonServing, func(id NodeID) bool { return p.nodesByID[id].isLive() }) {
+		return p.findMoveFrom(shard.Target, shard, isAway)
 	}
+	return source, destination
+}
+
+func (p *planner) findMoveFrom(sources []NodeID, shard *Shard, isAway bool) (bestSource, bestDestination *Node) {
+	bestGain := 0.0
 	for _, id := range sources {
 		source, remaining := p.nodesByID[id], excludeNode(shard.Target, id)
 		isRequired := source.Copyset != shard.Copyset || p.countInZone(shard.Target, source.Zone) > p.zoneLimit

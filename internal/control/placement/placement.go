@@ -24,7 +24,9 @@ const (
 	maxMovesPerNode = 2
 	// A move may fill its destination to this share of its record capacity.
 	balanceFillLimit = 0.92
-	repairFillLimit  = 0.98
+	drainFillLimit   = 0.98
+	// repairFillLimit leaves room for creates, and for the cells, which a small node gives up in its last tenth.
+	repairFillLimit = 0.85
 	// A balancing move must leave its destination below this share of the
 	// source's load. Every such move lowers the sorted list of loads, so
 	// balancing terminates.
@@ -54,12 +56,13 @@ type Node struct {
 	// Full nodes receive no replica, whatever their record count.
 	Full            bool
 	Decommissioning bool
+	// IsSpare keeps a node without a Copyset idle until it succeeds a lost node.
+	IsSpare bool
 	// Copyset is assigned by Plan. 0 means none.
 	Copyset int
-	// IsUnready is set by Plan if one of the node's replicas does not vote or serve.
-	// UnreadyDuration is how long ago the current series of plans that set it began.
-	IsUnready       bool
-	UnreadyDuration time.Duration
+	// IsAwaited is set by Plan while the node is down with its zone, and keeps its replicas beyond ReplaceAfter.
+	// The caller passes it to the next Plan, which lowers Downtime when it ends.
+	IsAwaited bool
 }
 
 func (n *Node) isLive() bool { return n != nil && n.Downtime == 0 }
@@ -137,7 +140,7 @@ type Cluster struct {
 // replaces at most one node in each shard's Target. The caller carries out the
 // steps, and calls Plan again with what it then observes.
 func (c *Cluster) Plan() {
-	p := newPlanner(c)
+	p := c.updateRoles()
 	hasEnoughNodes := len(p.eligible) >= c.ReplicaCount
 	if hasEnoughNodes {
 		p.formCopysets()
@@ -146,15 +149,24 @@ func (c *Cluster) Plan() {
 	blocked := slices.Concat(p.repairShards(), p.drainNodes())
 	if hasEnoughNodes {
 		p.splitOversizedShards(blocked)
-		mayBeDown := func(node *Node) bool { return !node.isLive() || node.MayBeHung }
-		if c.Stable && !slices.ContainsFunc(p.eligible, mayBeDown) && !p.splitForGrowth() {
+		mayBeHung := func(node *Node) bool { return node.MayBeHung }
+		if c.Stable && !slices.ContainsFunc(p.eligible, mayBeHung) && !p.splitForGrowth() {
 			p.balanceReplicas()
 		}
 	}
 	p.balanceLeaders()
-	for id, node := range p.nodesByID {
-		node.IsUnready = p.usage[id].isUnready
+}
+
+// updateRoles decides which nodes are awaited or succeeded, and returns a planner for the result.
+func (c *Cluster) updateRoles() *planner {
+	p := newPlanner(c)
+	if p.updateAwaitedNodes() {
+		p = newPlanner(c)
 	}
+	if p.assignSuccessors() {
+		return c.updateRoles()
+	}
+	return p
 }
 
 // PlaceInitially gives a Target to every shard of a new cluster, which must have

@@ -146,8 +146,9 @@ func TestShardThatFitsNowhereSplitsAndIsRepaired(t *testing.T) {
 	require.Contains(t, strings.Join(s.GetWarnings(), "\n"), "no room to re-create")
 	s.setRecordCount(9_000_000)
 	require.Empty(t, s.GetWarnings())
+	s.setRecordCount(7_900_000)
 	s.Nodes[0].Downtime = time.Hour
-	s.logSummary("loss at 90% full", s.converge())
+	s.logSummary("loss at 79% full", s.converge())
 	for _, shard := range s.Shards {
 		require.NotContains(t, shard.Voters, s.Nodes[0].ID)
 	}
@@ -186,7 +187,7 @@ func TestPlaceMetadata(t *testing.T) {
 	for nodeCount, expected := range map[int]int{1: 1, 2: 1, 3: 3, 4: 3, 5: 5, 60: 5} {
 		require.Len(t, newSimulation(t, 1, nil, nodeCount, 1).PlaceMetadata(nil), expected)
 	}
-	s := newSimulation(t, 1, []string{"a", "a", "a", "b", "c"}, 10, 3)
+	s := newSimulation(t, 1, []string{"a", "a", "a", "b", "c"}, 10, 3).initialize(1, 0)
 	voters := s.PlaceMetadata(nil)
 	for _, zone := range threeZones {
 		require.LessOrEqual(t, newPlanner(&s.Cluster).countInZone(voters, zone), 2)

@@ -16,8 +16,6 @@ type usage struct {
 	// They will take transferBytes of its disk.
 	transferCount int
 	transferBytes uint64
-	// isUnready means that one of the node's replicas does not vote or serve, and isStalled that waiting will not change that.
-	isUnready, isStalled bool
 }
 
 // addTransfer counts a replica of shard that the node has yet to receive.
@@ -35,7 +33,13 @@ type planner struct {
 	usage    map[NodeID]*usage
 	// zoneLimit is the fewest replicas of a shard that some zone must hold.
 	zoneLimit int
-	copysets  map[int]*copyset
+	// minorityLimit is the most replicas of a shard that a repair puts in one zone. It is ReplicaCount
+	// if the declared zones cannot keep a majority out of each.
+	minorityLimit int
+	isZoneAwaited map[string]bool
+	// mayNeedSuccessor keeps new nodes idle, while a node has been down for less than minOutageDuration.
+	mayNeedSuccessor bool
+	copysets         map[int]*copyset
 	// isVacant marks the labels of the copysets that wait for a lost node's successor.
 	// They are not in copysets.
 	isVacant map[int]bool
@@ -45,6 +49,10 @@ type planner struct {
 
 func newPlanner(cluster *Cluster) *planner {
 	p := &planner{Cluster: cluster, nodesByID: map[NodeID]*Node{}, usage: map[NodeID]*usage{}, hasMoved: map[*Shard]bool{}, zoneLimit: 1}
+	p.mayNeedSuccessor = slices.ContainsFunc(cluster.Nodes, func(node Node) bool {
+		return node.Copyset != 0 && !node.Decommissioning && !node.isLive() && node.Downtime < min(minOutageDuration, p.ReplaceAfter)
+	})
+	p.findDownZones()
 	for i := range cluster.Nodes {
 		node := &cluster.Nodes[i]
 		p.nodesByID[node.ID], p.usage[node.ID] = node, &usage{}
@@ -69,7 +77,6 @@ func (p *planner) addUsage(shard *Shard) {
 			continue
 		}
 		nodeUsage.recordCount += shard.RecordCount
-		p.addReadiness(shard, id)
 		if slices.Contains(shard.Target, id) {
 			nodeUsage.fraction += shard.Fraction
 			if !slices.Contains(shard.Voters, id) && p.hasQuorum(shard) {
@@ -105,7 +112,7 @@ func listHolders(shard *Shard) []NodeID {
 
 func (p *planner) isEligible(id NodeID) bool {
 	node := p.nodesByID[id]
-	return node != nil && !node.Decommissioning && (node.isLive() || node.Downtime < p.ReplaceAfter)
+	return node != nil && p.isInLayout(node) && (node.isLive() || node.Downtime < p.ReplaceAfter || p.isAwaited(node))
 }
 
 func (p *planner) isDecommissioning(id NodeID) bool {

@@ -194,55 +194,27 @@ func TestBlockedReplicasDoNotStopGrowth(t *testing.T) {
 	}
 }
 
-func (s *simulation) countReadyNodes() int {
-	return countMatches(s.Nodes, func(node Node) bool {
-		return node.isLive() && !slices.ContainsFunc(s.Shards, func(shard Shard) bool {
-			return slices.Contains(shard.listNonServing(), node.ID)
-		})
-	})
-}
-
-func TestRepairLeavesOneNodeReady(t *testing.T) {
-	for seed := range uint64(60) {
-		nodeCount := 4 + int(seed%3)
-		s := newSimulation(t, seed, nil, nodeCount, 3).initialize(nodeCount*(1+int(seed%4)), 1000)
-		s.Nodes[0].Downtime = time.Hour
-		for s.step() {
-			require.Positive(t, s.countReadyNodes(), "seed %d", seed)
-		}
-		require.Empty(t, s.listShardsOn(s.Nodes[0].ID))
-	}
-}
-
-func TestRepairDoesNotWaitForNodesThatCannotBecomeReady(t *testing.T) {
+func TestRepairsStartAtOnceAtEveryDestination(t *testing.T) {
 	s := newSimulation(t, 1, nil, 4, 3).initialize(4, 1000)
 	s.findNode(1).Downtime = time.Hour
-	for i := range s.Shards {
-		shard := &s.Shards[i]
-		shard.Blocked = listMatches(shard.Voters, func(id NodeID) bool { return id == 2 || id == 3 })
-		shard.Serving = listMatches(shard.Voters, func(id NodeID) bool { return id == 4 })
-	}
 	s.Plan()
-	require.False(t, slices.ContainsFunc(s.Shards, func(shard Shard) bool { return slices.Contains(shard.Target, 1) }))
+	require.False(t, newPlanner(&s.Cluster).isInAnyTarget(1))
 }
 
-func TestRepairDoesNotWaitForAVoterWithAFullDisk(t *testing.T) {
-	const lostID, fullID = 5, 4
-	s := newSimulation(t, 1, nil, 5, 3).initialize(3, 1000)
-	s.findNode(lostID).Downtime = time.Hour
-	s.findNode(fullID).Full, s.findNode(fullID).HasDiskReport = true, true
-	// Nodes 1 and 2 are the destinations of repairs that cannot commit without the full node.
-	for i, layout := range []struct{ voters, target []NodeID }{
-		{voters: []NodeID{3, fullID, lostID}, target: []NodeID{3, fullID, 1}},
-		{voters: []NodeID{3, fullID, lostID}, target: []NodeID{3, fullID, 2}},
-		{voters: []NodeID{1, 2, lostID}, target: []NodeID{1, 2, lostID}},
-	} {
-		s.Shards[i].Voters, s.Shards[i].Target = layout.voters, layout.target
-		s.Shards[i].Serving = excludeNode(layout.voters, lostID)
+func TestRepeatedRepairsBoundTheShardCount(t *testing.T) {
+	s := newLargeSimulation(t, threeZones, 15)
+	for range 30 {
+		lost := s.Nodes[0]
+		s.Nodes[0].Downtime = time.Hour
+		s.converge()
+		s.addNodes(1, []string{lost.Zone})
+		successor := &s.Nodes[len(s.Nodes)-1]
+		successor.Weight, successor.Capacity = lost.Weight, lost.Capacity
+		s.converge()
+		s.Nodes = s.Nodes[1:]
+		s.requireCopysets()
 	}
-	s.Shards[0].Serving = []NodeID{3}
-	s.Plan()
-	require.ElementsMatch(t, []NodeID{1, 2, 3}, s.Shards[2].Target)
+	require.LessOrEqual(t, float64(len(s.Shards)), 2*s.recordCount/maxRepairRecordCount)
 }
 
 func TestDecommissionOfAStoppedNodeReplacesADestinationThatGoesDown(t *testing.T) {
@@ -256,14 +228,14 @@ func TestDecommissionOfAStoppedNodeReplacesADestinationThatGoesDown(t *testing.T
 }
 
 func TestDecommissionDoesNotWaitForAMetadataDestinationThatGoesDown(t *testing.T) {
-	s := newSimulation(t, 1, nil, 6, 3)
+	s := newSimulation(t, 1, nil, 6, 3).initialize(1, 0)
 	s.ReplaceAfter, s.findNode(6).Downtime = time.Hour, time.Minute
 	target, voters := []NodeID{2, 3, 4, 5, 6}, []NodeID{1, 2, 3, 4, 5}
 	require.Equal(t, target, s.PlanMetadata(target, voters))
 	s.findNode(1).Decommissioning = true
 	require.Equal(t, []NodeID{2, 3, 4, 5}, s.PlanMetadata(target, voters))
 
-	s = newSimulation(t, 1, nil, 4, 3)
+	s = newSimulation(t, 1, nil, 4, 3).initialize(1, 0)
 	s.ReplaceAfter, s.findNode(4).Downtime, s.findNode(1).Decommissioning = time.Hour, time.Minute, true
 	target = []NodeID{2, 3, 4}
 	require.Equal(t, target, s.PlanMetadata(target, []NodeID{1, 2, 3}), "the target keeps ReplicaCount nodes")

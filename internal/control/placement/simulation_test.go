@@ -161,8 +161,9 @@ func (s *simulation) checkDecisions(before *Cluster) {
 			require.True(s.t, previous.hasReachedTarget(), "shard %d gives up a live replica during a move", shard.ID)
 			for _, id := range excludeNode(previous.listNonServing(), removed) {
 				isDrain, isServing := p.nodesByID[removed].Decommissioning, slices.Contains(previous.Serving, removed)
-				isUnavailable := !p.nodesByID[id].isLive() || slices.Contains(previous.Blocked, id)
-				require.True(s.t, isUnavailable && (isDrain || !isServing) || p.nodesByID[id].Decommissioning && !isServing,
+				isBlocked := slices.Contains(previous.Blocked, id)
+				require.True(s.t, !p.nodesByID[id].isLive() || isBlocked && (isDrain || !isServing) ||
+					p.nodesByID[id].Decommissioning && !isServing,
 					"shard %d gives up a live replica while that on node %d does not serve", shard.ID, id)
 			}
 			require.LessOrEqual(s.t, p.usage[destination.ID].moveCount, maxMovesPerNode)

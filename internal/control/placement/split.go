@@ -37,8 +37,15 @@ func (p *planner) startSplit(shard *Shard) {
 func (p *planner) splitOversizedShards(blocked []*Shard) {
 	smallestCapacity := float64(slices.MinFunc(p.eligible, func(a, b *Node) int { return cmp.Compare(a.Capacity, b.Capacity) }).Capacity)
 	for _, shard := range blocked {
+		source, fillLimit := p.findLostNode(shard), drainFillLimit
+		if source != 0 {
+			fillLimit = p.getFillLimit(shard, source)
+		}
+		isExcluded := func(id NodeID) bool {
+			return shard.hasReplica(id) || source != 0 && !p.fitsZones(p.nodesByID[id], shard, source)
+		}
 		if float64(shard.RecordCount) > blockedShardSizeLimit*smallestCapacity &&
-			p.sumRoom(shard, shard.hasReplica) >= float64(shard.RecordCount) {
+			p.sumRoom(shard, fillLimit, isExcluded) >= float64(shard.RecordCount) {
 			p.startSplit(shard)
 		}
 	}
@@ -55,10 +62,10 @@ func (p *planner) splitOversizedShards(blocked []*Shard) {
 
 // sumRoom returns the room for records like shard's on the nodes that are not excluded,
 // less what the smallest shards could leave unused.
-func (p *planner) sumRoom(shard *Shard, isExcluded func(NodeID) bool) (freeRecordCount float64) {
+func (p *planner) sumRoom(shard *Shard, fillLimit float64, isExcluded func(NodeID) bool) (freeRecordCount float64) {
 	for _, node := range p.eligible {
 		if node.isLive() && !node.Full && !isExcluded(node.ID) {
-			freeRecordCount += max(0, p.getRoom(node, shard, repairFillLimit-blockedShardSizeLimit))
+			freeRecordCount += max(0, p.getRoom(node, shard, fillLimit-blockedShardSizeLimit))
 		}
 	}
 	return freeRecordCount

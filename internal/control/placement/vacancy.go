@@ -1,14 +1,67 @@
 package placement
 
-// markVacancies finds the copysets that lack a node which is down but still a member, and
-// gives each a new node if one fits. The others keep their nodes and shards until that node
+import (
+	"slices"
+	"time"
+)
+
+// minOutageDuration is the Downtime from which a node that joins succeeds a node. A shorter one may be a missed poll.
+const minOutageDuration = 3 * time.Second
+
+// assignSuccessors gives the copysets of the nodes that are down to idle nodes, and
+// so ends their eligibility. A successor gets all replicas of its predecessor.
+func (p *planner) assignSuccessors() (hasChanged bool) {
+	for _, requiresSameZone := range []bool{true, false} {
+		for i := range p.Nodes {
+			down := &p.Nodes[i]
+			if down.isLive() || down.Copyset == 0 {
+				continue
+			}
+			peers := p.listCopysetPeers(down)
+			index := slices.IndexFunc(p.Nodes, func(node Node) bool {
+				fitsZone := node.Zone == down.Zone || !requiresSameZone && countByZone(peers)[node.Zone] < p.zoneLimit
+				return fitsZone && p.canSucceed(p.nodesByID[node.ID], down)
+			})
+			if index >= 0 {
+				p.Nodes[index].Copyset, down.Copyset, hasChanged = down.Copyset, 0, true
+			}
+		}
+	}
+	return hasChanged
+}
+
+// canSucceed lets a node that has just joined or returned succeed at once. A node that was idle before waits for ReplaceAfter.
+func (p *planner) canSucceed(node, down *Node) bool {
+	isLost := down.Downtime >= p.ReplaceAfter || down.Decommissioning
+	switch {
+	case !node.isLive() || node.Decommissioning || node.Full || node.Copyset == down.Copyset:
+		return false
+	case node.Copyset == 0:
+		return isLost || !node.IsSpare && down.Downtime >= minOutageDuration
+	}
+	return isLost && p.usage[node.ID].fraction == 0 && countUsableNodes(p.listCopysetPeers(node), p.zoneLimit) >= p.ReplicaCount
+}
+
+// listCopysetPeers returns the other eligible nodes of node's copyset.
+func (p *planner) listCopysetPeers(node *Node) (peers []*Node) {
+	for i := range p.Nodes {
+		if other := &p.Nodes[i]; other != node && other.Copyset == node.Copyset && p.isEligible(other.ID) {
+			peers = append(peers, other)
+		}
+	}
+	return peers
+}
+
+// markVacancies finds the copysets that lack a node which is down but still a member, and have a
+// majority of ReplicaCount nodes. They keep their nodes and shards until that node
 // returns, is succeeded or is removed: dissolving them would move every replica of their
 // shards, and adding a node would move them again. It returns all other eligible nodes.
 func (p *planner) markVacancies() (others []*Node) {
 	p.isVacant = map[int]bool{}
 	for i := range p.Nodes {
 		if lost := &p.Nodes[i]; lost.Copyset != 0 && !lost.isLive() && !p.isEligible(lost.ID) {
-			p.isVacant[lost.Copyset] = p.fillVacancy(lost.Copyset)
+			peerCount := len(p.listCopysetPeers(lost))
+			p.isVacant[lost.Copyset] = peerCount < p.ReplicaCount && 2*peerCount > p.ReplicaCount
 		}
 	}
 	others = listMatches(p.eligible, func(node *Node) bool { return !p.isVacant[node.Copyset] })
@@ -17,25 +70,4 @@ func (p *planner) markVacancies() (others []*Node) {
 		return p.eligible
 	}
 	return others
-}
-
-// fillVacancy adds spare nodes to the copyset with the given label. It reports
-// whether that copyset then has a majority of ReplicaCount nodes, but not all.
-func (p *planner) fillVacancy(label int) (isVacant bool) {
-	set := &copyset{nodes: listMatches(p.eligible, func(node *Node) bool { return node.Copyset == label })}
-	for _, node := range p.eligible {
-		if node.isLive() && p.canAdd(set, node) && p.isSpare(node) {
-			node.Copyset, set.nodes = label, append(set.nodes, node)
-		}
-	}
-	return len(set.nodes) < p.ReplicaCount && 2*len(set.nodes) > p.ReplicaCount
-}
-
-// isSpare reports whether node has no replica, and no copyset needs it.
-func (p *planner) isSpare(node *Node) bool {
-	if node.Copyset == 0 {
-		return true
-	}
-	peers := listMatches(p.eligible, func(other *Node) bool { return other != node && other.Copyset == node.Copyset })
-	return p.usage[node.ID].fraction == 0 && countUsableNodes(peers, p.zoneLimit) >= p.ReplicaCount
 }

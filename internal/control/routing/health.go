@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -92,6 +93,11 @@ func (r *Router) markSuspect(node transport.NodeID) {
 
 // fetchReport applies the report of node, and reports whether it answered.
 func (r *Router) fetchReport(ctx context.Context, node transport.NodeID) bool {
+	_, err := r.requestReport(ctx, node)
+	return err == nil
+}
+
+func (r *Router) requestReport(ctx context.Context, node transport.NodeID) (*peerpb.NodeReport, error) {
 	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	report, err := r.GetClient(node).GetReport(probeContext, &peerpb.GetReportRequest{})
@@ -99,7 +105,31 @@ func (r *Router) fetchReport(ctx context.Context, node transport.NodeID) bool {
 		r.getHealth(node).failedProbe.Store(err != nil)
 	}
 	r.ApplyReport(report)
-	return err == nil
+	return report, err
+}
+
+// FindUnservedShard asks the nodes of the shards with the given IDs for their reports.
+// It returns one of those shards that no report shows as serving, or 0.
+func (r *Router) FindUnservedShard(ctx context.Context, ids []uint64) uint64 {
+	var nodes []transport.NodeID
+	for _, shard := range r.GetTable().Shards {
+		if slices.Contains(ids, shard.ID) {
+			nodes = mergeNodes(nodes, shard.ListNodes())
+		}
+	}
+	// A node that does not answer has no report.
+	reports, _ := concurrent.CallInParallel(ctx, 2*probeTimeout, nodes, r.requestReport)
+	isServed := map[uint64]bool{}
+	for _, report := range reports {
+		for _, replica := range report.GetReplicas() {
+			id := replica.GetShard().GetId()
+			isServed[id] = isServed[id] || replica.Serving
+		}
+	}
+	if index := slices.IndexFunc(ids, func(id uint64) bool { return !isServed[id] }); index >= 0 {
+		return ids[index]
+	}
+	return 0
 }
 
 // RefreshShard asks the replicas of shard for their views in the background.

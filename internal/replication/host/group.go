@@ -130,6 +130,7 @@ func (g *Group) getEnvironment() replica.Environment {
 		IsDiverged:           g.isDiverged.Load(),
 		IsIndexUnavailable:   !g.isServing.Load(),
 		IsRecovering:         h.isRecovering.Load(),
+		SilentNodes:          h.getSilentNodes(),
 		IsUnreachable:        h.isUnreachable(),
 		IsSlow:               h.GetSlowCause() != slowness.NotSlow || lacksDiskSpace,
 		LacksDiskSpace:       lacksDiskSpace,

@@ -33,6 +33,8 @@ type slownessMonitor struct {
 	// cause holds a slowness.Cause.
 	cause            atomic.Value
 	longestSyncTicks atomic.Int64
+	// silentNodes holds replica.Environment.SilentNodes.
+	silentNodes atomic.Value
 	// contentionDelay is in nanoseconds.
 	contentionDelay atomic.Int64
 	// scheduling belongs to the ticker's goroutine.
@@ -43,6 +45,11 @@ type slownessMonitor struct {
 func (h *Host) GetSlowCause() slowness.Cause {
 	cause, _ := h.slowness.cause.Load().(slowness.Cause)
 	return cause
+}
+
+func (h *Host) getSilentNodes() []transport.NodeID {
+	nodes, _ := h.slowness.silentNodes.Load().([]transport.NodeID)
+	return nodes
 }
 
 // readClock returns a positive monotonic time.
@@ -87,6 +94,9 @@ func (h *Host) exchangeProbes() {
 	now := h.readClock()
 	monitor.detector.Update(now, delays, members)
 	monitor.longestSyncTicks.Store(int64(monitor.detector.GetLongestSync(now) / h.config.TickInterval))
+	if h.config.ReportsLinks != nil && h.config.ReportsLinks() {
+		monitor.silentNodes.Store(monitor.detector.ListSilentPeers(now, members))
+	}
 	previous, cause := h.GetSlowCause(), monitor.detector.GetCause()
 	monitor.cause.Store(cause)
 	switch {

@@ -71,7 +71,9 @@ func (p Planner) PlanStep() Step {
 		return Step{}
 	}
 	health := p.GetHealth(successor)
-	if (mustLeave && health >= Trailing) || (successor.Node == p.Target.PreferredLeader && health == CaughtUp) {
+	// A replica whose index is behind needs its processors, and sends no hints to the others.
+	isPreferred := successor.Node == p.Target.PreferredLeader && (p.IsServing(successor) || !p.IsServing(leader))
+	if (mustLeave && health >= Trailing) || (isPreferred && health == CaughtUp) {
 		return Step{Transferee: successor.ReplicaID}
 	}
 	return Step{}
@@ -139,14 +141,17 @@ func (p Planner) countHealthyVoters(excluded Member) (healthyCount int) {
 }
 
 // ChooseSuccessor returns the best responsive voter other than the leader: the
-// healthiest, then the preferred leader, then one in the target.
+// healthiest, then one that serves, then the preferred leader, then one in the target.
 func (p Planner) ChooseSuccessor() (best Member) {
 	bestScore := 0
 	for _, member := range p.State.Members {
 		if member.Learner || member.ReplicaID == p.Leader || p.GetHealth(member) == Unresponsive {
 			continue
 		}
-		score := 4 * int(p.GetHealth(member))
+		score := 8 * int(p.GetHealth(member))
+		if p.IsServing(member) {
+			score += 4
+		}
 		if member.Node == p.Target.PreferredLeader {
 			score += 2
 		}

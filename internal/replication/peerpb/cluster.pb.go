@@ -31,7 +31,9 @@ type NodeDescriptor struct {
 	HttpAddress string                 `protobuf:"bytes,6,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	MemoryLimit int64                  `protobuf:"varint,7,opt,name=memory_limit,json=memoryLimit,proto3" json:"memory_limit,omitempty"`
 	// The newest cluster version that the node's binary supports.
-	BuildVersion  uint32 `protobuf:"varint,8,opt,name=build_version,json=buildVersion,proto3" json:"build_version,omitempty"`
+	BuildVersion uint32 `protobuf:"varint,8,opt,name=build_version,json=buildVersion,proto3" json:"build_version,omitempty"`
+	// The node holds no replica until it succeeds a lost node.
+	Spare         bool `protobuf:"varint,9,opt,name=spare,proto3" json:"spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +122,13 @@ func (x *NodeDescriptor) GetBuildVersion() uint32 {
 		return x.BuildVersion
 	}
 	return 0
+}
+
+func (x *NodeDescriptor) GetSpare() bool {
+	if x != nil {
+		return x.Spare
+	}
+	return false
 }
 
 type DiscoverRequest struct {
@@ -1129,7 +1138,7 @@ var File_lagbound_peer_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_lagbound_peer_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1elagbound/peer/v1/cluster.proto\x12\x10lagbound.peer.v1\x1a\x1blagbound/peer/v1/data.proto\"\xf9\x01\n" +
+	"\x1elagbound/peer/v1/cluster.proto\x12\x10lagbound.peer.v1\x1a\x1blagbound/peer/v1/data.proto\"\x8f\x02\n" +
 	"\x0eNodeDescriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1138,7 +1147,8 @@ const file_lagbound_peer_v1_cluster_proto_rawDesc = "" +
 	"\fgrpc_address\x18\x05 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x06 \x01(\tR\vhttpAddress\x12!\n" +
 	"\fmemory_limit\x18\a \x01(\x03R\vmemoryLimit\x12#\n" +
-	"\rbuild_version\x18\b \x01(\rR\fbuildVersion\"\xa5\x01\n" +
+	"\rbuild_version\x18\b \x01(\rR\fbuildVersion\x12\x14\n" +
+	"\x05spare\x18\t \x01(\bR\x05spare\"\xa5\x01\n" +
 	"\x0fDiscoverRequest\x124\n" +
 	"\x04node\x18\x01 \x01(\v2 .lagbound.peer.v1.NodeDescriptorR\x04node\x12#\n" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12%\n" +

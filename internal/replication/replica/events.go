@@ -25,6 +25,8 @@ type Environment struct {
 	IsRecovering bool
 	// IsUnreachable means that a peer's calls to the node go unanswered.
 	IsUnreachable bool
+	// SilentNodes lists the peers with which the node has lately exchanged no message in one direction or both.
+	SilentNodes []transport.NodeID
 	// IsSlow means that the node is much slower than its peers, or has no disk space for entries.
 	IsSlow bool
 	// LacksDiskSpace means that the replica accepts only the entries that a new leader must commit

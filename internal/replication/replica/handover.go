@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 const (
@@ -11,6 +14,8 @@ const (
 	// minTransferTicks, and is reset after twice maxTransferTicks without one.
 	minTransferTicks = 20
 	maxTransferTicks = 600
+	// brokenLinkTicks exceeds the difference between the times at which two nodes notice a third's failure or return.
+	brokenLinkTicks = 2 * ElectionTicks
 )
 
 func (r *Replica) avoidsLeadership() bool {
@@ -58,6 +63,32 @@ func (r *Replica) handOverIfSlow() bool {
 	}
 	planner := r.newPlanner()
 	return r.getHealth(planner.ChooseSuccessor()) == membership.CaughtUp && r.transferToSuccessor(planner)
+}
+
+func (r *Replica) missesVoter() bool {
+	return slices.ContainsFunc(r.environment.SilentNodes, func(node transport.NodeID) bool {
+		return r.applied.FindNode(node).IsVoter()
+	})
+}
+
+// handOverAroundBrokenLink transfers the leadership to a follower that reaches all voters, if this
+// replica does not. The voter beyond the broken link then gets the log again, and serves.
+func (r *Replica) handOverAroundBrokenLink() bool {
+	index := -1
+	if r.missesVoter() {
+		index = slices.IndexFunc(r.applied.Members, func(member membership.Member) bool {
+			return member.IsVoter() && member.ReplicaID != r.id && r.getHealth(member) == membership.CaughtUp &&
+				!r.getFollower(member.ReplicaID).flags.Has(FlagMissesVoter)
+		})
+	}
+	if index < 0 {
+		r.leadership.bestConnectedTick = r.environment.Tick
+	}
+	if r.countTicksSince(r.leadership.bestConnectedTick) <= brokenLinkTicks {
+		return false
+	}
+	r.transferWithBackoff(r.applied.Members[index].ReplicaID)
+	return true
 }
 
 func (r *Replica) transferWithBackoff(transferee uint64) {

@@ -54,3 +54,30 @@ func TestCandidateWaitsForVotesOnSlowDisks(t *testing.T) {
 		require.Equal(t, isElected, d.replica.GetStatus().IsLeader)
 	}
 }
+
+func TestLeadershipAvoidsBrokenLinksAndLaggingIndexes(t *testing.T) {
+	third := []transport.NodeID{3}
+	for name, test := range map[string]struct {
+		silentNodes     []transport.NodeID
+		second          Flags
+		preferredLeader transport.NodeID
+		tickCount       int
+		expected        []transport.NodeID
+	}{
+		"broken link":                 {third, 0, 1, brokenLinkTicks + 2*HeartbeatTicks, []transport.NodeID{2}},
+		"follower has yet to notice":  {third, 0, 1, brokenLinkTicks - 2*HeartbeatTicks, nil},
+		"third node is down":          {third, FlagMissesVoter, 1, 2 * brokenLinkTicks, nil},
+		"preferred, third is down":    {third, FlagMissesVoter, 2, HeartbeatTicks, []transport.NodeID{2}},
+		"preferred, with broken link": {nil, FlagMissesVoter, 2, HeartbeatTicks, nil},
+		"preferred, index is behind":  {nil, FlagIndexUnavailable, 2, HeartbeatTicks, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDriver(t, 1, 3)
+			d.becomeLeader()
+			d.environment.SilentNodes = test.silentNodes
+			d.step(SetTarget{Target: membership.Target{PreferredLeader: test.preferredLeader}})
+			d.exchangeHeartbeats(test.tickCount, test.second)
+			d.requireSent(raftpb.MsgTimeoutNow, test.expected...)
+		})
+	}
+}

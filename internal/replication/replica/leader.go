@@ -24,6 +24,9 @@ type leadershipState struct {
 	// This replica was the leader from firstTick to lastTick.
 	firstTick, lastTick int64
 
+	// bestConnectedTick is when no caught-up follower last reached more voters than this replica.
+	bestConnectedTick int64
+
 	nextTransferTick, transferIntervalTicks int64
 }
 
@@ -36,6 +39,7 @@ func (r *Replica) beginLeadership() {
 	state.firstIndex, state.membershipIndex, state.lastReadSequence = r.lastIndex, r.lastIndex, 0
 	state.earlierCommits = [2]uint64{r.lastIndex, r.lastIndex}
 	state.firstTick, state.lastTick = r.environment.Tick, r.environment.Tick
+	state.bestConnectedTick = r.environment.Tick
 }
 
 // tickLeader works on every second tick and then ticks Raft twice, so that the
@@ -58,7 +62,7 @@ func (r *Replica) tickLeader(e Tick) {
 	case r.avoidsLeadership():
 		r.handOverLeadership()
 	case r.handOverIfUnreachable():
-	case next.Change == nil && r.handOverIfSlow():
+	case next.Change == nil && (r.handOverIfSlow() || r.handOverAroundBrokenLink()):
 		// A change comes first, or a voter that must leave could get the leadership back every time.
 	default:
 		r.takeStep(next)
@@ -118,6 +122,9 @@ func (r *Replica) newPlanner() membership.Planner {
 		hasUsedID := member.Learner && r.getFollower(member.ReplicaID).flags.Has(FlagTombstoned)
 		if hasUsedID || slices.Contains(r.leadership.replacedIDs, member.ReplicaID) {
 			target.Retired = append(slices.Clip(target.Retired), member.Node)
+		}
+		if member.Node == target.PreferredLeader && r.getFollower(member.ReplicaID).flags.Has(FlagMissesVoter) && !r.missesVoter() {
+			target.PreferredLeader = 0
 		}
 	}
 	return membership.Planner{State: r.applied, Target: target, Leader: r.id, GetHealth: r.getHealth, IsServing: r.isServing}

@@ -45,6 +45,8 @@ const (
 	FlagTombstoned
 	// FlagAwaitingFirstCommit means that the sender leads, and serves no read until it has committed an entry of its term.
 	FlagAwaitingFirstCommit
+	// FlagMissesVoter means that another voter is one of the sender's Environment.SilentNodes.
+	FlagMissesVoter
 )
 
 // Has reports whether flag is set.

@@ -69,6 +69,9 @@ func (r *Replica) getFlags() (flags Flags) {
 	if r.environment.IsIndexUnavailable {
 		flags |= FlagIndexUnavailable
 	}
+	if r.missesVoter() {
+		flags |= FlagMissesVoter
+	}
 	if r.applying.isBehind {
 		flags |= FlagApplyBehind
 	} else if r.environment.IsSlow {

@@ -156,6 +156,18 @@ func (d *Detector) GetCause() Cause {
 	return NotSlow
 }
 
+// ListSilentPeers returns the members that have echoed none of the last probes, in order of ID.
+func (d *Detector) ListSilentPeers(now time.Duration, members map[transport.NodeID]bool) (silent []transport.NodeID) {
+	for node := range members {
+		// The echo of the previous probe may be an interval old. Two more allow for a busy peer.
+		if p := d.peers[node]; p == nil || now-p.echoedAt > 4*d.interval {
+			silent = append(silent, node)
+		}
+	}
+	slices.Sort(silent)
+	return silent
+}
+
 // GetDelays returns what this node reports to its peers.
 func (d *Detector) GetDelays() Delays { return d.reported }
 

@@ -1,0 +1,70 @@
+package placement
+
+import "slices"
+
+// isInLayout reports whether node should hold replicas if it is live. A node that
+// is down without a copyset has a successor, or has never held a replica.
+func (p *planner) isInLayout(node *Node) bool {
+	if node.Decommissioning {
+		return false
+	}
+	isIdle := node.IsSpare || p.mayNeedSuccessor
+	return node.Copyset != 0 || node.isLive() && (!isIdle || p.isInAnyTarget(node.ID))
+}
+
+func (p *planner) isInAnyTarget(id NodeID) bool {
+	return slices.ContainsFunc(p.Shards, func(shard Shard) bool { return slices.Contains(shard.Target, id) })
+}
+
+// findDownZones sets minorityLimit and isZoneAwaited.
+//
+// A zone is down if most of its nodes are, or if too few are live for its part of a shard. Re-creating its
+// replicas would then overload the rest of that zone, or give another zone a majority. So unless the other
+// zones can hold every shard without that, its nodes keep their replicas until they return or have successors.
+func (p *planner) findDownZones() {
+	var layout []*Node
+	for i := range p.Nodes {
+		if p.isInLayout(&p.Nodes[i]) {
+			layout = append(layout, &p.Nodes[i])
+		}
+	}
+	if p.minorityLimit = p.ReplicaCount / 2; countUsableNodes(layout, p.minorityLimit) < p.ReplicaCount {
+		p.minorityLimit = p.ReplicaCount
+		return
+	}
+	isDown, liveCounts := map[string]bool{}, countByZone(listMatches(layout, (*Node).isLive))
+	for zone, nodeCount := range countByZone(layout) {
+		isDown[zone] = 2*liveCounts[zone] < nodeCount || liveCounts[zone] < min(nodeCount, p.minorityLimit)
+	}
+	others := listMatches(layout, func(node *Node) bool { return node.isLive() && !isDown[node.Zone] })
+	if countUsableNodes(others, p.minorityLimit) < p.ReplicaCount {
+		p.isZoneAwaited = isDown
+	}
+}
+
+// updateAwaitedNodes restarts the downtime of the nodes whose zone has begun to return, because they usually follow.
+func (p *planner) updateAwaitedNodes() (hasChanged bool) {
+	for i := range p.Nodes {
+		node := &p.Nodes[i]
+		isAwaited := p.isAwaited(node)
+		if node.IsAwaited && !isAwaited && node.Downtime > minOutageDuration {
+			node.Downtime, hasChanged = minOutageDuration, true
+		}
+		node.IsAwaited = isAwaited
+	}
+	return hasChanged
+}
+
+func (p *planner) isAwaited(node *Node) bool {
+	return !node.isLive() && p.isZoneAwaited[node.Zone] && p.isInLayout(node)
+}
+
+// findVitalZone returns a declared zone whose loss would leave nodes without a majority, or "".
+func (p *planner) findVitalZone(nodes []NodeID) string {
+	for _, id := range nodes {
+		if node := p.nodesByID[id]; node != nil && node.Zone != "" && 2*p.countInZone(nodes, node.Zone) >= len(nodes) {
+			return node.Zone
+		}
+	}
+	return ""
+}

@@ -1,0 +1,140 @@
+package placement
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (s *simulation) setZoneDowntime(zone string, downtime time.Duration) {
+	for i := range s.Nodes {
+		if s.Nodes[i].Zone == zone {
+			s.Nodes[i].Downtime = downtime
+		}
+	}
+}
+
+func (s *simulation) joinWarnings() string { return strings.Join(s.GetWarnings(), "\n") }
+
+func (s *simulation) getHighestFill() (highest float64) {
+	p := newPlanner(&s.Cluster)
+	for _, node := range listMatches(p.eligible, (*Node).isLive) {
+		highest = max(highest, float64(p.usage[node.ID].recordCount)/float64(node.Capacity))
+	}
+	return highest
+}
+
+func TestLostZoneIsAwaited(t *testing.T) {
+	for _, layout := range []struct{ nodeCount, replicaCount int }{{3, 3}, {4, 3}, {6, 3}, {60, 3}, {9, 5}} {
+		s := newSimulation(t, 1, threeZones, layout.nodeCount, layout.replicaCount).initialize(layout.nodeCount, 1000)
+		metadata := s.PlaceMetadata(nil)
+		s.setZoneDowntime("c", time.Hour)
+		require.Zero(t, s.converge(), "%+v", layout)
+		require.Equal(t, metadata, s.PlaceMetadata(metadata))
+		require.Contains(t, s.joinWarnings(), "repairs wait for zone c")
+		s.setZoneDowntime("c", 0)
+		require.Zero(t, s.converge(), "%+v", layout)
+		require.Empty(t, s.GetWarnings())
+	}
+}
+
+func TestZoneThatReturnsGraduallyCausesNoMove(t *testing.T) {
+	s := newSimulation(t, 1, threeZones, 18, 3).initialize(18, 1000)
+	s.setZoneDowntime("c", time.Hour)
+	for i := range s.Nodes {
+		if !s.Nodes[i].isLive() {
+			s.step()
+			s.Nodes[i].Downtime = 0
+		}
+	}
+	require.Zero(t, s.moveCount)
+}
+
+func TestLostZoneOfFourIsRepaired(t *testing.T) {
+	s := newSimulation(t, 1, []string{"a", "b", "c", "d"}, 12, 3).initialize(12, 1000)
+	s.setZoneDowntime("c", time.Hour)
+	require.Positive(t, s.converge())
+	require.NotContains(t, s.joinWarnings(), "under-replicated")
+	require.NotContains(t, s.joinWarnings(), "zone")
+}
+
+func TestDecommissionGivesUpALostZone(t *testing.T) {
+	s := newSimulation(t, 1, threeZones, 6, 3).initialize(6, 1000)
+	s.setZoneDowntime("c", time.Hour)
+	for i := range s.Nodes {
+		if node := &s.Nodes[i]; !node.isLive() {
+			require.NoError(t, s.CheckDecommission(node.ID))
+			node.Decommissioning = true
+			s.converge()
+			require.Empty(t, s.listShardsOn(node.ID))
+		}
+	}
+	require.Regexp(t, "the loss of zone [ab] would stop shards", s.joinWarnings())
+}
+
+func TestRepairStopsAtTheSafeFill(t *testing.T) {
+	for _, zones := range [][]string{nil, threeZones} {
+		s := newSimulation(t, 1, zones, 6, 3).initialize(6, 2*0.7*testCapacity)
+		s.Nodes[0].Downtime = time.Hour
+		s.converge()
+		require.LessOrEqual(t, s.getHighestFill(), repairFillLimit)
+		require.NotEmpty(t, s.listShardsOn(1))
+		require.Regexp(t, "repairs wait for room.*: n1", s.joinWarnings())
+		require.NotContains(t, s.joinWarnings(), "the loss of zone")
+	}
+}
+
+func TestSuccessorBecomesAsFullAsItsPeers(t *testing.T) {
+	s := newSimulation(t, 1, threeZones, 6, 3).initialize(6, 2*0.9*testCapacity)
+	s.Nodes[0].Downtime = time.Hour
+	s.addNodes(1, []string{s.Nodes[0].Zone})
+	s.converge()
+	s.requireCopysets()
+}
+
+func TestNodesAddedDuringAnOutageGetReplicasAtOnce(t *testing.T) {
+	for _, zones := range [][]string{{"c"}, {"d"}, {"a", "b"}, threeZones} {
+		s := newSimulation(t, 1, threeZones, 6, 3).initialize(12, 1000)
+		s.ReplaceAfter = time.Hour
+		s.setZoneDowntime("c", time.Minute)
+		s.addNodes(2*len(zones), zones)
+		s.converge()
+		for _, added := range s.Nodes[6:] {
+			require.NotEmpty(t, s.listShardsOn(added.ID), "node %s of zones %v", added.Name, zones)
+		}
+		require.NotContains(t, s.joinWarnings(), "the loss of zone")
+		require.Equal(t, len(zones) == 2, strings.Contains(s.joinWarnings(), "under-replicated"), "zones %v", zones)
+	}
+}
+
+func TestSpareTakesALostNodesWholePlace(t *testing.T) {
+	s := newLargeSimulation(t, threeZones, 12)
+	s.addNodes(3, threeZones)
+	for i := 12; i < 15; i++ {
+		s.Nodes[i].IsSpare, s.Nodes[i].Weight, s.Nodes[i].Capacity = true, s.Nodes[0].Weight, s.Nodes[0].Capacity
+	}
+	s.ReplaceAfter, s.Nodes[12].Downtime = time.Hour, time.Second
+	require.Zero(t, s.converge())
+	s.Nodes[12].Downtime, s.Nodes[4].Downtime = 0, time.Minute
+	require.Zero(t, s.converge())
+	s.Nodes[4].Downtime = time.Hour
+	require.Equal(t, 3, s.converge())
+	s.requireCopysets()
+	require.Len(t, s.Shards, 12)
+	spare := slices.IndexFunc(s.Nodes, func(node Node) bool { return node.IsSpare && node.Zone == s.Nodes[4].Zone })
+	require.Len(t, s.listShardsOn(s.Nodes[spare].ID), 3)
+}
+
+func TestLayoutThatOneZoneStopsHasAWarning(t *testing.T) {
+	for _, zones := range [][]string{{"a"}, {"a", "b"}} {
+		require.Contains(t, newSimulation(t, 1, zones, 6, 3).initialize(6, 0).joinWarnings(), "the loss of zone a would stop")
+	}
+	require.Empty(t, newSimulation(t, 1, nil, 6, 3).initialize(6, 0).GetWarnings())
+
+	s := newSimulation(t, 1, []string{"a", "a", "a", "b", "c"}, 5, 3).initialize(5, 0)
+	require.Empty(t, s.GetWarnings())
+	require.Empty(t, newPlanner(&s.Cluster).findVitalZone(s.PlaceMetadata(nil)))
+}
