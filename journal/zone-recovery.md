@@ -39,3 +39,12 @@ stay in the load balancer. So was the existing test for isolation, because the n
 Placement could have chosen the preferred leader from reports, but the metadata leader may itself be behind the broken link. So each Raft message says whether
 its sender misses a voter, which it learns from the probes that detect slow nodes. A leader that misses one hands over to a follower that does not, after 1 s.
 That delay keeps a node's failure, which two peers notice at different times, from moving leaderships. With five replicas, one node down and one broken link, nothing moves.
+
+## Covers after a repair
+
+The greedy cover always chose one of a lost node's two surviving peers, so each kept half of the searches after the repair. Moving some ranges does not help,
+because a search of fewer ranges costs a node as much. Now a third of the covers ask all destinations and no survivor, and the others no destination.
+In `TestSurvivorsReturnToAThirdOfTheSearchesAfterARepair`, every node gets a third.
+
+If two destinations share a shard, as in a small cluster without zones, that would raise their share from 1/3 to 5/9 (computed), so the old choice stays.
+One cover per zone would be simpler, and would save traffic between zones. It was not built, because it ignores the nodes' latencies, and needs zones.
