@@ -38,6 +38,7 @@ func (n *node) runMonitor(ctx context.Context) {
 			m.logRefusals()
 		}
 		m.logReadiness(now, isReminderDue)
+		n.readiness.servesMostReplicas.Store(n.servesMostReplicas())
 	}
 }
 

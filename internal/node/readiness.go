@@ -26,6 +26,8 @@ type readiness struct {
 	hasRecovered atomic.Bool
 	// unservedShard is one that neither this node nor a peer within its reach served at the last check, or 0.
 	unservedShard atomic.Uint64
+	// servesMostReplicas is the monitor's latest result of the method of that name.
+	servesMostReplicas atomic.Bool
 }
 
 // checkReady returns nil if the node can answer requests, and another node may be taken down.
@@ -97,6 +99,21 @@ func (n *node) listRecoveringShards(state *metadata.State, data *dataservice.Dat
 		}
 	}
 	return ids
+}
+
+// servesMostReplicas reports whether at least half of the node's replicas answer index queries.
+func (n *node) servesMostReplicas() bool {
+	data := n.data.Load()
+	if data == nil {
+		return false
+	}
+	replicas, servingCount := data.Replicas.List(), 0
+	for _, replica := range replicas {
+		if replica.GetIndexStatus().Serving {
+			servingCount++
+		}
+	}
+	return 2*servingCount >= len(replicas)
 }
 
 // watchRecoveringShards keeps readiness.unservedShard current. It calls no peer while all replicas serve.

@@ -7,6 +7,14 @@ import (
 
 func (n *node) getSlowCause() string { return string(n.host.GetSlowCause()) }
 
+// getSlowHeader also steers clients away from a node whose processors are busy with a catch-up.
+func (n *node) getSlowHeader() string {
+	if cause := n.getSlowCause(); cause != "" || n.readiness.servesMostReplicas.Load() {
+		return cause
+	}
+	return "recovery"
+}
+
 // listSlowNodes returns the slow ones among this node and those that share a shard with it.
 func (n *node) listSlowNodes() map[transport.NodeID]slowness.Cause {
 	causes := n.service.ListSlowPeers()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"slices"
@@ -125,6 +126,30 @@ func TestEmptiedNodeIsUnreadyUntilItVotesAndServes(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	emptied.heal()
+	c.Converge()
+}
+
+func TestNodeThatCatchesUpAsksClientsToPreferOthers(t *testing.T) {
+	c, nodes := startScenario(t, clusterConfig{seed: 5507, lagBound: time.Second})
+	c.StartWorkload()
+	waitForHeader := func(isExpected func(value string) bool) {
+		c.WaitUntil("the header has changed", func(context.Context) error {
+			response, err := http.Get(nodes[0].GetURL("/v1/status"))
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			if value := response.Header.Get(lagboundv1.SlowHeader); !isExpected(value) {
+				return fmt.Errorf("its value is %q", value)
+			}
+			return nil
+		})
+	}
+	nodes[0].inject(faultinject.Faults{PausedFailpoint: "builder/before-apply"})
+	waitForHeader(func(value string) bool { return value == "recovery" })
+	c.requireReadyFor(time.Second, nodes)
+	nodes[0].heal()
+	waitForHeader(func(value string) bool { return value == "" })
 	c.Converge()
 }
 
