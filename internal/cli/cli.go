@@ -38,8 +38,9 @@ type commands struct {
 	Query   queryCommand   `cmd:"" group:"Read and write" help:"List the records that match a filter."`
 	Count   countCommand   `cmd:"" group:"Read and write" help:"Count the records that match a filter."`
 	Facets  facetsCommand  `cmd:"" group:"Read and write" help:"Count the records that match a filter, by the values of some fields."`
-	Search  searchCommand  `cmd:"" group:"Read and write" help:"Find the records nearest to an embedding or to a record."`
 	Update  updateCommand  `cmd:"" group:"Read and write" help:"Set fields in every record that matches a filter."`
+	Search  searchCommand  `cmd:"" group:"Read and write" help:"Find the records that best match a text, an embedding or another record."`
+	Suggest suggestCommand `cmd:"" group:"Read and write" help:"Complete the last word of a text."`
 	Purge   purgeCommand   `cmd:"" group:"Read and write" help:"Delete every record that matches a filter."`
 	Changes changesCommand `cmd:"" group:"Read and write" help:"Print the changes to all records as they happen." set:"timeout=1m"`
 	Import  importCommand  `cmd:"" group:"Read and write" help:"Load records from a JSON Lines, CSV or Parquet file." set:"timeout=1m"`
@@ -49,6 +50,7 @@ type commands struct {
 	Verify       verifyCommand       `cmd:"" group:"Operate" help:"Check every index and replica against the base data." set:"timeout=0"`
 	Index        indexCommand        `cmd:"" group:"Operate" help:"Add or drop the index of a field."`
 	Embedding    embeddingCommand    `cmd:"" group:"Operate" help:"Add or drop a named embedding."`
+	Text         textCommand         `cmd:"" group:"Operate" help:"Set the language and the synonyms of text search."`
 	Expiry       expiryCommand       `cmd:"" group:"Operate" help:"Schedule purges of expired records."`
 	Backup       backupCommand       `cmd:"" group:"Operate" help:"Copy all records to a directory or an S3 bucket." set:"timeout=1m"`
 	Restore      restoreCommand      `cmd:"" group:"Operate" help:"Load a backup into an empty cluster." set:"timeout=2m" set:"connect_timeout=15s"` //nolint:staticcheck // Kong reads repeated set tags.

@@ -18,6 +18,8 @@ func (c *countCommand) Run(ctx context.Context, streams *streams) error {
 	if err != nil {
 		return err
 	}
+	overrideWith(&request.TimeoutMs, c.TimeoutMs)
+	overrideWith(&request.SampleSize, c.SampleSize)
 	overrideWith(&request.Consistency, c.getConsistency())
 	request.AllowPartial = getOrDefault(c.AllowPartial, request.AllowPartial)
 	if err := c.overrideFilter(streams, &request.Filter); err != nil {
@@ -27,6 +29,6 @@ func (c *countCommand) Run(ctx context.Context, streams *streams) error {
 	if err != nil {
 		return err
 	}
-	streams.warnIfPartial(response)
+	streams.reportQualifications(response)
 	return c.printResponse(streams, response, fmt.Sprintln(response.GetCount()))
 }

@@ -11,6 +11,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
 
@@ -91,6 +92,12 @@ func (c *devCommand) prepareCluster(ctx context.Context, streams *streams, clust
 	if err != nil {
 		return err
 	}
+	if _, isDeclared := status.GetSchema().GetFields()[sampleTitleField]; c.Sample && c.Schema == "" && !isDeclared && status.GetRecordCount() == 0 {
+		if err := addSampleTitles(ctx, streams, connection); err != nil {
+			return fmt.Errorf("add the sample's titles: %w", err)
+		}
+		status.Schema.Fields[sampleTitleField] = string(record.Text)
+	}
 	if c.Sample {
 		if err := loadSample(ctx, connection, cluster.GetEndpoints(), status.GetSchema()); err != nil {
 			return fmt.Errorf("load the sample: %w", err)
@@ -134,7 +141,12 @@ func (c *devCommand) formatInstructions(cluster *localcluster.Cluster, schema *l
 	text := fmt.Sprintf("\n%s\nSchema: %s\n\n", rows, escapeText(formatSchema(schema)))
 	if c.Sample {
 		listing := generateListings(1, int(schema.GetDimensions()), time.Now())[0]
-		text += fmt.Sprintf("Loaded %d listings. Find those similar to %s, %q:\n\n  %s\n  %s\n", sampleListingCount, listing.id, listing.title,
+		text += fmt.Sprintf("Loaded %d listings. ", sampleListingCount)
+		if hasSampleTitles(schema) {
+			text += fmt.Sprintf("Search their titles, with a typo:\n\n  %s\n  %s\n\n",
+				formatCurl("POST", "/v1/search", fmt.Sprintf(`{"text": %q, "k": 5}`, sampleText)), formatClientCommand("search", "--text", sampleText))
+		}
+		text += fmt.Sprintf("Find those similar to %s, %q:\n\n  %s\n  %s\n", listing.id, listing.title,
 			formatCurl("POST", "/v1/search", fmt.Sprintf(`{"like_id": %q, "k": 5}`, listing.id)), formatClientCommand("search", "--like-id", listing.id))
 	} else {
 		text += fmt.Sprintf("Write a record and read it:\n\n  %s\n  %s\n",

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -17,9 +16,15 @@ import (
 
 type facetsCommand struct {
 	queryFlags
+	facetFlags
 	clientFlags
-	Values []string `sep:"none" placeholder:"FIELD[=N]" help:"Count the N most frequent values of a keyword, list or bool field (default 10). Repeatable."`
-	Ranges []string `sep:"none" placeholder:"FIELD=N,N,..." help:"Count an int64, float64 or timestamp field in the ranges between these boundaries. Repeatable."`
+}
+
+// facetFlags are the flags that facets, query and search share.
+type facetFlags struct {
+	Values           []string `sep:"none" placeholder:"FIELD[=N]" help:"Count the N most frequent values of a keyword, list or bool field (default 10). Repeatable."`
+	Ranges           []string `sep:"none" placeholder:"FIELD=N,N,..." help:"Count an int64, float64 or timestamp field in the ranges between these boundaries. Repeatable."`
+	ExcludeOwnFilter bool     `help:"Count each field of --values and --ranges without the filter's condition on it."`
 }
 
 func (c *facetsCommand) Run(ctx context.Context, streams *streams) error {
@@ -31,11 +36,8 @@ func (c *facetsCommand) Run(ctx context.Context, streams *streams) error {
 	if err != nil {
 		return err
 	}
-	streams.warnIfPartial(response)
-	for _, name := range response.GetIncompleteFacets() {
-		fmt.Fprintf(streams.stderr, "lagbound: the facet %q is incomplete: an omitted value may rank higher\n", name)
-	}
-	return c.printResponse(streams, response, formatFacets(response))
+	streams.reportQualifications(response)
+	return c.printResponse(streams, response, formatMatchCount(response)+"\n"+formatFacets(response))
 }
 
 func (c *facetsCommand) buildRequest(streams *streams) (*lagboundv1.FacetsRequest, error) {
@@ -43,31 +45,41 @@ func (c *facetsCommand) buildRequest(streams *streams) (*lagboundv1.FacetsReques
 	if err != nil {
 		return nil, err
 	}
+	if err := c.overrideFacets(&request.Facets); err != nil {
+		return nil, err
+	}
+	if len(request.Facets) == 0 {
+		return nil, newInvalidArgument("the request has no facets, expected --values or --ranges")
+	}
+	overrideWith(&request.TimeoutMs, c.TimeoutMs)
+	overrideWith(&request.SampleSize, c.SampleSize)
+	overrideWith(&request.Consistency, c.getConsistency())
+	request.AllowPartial = getOrDefault(c.AllowPartial, request.AllowPartial)
+	return request, c.overrideFilter(streams, &request.Filter)
+}
+
+// overrideFacets adds the facets of the flags to those of a request.
+func (f *facetFlags) overrideFacets(requested *map[string]*lagboundv1.Facet) (err error) {
 	facets := map[string]*lagboundv1.Facet{}
-	for i, argument := range slices.Concat(c.Values, c.Ranges) {
+	for i, argument := range slices.Concat(f.Values, f.Ranges) {
 		parseFacet := parseValuesFlag
-		if i >= len(c.Values) {
+		if i >= len(f.Values) {
 			parseFacet = parseRangesFlag
 		}
 		name, _, _ := strings.Cut(argument, "=")
 		if facets[name] != nil {
-			return nil, newInvalidArgument("--values and --ranges name the field %.64q twice, expected it once", name)
+			return newInvalidArgument("--values and --ranges name the field %.64q twice, expected it once", name)
 		}
-		facets[name], err = parseFacet(argument)
-		if err != nil {
-			return nil, err
+		if facets[name], err = parseFacet(argument); err != nil {
+			return err
 		}
+		facets[name].ExcludeOwnFilter = f.ExcludeOwnFilter
 	}
-	if request.Facets == nil {
-		request.Facets = facets
+	if *requested == nil {
+		*requested = facets
 	}
-	maps.Copy(request.Facets, facets)
-	if len(request.Facets) == 0 {
-		return nil, newInvalidArgument("the request has no facets, expected --values or --ranges")
-	}
-	overrideWith(&request.Consistency, c.getConsistency())
-	request.AllowPartial = getOrDefault(c.AllowPartial, request.AllowPartial)
-	return request, c.overrideFilter(streams, &request.Filter)
+	maps.Copy(*requested, facets)
+	return nil
 }
 
 func parseValuesFlag(argument string) (*lagboundv1.Facet, error) {
@@ -107,7 +119,7 @@ func parseBoundary(text string) *lagboundv1.Value {
 	return nil
 }
 
-func formatFacets(response *lagboundv1.FacetsResponse) string {
+func formatFacets(response jsonapi.FacetedResponse) string {
 	var rows table
 	rows.addRow("FIELD", "VALUE", "COUNT")
 	for _, name := range slices.Sorted(maps.Keys(response.GetFacets())) {
@@ -115,7 +127,7 @@ func formatFacets(response *lagboundv1.FacetsResponse) string {
 			rows.addRow(name, formatBucket(bucket), bucket.GetCount())
 		}
 	}
-	return fmt.Sprintf("Matches: %d\n\n%s", response.GetCount(), rows)
+	return rows.String()
 }
 
 func formatBucket(bucket *lagboundv1.FacetBucket) string {

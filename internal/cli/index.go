@@ -19,31 +19,34 @@ type indexCommand struct {
 }
 
 type indexAddCommand struct {
-	Name string `arg:"" help:"The field's name."`
-	Type string `arg:"" enum:"keyword,keyword_list,int64,float64,bool,timestamp,text" help:"One of ${enum}."`
-	Wait bool   `default:"true" negatable:"" help:"Return when the index answers queries. With --no-wait, return once it is being built."`
+	Name       string   `arg:"" help:"The field's name."`
+	Type       string   `arg:"" enum:"keyword,keyword_list,int64,float64,bool,timestamp,text" help:"One of ${enum}."`
+	Weight     *float64 `placeholder:"N" help:"The share of a text field in a score (default 1)."`
+	MeanLength *float64 `placeholder:"N" help:"The typical number of terms in a text field (default 100)."`
+	Wait       bool     `default:"true" negatable:"" help:"Return when the index answers queries. With --no-wait, return once it is being built."`
 }
 
 func (c *indexAddCommand) Run(ctx context.Context, streams *streams, parent *indexCommand) error {
-	response, err := callCluster(ctx, &parent.clientFlags, (*client.Client).AddIndex, &lagboundv1.AddIndexRequest{Field: c.Name, Type: c.Type})
+	request := &lagboundv1.AddIndexRequest{Field: c.Name, Type: c.Type, Weight: c.Weight, MeanLength: c.MeanLength}
+	response, err := callCluster(ctx, &parent.clientFlags, (*client.Client).AddIndex, request)
 	if err != nil {
 		return err
 	}
 	if !c.Wait {
 		return parent.printResponse(streams, response, fmt.Sprintf("Building the index on %s. `lagbound status` shows the progress.\n", c.Name))
 	}
-	if err := c.waitUntilReady(ctx, streams, parent); err != nil {
-		return err
-	}
-	return parent.printResponse(streams, response, fmt.Sprintf("The index on %s is ready.\n", c.Name))
-}
-
-func (c *indexAddCommand) waitUntilReady(ctx context.Context, streams *streams, parent *indexCommand) error {
 	connection, err := parent.connect()
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
+	if err := c.waitUntilReady(ctx, streams, connection); err != nil {
+		return err
+	}
+	return parent.printResponse(streams, response, fmt.Sprintf("The index on %s is ready.\n", c.Name))
+}
+
+func (c *indexAddCommand) waitUntilReady(ctx context.Context, streams *streams, connection *client.Client) error {
 	for reportedAt := time.Now(); ; {
 		status, err := connection.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
 		if err != nil {

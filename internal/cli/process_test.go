@@ -102,7 +102,8 @@ func TestDevSampleServesCommandsAndSurvivesNodeLoss(t *testing.T) {
 	}
 	require.NoError(t, json.NewDecoder(response.Body).Decode(&found))
 	require.Len(t, found.Records, 5)
-	require.Equal(t, "shoes", found.Records[4].Fields.Category)
+	require.Equal(t, "jackets", found.Records[4].Fields.Category)
+	checkTextCommands(t)
 
 	require.Contains(t, requireSuccess(t, `search --like-id m1 -k 1`), "shoes")
 	require.Contains(t, requireSuccess(t, `query --order-by price --limit 2`), "Next page: --cursor")
@@ -122,6 +123,20 @@ func TestDevSampleServesCommandsAndSurvivesNodeLoss(t *testing.T) {
 	entries, err := os.ReadDir(dev.temporaryDirectory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+}
+
+// checkTextCommands needs the cluster of dev --sample.
+func checkTextCommands(t *testing.T) {
+	page := requireSuccess(t, `search --text parkka -k 1 --count --values category --with-fields title --no-with-payload --profile`)
+	require.Regexp(t, `(?s)^ID +SCORE +VERSION +title\n.* down parka.*Matches: \d+.*category +jackets.*text postings.*Next page`, page)
+	require.Equal(t, "No records match.\n", requireSuccess(t, `search --text parkka --no-typos`))
+	require.Contains(t, requireSuccess(t, `search --text turnt --prefix --like-id m1 --max-distance 0`), "turntable")
+	require.Equal(t, "bookcase\n", requireSuccess(t, `suggest Bookc`))
+	requireSuccess(t, `text set --synonyms bicycle,bike`)
+	require.Equal(t, "625\n", requireSuccess(t, `count --filter {"$text":"bicycle"} --timeout-ms 60000 --sample-size 1000`))
+	require.Contains(t, requireSuccess(t, `facets --filter {"category":"bags"} --values category --exclude-own-filter`), "shoes")
+	requireSuccess(t, `index add title text --weight 2 --mean-length 7.5`)
+	require.Contains(t, requireSuccess(t, `status --json`), `"weight":2,"mean_length":7.5`)
 }
 
 func TestNodeIgnoresSIGHUP(t *testing.T) {

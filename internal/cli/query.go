@@ -1,8 +1,8 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
@@ -11,6 +11,7 @@ import (
 
 type queryCommand struct {
 	queryFlags
+	pageFlags
 	clientFlags
 	OrderBy       string  `once:"one field" placeholder:"FIELD" help:"Sort by this field."`
 	Descending    *bool   `help:"Sort from the highest value."`
@@ -28,16 +29,8 @@ func (c *queryCommand) Run(ctx context.Context, streams *streams) error {
 	if err != nil {
 		return err
 	}
-	streams.warnIfPartial(response)
-	return c.printResponse(streams, response, formatPage(response.GetRecords(), response.GetNextCursor()))
-}
-
-func formatPage(records []*lagboundv1.Record, nextCursor string) string {
-	text := formatRecords(records)
-	if nextCursor != "" {
-		text += fmt.Sprintf("\nNext page: --cursor %s\n", escapeText(formatCommand(nextCursor)))
-	}
-	return text
+	streams.reportQualifications(response)
+	return c.printResponse(streams, response, formatPage(response, request.Count))
 }
 
 func (c *queryCommand) buildRequest(streams *streams) (*lagboundv1.QueryRequest, error) {
@@ -55,8 +48,11 @@ func (c *queryCommand) buildRequest(streams *streams) (*lagboundv1.QueryRequest,
 	}
 	overrideWith(&request.Limit, c.Limit)
 	overrideWith(&request.Cursor, c.Cursor)
+	overrideWith(&request.TimeoutMs, c.TimeoutMs)
+	overrideWith(&request.SampleSize, c.SampleSize)
 	overrideWith(&request.Consistency, c.getConsistency())
 	request.AllowPartial = getOrDefault(c.AllowPartial, request.AllowPartial)
 	request.WithEmbedding = getOrDefault(c.WithEmbedding, request.WithEmbedding)
-	return request, c.overrideFilter(streams, &request.Filter)
+	return request, cmp.Or(c.overrideFilter(streams, &request.Filter),
+		c.overridePage(&request.Count, &request.Profile, &request.Facets, &request.WithFields, &request.WithPayload))
 }

@@ -38,6 +38,8 @@ type queryFlags struct {
 	filterFlag
 	Consistency  *string `enum:"bounded,strong" placeholder:"LEVEL" help:"bounded (default) allows the lag bound. strong covers every acknowledged change."`
 	AllowPartial *bool   `help:"Answer without the shards that are unavailable."`
+	TimeoutMs    *uint32 `placeholder:"N" help:"Make every node stop work on the request after this many milliseconds."`
+	SampleSize   *uint32 `placeholder:"N" help:"Estimate counts and facets of more matches from a sample of at least N (1000 or more)."`
 }
 
 func (f *queryFlags) getConsistency() lagboundv1.Consistency {

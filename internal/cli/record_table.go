@@ -23,12 +23,16 @@ func selectColumns(records []*lagboundv1.Record) []recordColumn {
 			fieldNames[name] = true
 		}
 		hasEmbedding = hasEmbedding || record.HasEmbedding()
-		hasPayload = hasPayload || record.GetPayload() != ""
+		hasPayload = hasPayload || record.HasPayload()
 	}
 	columns := []recordColumn{{"ID", func(r *lagboundv1.Record) any { return r.GetId() }}}
-	if records[0].Distance != nil {
-		columns = append(columns, recordColumn{"DISTANCE", func(r *lagboundv1.Record) any { return fmt.Sprintf("%.4f", r.GetDistance()) }})
+	if records[0].Score != nil {
+		columns = append(columns, recordColumn{"SCORE", func(r *lagboundv1.Record) any { return formatRankCell(r.Score) }})
 	}
+	if slices.ContainsFunc(records, func(r *lagboundv1.Record) bool { return r.Distance != nil }) {
+		columns = append(columns, recordColumn{"DISTANCE", func(r *lagboundv1.Record) any { return formatRankCell(r.Distance) }})
+	}
+	delete(fieldNames, lagboundv1.PartialKey)
 	columns = append(columns, recordColumn{"VERSION", func(r *lagboundv1.Record) any { return r.GetVersion() }})
 	for _, name := range slices.Sorted(maps.Keys(fieldNames)) {
 		columns = append(columns, recordColumn{
@@ -47,6 +51,13 @@ func selectColumns(records []*lagboundv1.Record) []recordColumn {
 		columns = append(columns, recordColumn{"PAYLOAD", func(r *lagboundv1.Record) any { return truncateCell(r.GetPayload()) }})
 	}
 	return columns
+}
+
+func formatRankCell[T float32 | float64](value *T) string {
+	if value == nil {
+		return absentCell
+	}
+	return fmt.Sprintf("%.4f", *value)
 }
 
 func formatFieldCell(value *lagboundv1.Value) string {

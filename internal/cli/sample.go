@@ -10,10 +10,17 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
-const sampleListingCount = 5000
+const (
+	sampleListingCount = 5000
+	sampleTitleField   = "title"
+	sampleTitleLength  = 7.0
+	// sampleText has a misspelled word.
+	sampleText = "blue denim jakcet"
+)
 
 type sampleCategory struct {
 	name string
@@ -86,6 +93,19 @@ func generateListings(count, dimensions int, now time.Time) []sampleListing {
 	return listings
 }
 
+func hasSampleTitles(schema *lagboundv1.Schema) bool {
+	return schema.GetFields()[sampleTitleField] == string(record.Text)
+}
+
+// addSampleTitles declares the titles, and returns when they are indexed.
+func addSampleTitles(ctx context.Context, streams *streams, connection *client.Client) error {
+	request := &lagboundv1.AddIndexRequest{Field: sampleTitleField, Type: string(record.Text), MeanLength: new(sampleTitleLength)}
+	if _, err := connection.AddIndex(ctx, request); err != nil {
+		return err
+	}
+	return (&indexAddCommand{Name: sampleTitleField}).waitUntilReady(ctx, streams, connection)
+}
+
 // loadSample creates the sample listings that are absent, with the fields that
 // schema declares, and returns when they are searchable.
 func loadSample(ctx context.Context, connection *client.Client, endpoints []string, schema *lagboundv1.Schema) error {
@@ -94,10 +114,16 @@ func loadSample(ctx context.Context, connection *client.Client, endpoints []stri
 		maps.DeleteFunc(listing.fields, func(name string, _ *lagboundv1.Value) bool {
 			return schema.GetFields()[name] != record.DefaultFieldTypes[name]
 		})
-		request.Operations = append(request.Operations, &lagboundv1.Operation{
+		operation := &lagboundv1.Operation{
 			Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: listing.id, IfVersion: new(uint64(0)),
-			Fields: listing.fields, Embedding: listing.embedding, Payload: fmt.Sprintf(`{"title":%q}`, listing.title),
-		})
+			Fields: listing.fields, Embedding: listing.embedding,
+		}
+		if hasSampleTitles(schema) {
+			operation.Fields[sampleTitleField] = client.Text(listing.title)
+		} else {
+			operation.Payload = fmt.Sprintf(`{"title":%q}`, listing.title)
+		}
+		request.Operations = append(request.Operations, operation)
 	}
 	response, err := connection.Write(ctx, request)
 	if err != nil {
@@ -109,7 +135,7 @@ func loadSample(ctx context.Context, connection *client.Client, endpoints []stri
 		}
 	}
 	for _, endpoint := range endpoints {
-		if err := waitForIndexes(ctx, endpoint); err != nil {
+		if err := waitForIndexes(ctx, endpoint, hasSampleTitles(schema) && response.Results[0].Error == nil); err != nil {
 			return err
 		}
 	}
@@ -117,12 +143,24 @@ func loadSample(ctx context.Context, connection *client.Client, endpoints []stri
 }
 
 // waitForIndexes returns when the replicas that endpoint queries have indexed every acknowledged write.
-func waitForIndexes(ctx context.Context, endpoint string) error {
+// With awaitsStatistics, the node must also correct sampleText.
+func waitForIndexes(ctx context.Context, endpoint string, awaitsStatistics bool) error {
 	connection, err := client.New(client.Config{Endpoints: []string{endpoint}, DisableRouting: true})
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	_, err = connection.Count(ctx, &lagboundv1.CountRequest{Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG})
-	return err
+	request := &lagboundv1.CountRequest{Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG}
+	if awaitsStatistics {
+		request.Filter = client.Filter{lagboundv1.TextKey: client.MatchText(sampleText)}
+	}
+	for {
+		response, err := connection.Count(ctx, request)
+		if err != nil || !awaitsStatistics || response.GetCount() > 0 {
+			return err
+		}
+		if !concurrent.Sleep(ctx, indexPollInterval) {
+			return ctx.Err()
+		}
+	}
 }

@@ -63,7 +63,11 @@ func formatSchema(schema *lagboundv1.Schema) string {
 	if schema.GetNoDefaultEmbedding() {
 		embedding = "no default embedding"
 	}
-	return embedding + "; " + cmp.Or(strings.Join(fields, ", "), "no fields")
+	text := embedding + "; " + cmp.Or(strings.Join(fields, ", "), "no fields")
+	if settings := schema.GetText(); settings != nil {
+		text += fmt.Sprintf("; language %s, synonym groups: %d", cmp.Or(settings.GetLanguage(), "none"), len(settings.GetSynonyms()))
+	}
+	return text
 }
 
 func formatNodes(nodes []*lagboundv1.NodeStatus) string {

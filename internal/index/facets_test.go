@@ -233,26 +233,28 @@ func BenchmarkFacets(b *testing.B) {
 				{Field: sellerField, Limit: 72}, {Field: brandField, Limit: 72},
 				{Field: priceField, Boundaries: []int64{1000, 2500, 5000, 10_000, 50_000}},
 			}
-			b.Run("100%", func(b *testing.B) { measureFacets(b, x, fullScope, facets) })
+			b.Run("100%", func(b *testing.B) { measureFacets(b, x, fullScope, facets, 0) })
+			b.Run("100%, sampled", func(b *testing.B) { measureFacets(b, x, fullScope, facets, 10_000) })
 			for i, share := range []string{"10%", "1%", "0.1%", "0.01%"} {
 				scope := newScope(record.Condition{
 					Field: categoryField, HasIn: true, In: []record.Value{record.NewKeyword(fmt.Sprint(i + 1))},
 				})
-				b.Run(share, func(b *testing.B) { measureFacets(b, x, scope, facets) })
+				b.Run(share, func(b *testing.B) { measureFacets(b, x, scope, facets, 0) })
+				b.Run(share+", sampled", func(b *testing.B) { measureFacets(b, x, scope, facets, 10_000) })
 				b.Run(share+", one list", func(b *testing.B) {
-					measureFacets(b, x, scope, []Facet{{Field: listField, Limit: 72}})
+					measureFacets(b, x, scope, []Facet{{Field: listField, Limit: 72}}, 0)
 				})
 				scope.Ranges = record.FullRange.Divide(2)[:1]
-				b.Run(share+" of half the shards", func(b *testing.B) { measureFacets(b, x, scope, facets) })
+				b.Run(share+" of half the shards", func(b *testing.B) { measureFacets(b, x, scope, facets, 0) })
 			}
 		})
 	}
 }
 
-func measureFacets(b *testing.B, x *Index, scope Scope, facets []Facet) {
+func measureFacets(b *testing.B, x *Index, scope Scope, facets []Facet, sampleSize int) {
 	start := process.GetCPUTime()
 	for b.Loop() {
-		result, err := x.CountFacets(b.Context(), scope, facets)
+		result, err := x.EstimateFacets(b.Context(), scope, facets, sampleSize)
 		require.NoError(b, err)
 		b.ReportMetric(float64(result.Count), "matches")
 	}

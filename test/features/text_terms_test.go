@@ -202,6 +202,7 @@ func checkSuggestions(c *searchCluster) {
 	// Hundreds of more frequent completions occur without the first word.
 	require.Equal(c.t, []string{"jacket carhartt"}, c.suggest("jacket car"))
 	require.Len(c.t, c.suggest("car"), 10)
+	require.Empty(c.t, c.suggest("wallet w"))
 	require.Empty(c.t, c.suggest("!"))
 	c.writeOperations(object{"op": "delete", "id": "prefixes/z"})
 	require.Empty(c.t, c.suggest("carhar"))

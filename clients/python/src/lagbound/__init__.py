@@ -19,12 +19,14 @@ from lagbound._errors import (
 )
 from lagbound._facets import Facet, Facets, RangeCount
 from lagbound._operations import Delete, Operation, Patch, Put
+from lagbound._page import PageOptions, TextQuery
 from lagbound._results import (
     Change,
     ChangePage,
     Count,
     Expiry,
     HashRange,
+    Profile,
     Purge,
     Record,
     Records,
@@ -60,8 +62,10 @@ __all__ = [
     "Operation",
     "OutcomeUnknownError",
     "OverloadedError",
+    "PageOptions",
     "Patch",
     "PermissionDeniedError",
+    "Profile",
     "Purge",
     "Put",
     "RangeCount",
@@ -69,6 +73,7 @@ __all__ = [
     "Records",
     "Schema",
     "Status",
+    "TextQuery",
     "UnauthenticatedError",
     "UnavailableError",
     "Update",

@@ -1,6 +1,7 @@
 """The calls that concern the whole cluster: status, schema, backup and restore."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from numbers import Real
 from typing import Any, cast
 from urllib.parse import quote
 
@@ -24,8 +25,12 @@ class Administration:
     def _post(self, path: str, policy: Policy = Policy.READ, **members: object) -> dict[str, Any]:
         is_count = path in ("/v1/count", "/v1/facets") or "dry_run" in members
         awaits_index = is_count or members.get("consistency") == "strong"
-        body = encode_members(**members)
-        return self._transport.send("POST", path, body, policy, awaits_index=awaits_index)
+        awaits_index = awaits_index or bool(members.get("count"))
+        body, timeout_ms = encode_members(**members), members.get("timeout_ms")
+        timeout = float(timeout_ms) / 1000 if isinstance(timeout_ms, Real) else None
+        return self._transport.send(
+            "POST", path, body, policy, awaits_index=awaits_index, server_timeout=timeout
+        )
 
     def get_status(self) -> Status:
         """Return the nodes, shards and schema."""
@@ -43,12 +48,28 @@ class Administration:
         path = f"/v1/indexes/{quote(field, safe='')}"
         self._transport.send(method, path, body, Policy.IDEMPOTENT)
 
-    def add_index(self, field: str, type: FieldType) -> None:
+    def add_index(
+        self,
+        field: str,
+        type: FieldType,
+        *,
+        weight: float | None = None,
+        mean_length: float | None = None,
+    ) -> None:
         """Declare `field` if it is new, and start building its index.
 
-        `get_status()["indexes"]` reports the progress.
+        `get_status()["indexes"]` reports the progress. `weight` and `mean_length` replace those of
+        a text field.
         """
-        self._call_index("PUT", field, encode_members(type=type))
+        body = encode_members(type=type, weight=weight, mean_length=mean_length)
+        self._call_index("PUT", field, body)
+
+    def set_text(
+        self, *, language: str | None = None, synonyms: Sequence[Sequence[str]] = ()
+    ) -> None:
+        """Replace both text settings. Synonyms apply at once, and a language is built online."""
+        body = encode_members(language=language, synonyms=synonyms)
+        self._transport.send("PUT", "/v1/text", body, Policy.IDEMPOTENT)
 
     def drop_index(self, field: str) -> None:
         """Free the index of `field`. Its values stay stored and writable."""

@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Any, Self
+from typing import Any, Self, Unpack
 from urllib.parse import quote
 
 import numpy as np
@@ -11,6 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 from lagbound._errors import BatchError, InvalidArgumentError, NotFoundError, WriteResult
 from lagbound._facets import Facet, Facets, decode_facets
 from lagbound._operations import Delete, Operation, Patch, Put
+from lagbound._page import CountOptions, PageOptions, TextQuery, decode_page, encode_page_options
 from lagbound._results import (
     ChangePage,
     Count,
@@ -20,8 +21,8 @@ from lagbound._results import (
     Version,
     decode_changes,
     decode_missing_shards,
-    decode_page,
     decode_records,
+    decode_text_match,
 )
 from lagbound._transport import Policy, Timeouts, Transport
 from lagbound._updates import Updates, wait_for_job
@@ -263,6 +264,7 @@ class Client(Updates):
         consistency: Consistency = "bounded",
         allow_partial: bool = False,
         with_embedding: bool = False,
+        **options: Unpack[PageOptions],
     ) -> Records:
         """Return one page of the records that match `filter`, after `cursor` if it is given."""
         if descending and order_by is None:
@@ -276,8 +278,9 @@ class Client(Updates):
             consistency=consistency,
             allow_partial=allow_partial,
             with_embedding=with_embedding,
+            **encode_page_options(options),
         )
-        return decode_page(response, with_embedding)
+        return decode_page(response, with_embedding, options)
 
     def iterate_records(
         self,
@@ -311,12 +314,20 @@ class Client(Updates):
         *,
         consistency: Consistency = "bounded",
         allow_partial: bool = False,
+        **options: Unpack[CountOptions],
     ) -> Count:
         """Return the number of records that match `filter`."""
         response = self._post(
-            "/v1/count", filter=filter, consistency=consistency, allow_partial=allow_partial
+            "/v1/count",
+            filter=filter,
+            consistency=consistency,
+            allow_partial=allow_partial,
+            **options,
         )
-        return Count(response["count"], *decode_missing_shards(response))
+        count = Count(response["count"], *decode_missing_shards(response))
+        count.text_match, count.corrections, count.incomplete_terms = decode_text_match(response)
+        count.estimated = response.get("estimated", False)
+        return count
 
     def count_facets(
         self,
@@ -325,6 +336,7 @@ class Client(Updates):
         *,
         consistency: Consistency = "bounded",
         allow_partial: bool = False,
+        **options: Unpack[CountOptions],
     ) -> Facets:
         """Count the records that match `filter`, by the values of the fields in `facets`."""
         response = self._post(
@@ -333,6 +345,7 @@ class Client(Updates):
             filter=filter,
             consistency=consistency,
             allow_partial=allow_partial,
+            **options,
         )
         return decode_facets(response)
 
@@ -340,21 +353,25 @@ class Client(Updates):
         self,
         embedding: ArrayLike | None = None,
         *,
+        text: str | TextQuery | None = None,
         like_id: str | None = None,
         using: str | None = None,
         k: int = 10,
         filter: Filter | None = None,
         ef: int | None = None,
         exact: bool = False,
+        max_distance: float | None = None,
         group_by: str | None = None,
         group_limit: int = 1,
         cursor: str | None = None,
         consistency: Consistency = "bounded",
         allow_partial: bool = False,
         with_embedding: bool = False,
+        **options: Unpack[PageOptions],
     ) -> Records:
-        """Return the `k` records nearest to `embedding` or to record `like_id`, nearest first.
+        """Return the `k` best matches of `text`, or the nearest to `embedding` or record `like_id`.
 
+        With `text` and one of the others, the two rankings are fused.
         `using` names another embedding than the default one.
         `cursor` is the `next_cursor` of the previous page. All pages together have at most
         `group_limit` records for each value of the field `group_by`.
@@ -364,19 +381,26 @@ class Client(Updates):
         response = self._post(
             "/v1/search",
             embedding=None if embedding is None else convert_embeddings("embedding", embedding, 1),
+            text=text,
             like_id=like_id,
             using=using,
             k=k,
             filter=filter,
             ef=ef,
             exact=exact,
+            max_distance=max_distance,
             group_by=None if group_by is None else {"field": group_by, "limit": group_limit},
             cursor=cursor,
             consistency=consistency,
             allow_partial=allow_partial,
             with_embedding=with_embedding,
+            **encode_page_options(options),
         )
-        return decode_page(response, with_embedding)
+        return decode_page(response, with_embedding, options)
+
+    def suggest(self, prefix: str, *, limit: int = 10) -> list[str]:
+        """Return `prefix` with its last word completed, the most frequent completion first."""
+        return list(self._post("/v1/suggest", prefix=prefix, limit=limit)["suggestions"])
 
     def preview_purge(self, filter: Filter) -> int:
         """Return the number of records that a purge would delete, and delete nothing."""

@@ -4,12 +4,16 @@ import hashlib
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
-from typing import Any, Literal, NamedTuple, NotRequired, Self, TypeAlias, TypedDict
+from types import MappingProxyType
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, NotRequired, Self, TypeAlias, TypedDict
 
 import numpy as np
 from numpy.typing import NDArray
 
 from lagbound._values import UNCHANGED, UNREAD_EMBEDDING, ElementType, FieldType, Metric
+
+if TYPE_CHECKING:
+    from lagbound._facets import Facets
 
 # JSON numbers are parsed as float64. The shortest text of one float32 magnitude lands on
 # the midpoint between two float32 values, from where a cast rounds to the wrong one.
@@ -17,11 +21,12 @@ _MIDPOINT = 7.038531e-26
 _MIDPOINT_SOURCE = np.uint32(0x15AE43FD).view(np.float32)
 
 PurgeState: TypeAlias = Literal["running", "done", "canceled"]
+TextMatch: TypeAlias = Literal["all", "any"]
 
 
 @dataclass(slots=True, eq=False)
 class Record:
-    """A record. `distance` is None outside a search.
+    """A record. `distance` is None outside a vector ranking, and `score` in a search without text.
 
     `embedding` is None if the record has none. After a read, query or search without
     `with_embedding` it is an empty array, which makes a write keep the stored embedding.
@@ -34,6 +39,7 @@ class Record:
     embedding: NDArray[np.float32] | None = None
     payload: Any = None
     distance: float | None = None
+    score: float | None = field(default=None, kw_only=True)
     source_version: int | None = field(default=None, kw_only=True)
     embeddings: dict[str, NDArray[np.float32] | None] = field(default_factory=dict, kw_only=True)
 
@@ -50,13 +56,46 @@ class HashRange(NamedTuple):
         return self.first_hash <= key_hash <= self.last_hash
 
 
-class Records(list[Record]):
+class NodeProfile(TypedDict):
+    node: str
+    plan: str
+    work: dict[str, int]
+    stage_us: dict[str, int]
+
+
+class Profile(TypedDict):
+    """Where the time of a query or search went."""
+
+    total_us: int
+    nodes: list[NodeProfile]
+
+
+class MatchDetails:
+    """How the matches of a request were found and counted.
+
+    `text_match` is None without a text query. `corrections` maps each corrected word to the words
+    that it also matches. With `incomplete_terms`, a limit on expansions may have cut the matches.
+    `estimated` means that more records than `sample_size` match.
+    """
+
+    text_match: TextMatch | None = None
+    corrections: Mapping[str, list[str]] = MappingProxyType({})
+    incomplete_terms: bool = False
+    estimated: bool = False
+
+
+class Records(list[Record], MatchDetails):
     """The records of a query or search.
 
     `next_cursor` continues after a full page. `missing_ranges` has the keys that
     `allow_partial` skipped, and `missing_shards` is a hint at their shards. With
     `missing_shards_unconfirmed`, it may lack shards that have split from a listed one.
+    `match_count`, `facets` and `profile` are None unless the request asks for them.
     """
+
+    match_count: int | None = None
+    facets: "Facets | None" = None
+    profile: Profile | None = None
 
     def __init__(
         self,
@@ -76,6 +115,11 @@ class Records(list[Record]):
     def ids(self) -> list[str]:
         """The id of each record."""
         return [record.id for record in self]
+
+    @property
+    def scores(self) -> NDArray[np.float64]:
+        """The score of each result of a search with text."""
+        return np.array([record.score for record in self], dtype=np.float64)
 
     @property
     def distances(self) -> NDArray[np.float32]:
@@ -112,7 +156,7 @@ class Version(int):
         return result
 
 
-class Count(int):
+class Count(int, MatchDetails):
     """A number of records. `missing_ranges` has the keys that `allow_partial` skipped."""
 
     missing_ranges: Sequence[HashRange]
@@ -183,6 +227,11 @@ class EmbeddingParameters(TypedDict):
     element_type: ElementType
 
 
+class TextSettings(TypedDict):
+    language: str
+    synonyms: list[list[str]]
+
+
 class Schema(TypedDict):
     """With `no_default_embedding`, `dimensions` is 0, and `metric` and `element_type` are empty."""
 
@@ -192,6 +241,8 @@ class Schema(TypedDict):
     no_default_embedding: NotRequired[bool]
     embeddings: NotRequired[dict[str, EmbeddingParameters]]
     fields: dict[str, FieldType]
+    field_options: NotRequired[dict[str, dict[str, float]]]
+    text: NotRequired[TextSettings]
 
 
 class NodeStatus(TypedDict):
@@ -232,6 +283,8 @@ class IndexStatus(TypedDict):
     field: str
     state: Literal["building", "ready", "dropped"]
     progress: float
+    weight: NotRequired[float]
+    mean_length: NotRequired[float]
 
 
 class Expiry(TypedDict):
@@ -328,6 +381,7 @@ def decode_records(
             next(embeddings) if "embedding" in item else omitted,
             item.get("payload"),
             item.get("distance"),
+            score=item.get("score"),
             source_version=item.get("source_version"),
             embeddings={
                 name: None if values is None else _decode_embeddings([values])[0]
@@ -381,7 +435,9 @@ def decode_missing_shards(
     return response["missing_shards"], response.get("missing_shards_unconfirmed", False), ranges
 
 
-def decode_page(response: Mapping[str, Any], with_embedding: bool) -> Records:
-    """Convert the response of a query or search."""
-    records = decode_records(response["records"], with_embedding)
-    return Records(records, response.get("next_cursor"), *decode_missing_shards(response))
+def decode_text_match(
+    response: Mapping[str, Any],
+) -> tuple[TextMatch | None, Mapping[str, list[str]], bool]:
+    """Return `text_match`, `corrections` and `incomplete_terms`."""
+    corrections = response.get("corrections", {})
+    return response.get("text_match"), corrections, response.get("incomplete_terms", False)

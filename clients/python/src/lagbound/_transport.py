@@ -230,6 +230,7 @@ class Transport:
         parse: Parser = decode_json,
         affinity: Affinity | None = None,
         awaits_index: bool = False,
+        server_timeout: float | None = None,
     ) -> dict[str, Any]:
         """Send a request until it succeeds, fails permanently or times out.
 
@@ -237,12 +238,15 @@ class Transport:
         timeouts while the node answers health checks. `parse` decodes the body of a successful
         response. With `awaits_index`, each attempt takes as long as the indexes lag. After one has
         timed out, the others therefore last for as long as their nodes answer health checks.
+        A node ends the request after `server_timeout` seconds, which replaces the total timeout.
         """
         # The connect timeout may allow only one attempt.
         needs_monitor = not self._has_responded and len(self._endpoints) == 1
         # The key keeps an abandoned attempt from undoing a later call.
         headers = {"Idempotency-Key": uuid.uuid4().hex} if policy in _POLICIES_WITH_KEY else None
-        with Call(self, policy, self.timeouts.total + wait, affinity) as call:
+        with Call(self, policy, server_timeout or self.timeouts.total + wait, affinity) as call:
+            if server_timeout:
+                call.extend_last_attempt()
             while True:
                 timeout = call.get_attempt_timeout()
                 monitored_timeout = math.inf if policy is Policy.LONG_RUNNING else None
@@ -284,6 +288,11 @@ class Call:
 
     def __exit__(self, *_: object) -> None:
         self._transport._budgeted_calls.discard(self)
+
+    def extend_last_attempt(self) -> None:
+        """Wait for the refusal that a node sends at the timeout. No retry starts after that."""
+        self.deadline += _MIN_ATTEMPT_TIMEOUT
+        self._wall_deadline += _MIN_ATTEMPT_TIMEOUT
 
     def get_remaining_time(self) -> float:
         """Return the seconds until the timeout. Only the wall clock counts a machine's suspend."""

@@ -2,6 +2,7 @@ package expansion
 
 import (
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
@@ -35,6 +36,11 @@ func (p *Parser) IterateSuggestions(statistics *termstats.Statistics, prefix str
 		folded := strings.Join(strings.Fields(strings.TrimRightFunc(tokenizer.FoldText(prefix), isSeparator)), " ")
 		lastWord := words[len(words)-1].word
 		for _, completion := range statistics.FindCompletions(lastWord, limit) {
+			// Every match of an earlier word would confirm its repetition, as in "red red".
+			isCompletion := func(word typedWord) bool { return word.word == completion.Text }
+			if completion.Text != lastWord && slices.ContainsFunc(words[:len(words)-1], isCompletion) {
+				continue
+			}
 			words[len(words)-1] = typedWord{word: completion.Text, term: string(p.analyzer.StemWord([]byte(completion.Text)))}
 			if !yield(newSuggestion(folded+completion.Text[len(lastWord):], words)) {
 				return

@@ -1,0 +1,65 @@
+"""The options and the response that queries and searches share."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal, Required, TypedDict
+
+from lagbound._facets import Facet, decode_facets
+from lagbound._results import Records, decode_missing_shards, decode_records, decode_text_match
+from lagbound._values import UNCHANGED
+
+
+class TextQuery(TypedDict, total=False):
+    """A text with options, for `text` or the filter's "$text". A string has the defaults.
+
+    `match` is "auto" in `text` and "all" in "$text". `typos` is on, and `prefix` is off.
+    """
+
+    query: Required[str]
+    match: Literal["all", "any", "auto"]
+    typos: bool
+    prefix: bool
+
+
+class CountOptions(TypedDict, total=False):
+    """Further keyword arguments of queries, searches, counts and facets.
+
+    After `timeout_ms` the request raises UnavailableError, and is not retried. With `sample_size`
+    (at least 1,000), counts and facets of more matches are estimated.
+    """
+
+    timeout_ms: int | None
+    sample_size: int | None
+
+
+class PageOptions(CountOptions, total=False):
+    """Further keyword arguments of queries and searches.
+
+    `count` sets the result's `match_count`, and `facets` also its `facets`. `with_fields` returns
+    only those fields, and "$partial". Without `with_payload`, each payload is UNCHANGED. A put of
+    such a record keeps what was not read.
+    """
+
+    count: bool
+    facets: Mapping[str, Facet] | None
+    with_fields: Sequence[str] | None
+    with_payload: bool
+    profile: bool
+
+
+def encode_page_options(options: PageOptions) -> dict[str, Any]:
+    """Return the members of the request. Facets have a count, as those of `count_facets` do."""
+    return {**options, "count": True} if options.get("facets") else {**options}
+
+
+def decode_page(response: Mapping[str, Any], with_embedding: bool, options: PageOptions) -> Records:
+    """Convert the response of a query or search."""
+    records = decode_records(response["records"], with_embedding)
+    if options.get("with_payload") is False:
+        for record in records:
+            record.payload = UNCHANGED
+    page = Records(records, response.get("next_cursor"), *decode_missing_shards(response))
+    page.text_match, page.corrections, page.incomplete_terms = decode_text_match(response)
+    page.match_count, page.estimated = response.get("count"), response.get("estimated", False)
+    page.facets = decode_facets(response) if "facets" in response else None
+    page.profile = response.get("profile")
+    return page

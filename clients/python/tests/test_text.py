@@ -1,0 +1,77 @@
+"""Text search, and a whole results page."""
+
+import json
+import os
+import signal
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from conftest import STARTUP_TIMEOUT, Cluster, start_cluster
+
+from lagbound import UNCHANGED, Client, InvalidArgumentError, UnavailableError
+
+
+@pytest.fixture
+def text_cluster(binary: str, tmp_path: Path) -> Iterator[Cluster]:
+    fields = {"title": {"type": "text", "weight": 3}, "brand": "keyword", "price": "int64"}
+    schema_path = tmp_path / "schema.json"
+    schema_path.write_text(json.dumps({"fields": fields}))
+    with start_cluster(binary, tmp_path, "--schema", str(schema_path)) as cluster:
+        yield cluster
+
+
+def test_typed_search_returns_a_results_page(text_cluster: Cluster) -> None:
+    client = Client(text_cluster.http_addresses)
+    titles = {"a": "Adidas jacket", "b": "Nike jacket", "c": "Louis Vuitton wallet"}
+    for price, (id, title) in enumerate(titles.items()):
+        fields = {"title": title, "brand": title.split()[0]}
+        client.put(id, fields={**fields, "price": price}, embedding=[price, 0, 0, 0], payload=id)
+    deadline = time.monotonic() + STARTUP_TIMEOUT
+    while any(client.suggest("vuitton w") != ["vuitton wallet"] for _ in range(3)):
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+    page = client.search(
+        text="addidas jacket",
+        filter={"brand": "Adidas"},
+        facets={"brand": {"exclude_own_filter": True}},
+        with_fields=["price"],
+        with_payload=False,
+        profile=True,
+    )
+    assert (page.ids, page.match_count, page.text_match) == (["a"], 1, "all")
+    assert page.corrections == {"addidas": ["adidas"]}
+    assert page.scores[0] > 0
+    assert page.facets is not None
+    assert page.facets.values == {"brand": {"Adidas": 1}}
+    assert page.profile is not None
+    assert page.profile["total_us"] > 0
+    (found,) = page
+    assert (found.fields, found.payload) == ({"price": 0, "$partial": True}, UNCHANGED)
+    found.fields["price"] = 9
+    client.put("a", fields=found.fields, embedding=found.embedding, payload=found.payload)
+    stored = client.get("a")
+    assert (stored.fields["title"], stored.fields["price"], stored.payload) == (titles["a"], 9, "a")
+
+    hybrid = client.search([2, 0, 0, 0], text={"query": "nik", "prefix": True}, max_distance=0)
+    assert sorted(hybrid.ids) == ["b", "c"]
+    count = client.count({"$text": "jakcet"}, sample_size=1000)
+    assert (count, count.corrections, count.estimated) == (2, {"jakcet": ["jacket"]}, False)
+    client.set_text(synonyms=[["lv", "louis vuitton"]])
+    assert client.query({"$text": "lv"}, count=True).match_count == 1
+    with pytest.raises(InvalidArgumentError, match="weight"):
+        client.add_index("title", "text", weight=0)
+
+    for pid in text_cluster.pids[1:]:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        start = time.monotonic()
+        with pytest.raises(UnavailableError), Client(text_cluster.http_addresses[0]) as isolated:
+            isolated.search(text="jacket", timeout_ms=100)
+        assert time.monotonic() - start < 15, "the client's own timeout is 30 s"
+    finally:
+        for pid in text_cluster.pids[1:]:
+            os.kill(pid, signal.SIGCONT)
+        client.close()
