@@ -59,6 +59,9 @@ func (c *benchCommand) runWithLocalCluster(ctx context.Context, streams *streams
 		request.Schema.Dimensions = cmp.Or(request.Schema.Dimensions, workload.FashionMNISTDimensions)
 		request.Schema.Metric = cmp.Or(request.Schema.Metric, "l2")
 	}
+	if config.Traffic.NeedsText() && !workload.DeclaresText(request.Schema.Fields) {
+		workload.AddTextFields(request.Schema)
+	}
 	binary, err := os.Executable()
 	if err != nil {
 		return err

@@ -26,13 +26,15 @@ const runPhase = "run"
 
 // runner is the state of one benchmark.
 type runner struct {
-	config    Config
-	clients   *clients
-	generator *workload.Generator
-	model     *model.Model
-	monitor   *monitor
-	lagBound  time.Duration
-	hasLists  bool
+	config     Config
+	clients    *clients
+	generator  *workload.Generator
+	model      *model.Model
+	monitor    *monitor
+	lagBound   time.Duration
+	hasLists   bool
+	hasText    bool
+	textScorer model.TextScorer
 	// searchClass is nil for the mix.
 	searchClass *workload.SearchClass
 	// runIndex is the number of earlier benchmarks that used the model file.
@@ -109,6 +111,9 @@ func (r *runner) prepareModel(ctx context.Context) error {
 		LagBoundMs: status.GetLagBoundMs(), Driver: fmt.Sprintf("%s/%s, %d CPUs", runtime.GOOS, runtime.GOARCH, runtime.NumCPU()),
 	}
 	r.hasLists = workload.DeclaresLists(schema.GetFields())
+	if err := r.prepareText(status); err != nil {
+		return err
+	}
 	if err := r.selectSearchClass(r.newGenerator(dataset)); err != nil {
 		return err
 	}
@@ -140,6 +145,8 @@ func (r *runner) runPhases(ctx context.Context) error {
 		}},
 		{runPhase, r.config.hasRunPhase(), r.runTraffic},
 		{"search-only", r.config.SearchOnlyDuration > 0 && !isMatrix, r.runReadsOnly},
+		{"text-only", r.hasText && r.config.SearchOnlyDuration > 0 && !isMatrix, r.runTextOnly},
+		{"text-answers", r.hasText && r.config.PartitionCount == 1 && !isMatrix, r.checkTextAnswers},
 		{"steps", len(r.config.SearchSteps.Rates) > 0, r.runSearchSteps},
 		{"recall-under-load", r.config.RecallQueryCount > 0 && r.config.Traffic.hasSearches(), r.measureRecallUnderLoad},
 		{"recall", r.config.RecallQueryCount > 0 && !isMatrix, func(ctx context.Context) (err error) {

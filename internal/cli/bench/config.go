@@ -104,6 +104,11 @@ type PurgeSchedule struct {
 
 func (t *Traffic) hasSearches() bool { return t.Duration > 0 && t.Rates.Searches > 0 }
 
+// NeedsText reports whether the listings must have text fields.
+func (t *Traffic) NeedsText() bool {
+	return t.Rates.TextSearches > 0 || t.Mix.Weights[workload.TitleEdit] > 0
+}
+
 func (c *Config) hasRunPhase() bool {
 	return c.Traffic.Duration > 0 || len(c.Purge.Starts) > 0 || len(c.Faults) > 0
 }
@@ -121,7 +126,10 @@ func (c *Config) Validate() error {
 	for _, rate := range []struct {
 		flag  string
 		value float64
-	}{{"rate", t.Rates.Changes}, {"search-rate", t.Rates.Searches}, {"query-rate", t.Rates.Queries}, {"read-rate", t.Rates.Reads}, {"probe-rate", t.ProbeRate}} {
+	}{
+		{"rate", t.Rates.Changes}, {"search-rate", t.Rates.Searches}, {"text-rate", t.Rates.TextSearches},
+		{"query-rate", t.Rates.Queries}, {"read-rate", t.Rates.Reads}, {"probe-rate", t.ProbeRate},
+	} {
 		require(rate.value >= 0 && rate.value <= maxRate, rate.flag, rate.value, "0 to 100000000 a second")
 	}
 	require(c.RecordCount >= 0 && c.RecordCount <= 1<<31, "records", c.RecordCount, "0 to 2147483648")

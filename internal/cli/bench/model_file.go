@@ -19,14 +19,14 @@ import (
 	"github.com/lagbound/lagbound/internal/cli/workload"
 )
 
-var modelFormat = safefile.Format{Name: "bench-model", Version: 1}
+var modelFormat = safefile.Format{Name: "bench-model", Version: 2}
 
 // modelParameters must be equal in all benchmarks that share a model file.
 type modelParameters struct {
 	Dimensions, Partition, PartitionCount int
 	Seed                                  uint64
 	Dataset                               string
-	PurgeNearest, HasLists                bool
+	PurgeNearest, HasLists, HasText       bool
 }
 
 // modelHeader is the first line of a model file, in JSON. The slots follow.
@@ -40,14 +40,14 @@ func (r *runner) getModelParameters() modelParameters {
 	return modelParameters{
 		Dimensions: r.report.Environment.Dimensions, Partition: r.config.Partition,
 		PartitionCount: r.config.PartitionCount, Seed: r.config.Seed, Dataset: r.config.Dataset,
-		PurgeNearest: r.config.Purge.Nearest, HasLists: r.hasLists,
+		PurgeNearest: r.config.Purge.Nearest, HasLists: r.hasLists, HasText: r.hasText,
 	}
 }
 
 func (r *runner) newGenerator(dataset workload.Dataset) *workload.Generator {
 	return workload.NewGenerator(workload.Config{
 		Seed: r.config.Seed, Dataset: dataset, PartitionCount: r.config.PartitionCount,
-		PurgeFraction: r.config.Purge.Fraction, PurgeNearest: r.config.Purge.Nearest, HasLists: r.hasLists,
+		PurgeFraction: r.config.Purge.Fraction, PurgeNearest: r.config.Purge.Nearest, HasLists: r.hasLists, HasText: r.hasText,
 	})
 }
 

@@ -172,12 +172,16 @@ func (r *runner) measureCores(ctx context.Context, run func()) (cores, seconds f
 	return (after.CPUSeconds - before.CPUSeconds) / seconds, seconds, nil
 }
 
-// newFacetsCase counts the sellers, the categories and six ranges of prices.
-func (r *runner) newFacetsCase(filterName string, filter workload.Filter) *pagesCase {
-	request := &lagboundv1.FacetsRequest{Filter: filter.ToProto(), Facets: map[string]*lagboundv1.Facet{
+// newPageFacets counts the sellers, the categories and six ranges of prices.
+func newPageFacets() map[string]*lagboundv1.Facet {
+	return map[string]*lagboundv1.Facet{
 		workload.SellerField: {}, workload.CategoryField: {},
 		workload.PriceField: {Boundaries: []int64{1000, 2500, 5000, 10_000, 50_000}},
-	}}
+	}
+}
+
+func (r *runner) newFacetsCase(filterName string, filter workload.Filter) *pagesCase {
+	request := &lagboundv1.FacetsRequest{Filter: filter.ToProto(), Facets: newPageFacets()}
 	return &pagesCase{
 		name: filterName + ": three facets",
 		send: func(ctx context.Context, requestType string) error {

@@ -206,6 +206,7 @@ func (r *runner) startReads(ctx context.Context, group *errgroup.Group, start ti
 		})
 	}
 	startLoop(searchRequest, traffic.Rates.Searches, r.sendMixedSearch)
+	startLoop(textRequest, traffic.Rates.TextSearches, r.sendMixedTextSearch)
 	startLoop(queryRequest, traffic.Rates.Queries, r.sendQuery)
 	startLoop(readRequest, traffic.Rates.Reads, r.sendKeyRead)
 	group.Go(func() error {

@@ -13,6 +13,7 @@ import (
 const (
 	writeRequest       = "write"
 	searchRequest      = "search"
+	textRequest        = "text-search"
 	queryRequest       = "query"
 	readRequest        = "read"
 	purgeDeleteRequest = "purge-delete"
@@ -21,7 +22,7 @@ const (
 )
 
 var (
-	foregroundTypes = []string{writeRequest, searchRequest, queryRequest, readRequest}
+	foregroundTypes = []string{writeRequest, searchRequest, textRequest, queryRequest, readRequest}
 	requestTypes    = append(slices.Clone(foregroundTypes), purgeDeleteRequest, queryProbe, searchProbe)
 )
 

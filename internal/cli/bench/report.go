@@ -28,6 +28,7 @@ type Report struct {
 	SearchOnly      *SearchPhase    `json:"search_only"`
 	SearchMixOnly   *SearchPhase    `json:"search_mix_only"`
 	QueryOnly       *SearchPhase    `json:"query_only"`
+	TextOnly        []TextResult    `json:"text_only,omitempty"`
 	SearchSteps     []StepResult    `json:"search_steps"`
 	RecallUnderLoad []RecallResult  `json:"recall_under_load"`
 	Recall          []RecallResult  `json:"recall"`
@@ -192,6 +193,7 @@ func (r *Report) evaluateTraffic(total Period) []Condition {
 		}
 	}
 	isMeasured, searches, lagBoundMs := total.Requests != nil, total.Requests[searchRequest], r.Environment.LagBoundMs
+	searches.P99Ms = max(searches.P99Ms, total.Requests[textRequest].P99Ms)
 	return []Condition{
 		newCondition(fmt.Sprintf("refused, failed or unsent <= %g%%", 100*maxUnservedShare),
 			isMeasured, worstShare <= maxUnservedShare, fmt.Sprintf("%.3f%% (%s)", 100*worstShare, worstType)),

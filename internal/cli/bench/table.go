@@ -31,6 +31,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	writeReadPhase(w, "\nunfiltered searches only", r.SearchOnly)
 	writeReadPhase(w, "search mix only", r.SearchMixOnly)
 	writeReadPhase(w, "field queries only", r.QueryOnly)
+	writeTextResults(w, r.TextOnly)
 	writeSearchSteps(w, r.SearchSteps)
 	writeRecall(w, "recall", r.Recall)
 	r.Pages.writeTable(w)

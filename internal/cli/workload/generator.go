@@ -42,6 +42,8 @@ const (
 	meanLabel
 	shiftLabel
 	listsLabel
+	titleLabel
+	descriptionLabel
 )
 
 // Dataset supplies embeddings and the categories that correlate with them.
@@ -71,6 +73,8 @@ type Config struct {
 	PurgeNearest bool
 	// HasLists adds ListFields to the listings, and the search classes with lists and $or.
 	HasLists bool
+	// HasText adds a title and a description to the listings.
+	HasText bool
 }
 
 // Generator computes the contents of listings. It is safe for concurrent use.

@@ -33,8 +33,8 @@ type Identity struct {
 // Listing determines the contents of one version of a record.
 type Listing struct {
 	Identity
-	PriceRevision     uint32
-	EmbeddingRevision uint16
+	// The revisions count the edits, and wrap around.
+	PriceRevision, EmbeddingRevision, TitleRevision uint16
 	// Epoch is the number of purges that had started when the listing was created.
 	Epoch uint8
 }

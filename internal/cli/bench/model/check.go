@@ -122,12 +122,13 @@ func (r Read) CheckKeyRead(identity workload.Identity, record *lagboundv1.Record
 	if record.GetId() != identity.FormatID() {
 		return fmt.Errorf("id is %q; expected %q", record.GetId(), identity.FormatID())
 	}
-	return r.checkRecord(record, func(embedding []float32) bool { return slices.Equal(embedding, record.GetEmbedding()) })
+	return r.checkRecord(record, nil,
+		func(embedding []float32) bool { return slices.Equal(embedding, record.GetEmbedding()) })
 }
 
 // checkRecord checks that record is an observable version and has its contents.
-// matchesEmbedding may be nil.
-func (r Read) checkRecord(record *lagboundv1.Record, matchesEmbedding func([]float32) bool) error {
+// query and matchesEmbedding may be nil.
+func (r Read) checkRecord(record *lagboundv1.Record, query *workload.TextQuery, matchesEmbedding func([]float32) bool) error {
 	id, version := record.GetId(), record.GetVersion()
 	identity, ok := workload.ParseID(id)
 	if !ok {
@@ -149,9 +150,15 @@ func (r Read) checkRecord(record *lagboundv1.Record, matchesEmbedding func([]flo
 	actual := workload.DecodeFields(record.GetFields())
 	var mismatch error
 	for _, candidate := range candidates {
+		text := r.model.generator.ComputeText(candidate.listing)
 		switch expected := r.model.generator.ComputeFields(candidate.listing); {
 		case expected != actual:
 			mismatch = fmt.Errorf("wrong fields: version %d of %s has %+v; expected %+v", version, id, actual, expected)
+		case !text.IsStoredIn(record.GetFields()):
+			mismatch = fmt.Errorf("wrong text: version %d of %s lacks the title %q or its description",
+				version, id, workload.FormatWords(text.Title))
+		case query != nil && !query.Matches(&text):
+			mismatch = fmt.Errorf("text mismatch: version %d of %s does not match {%v}", version, id, query.ToProto())
 		case matchesEmbedding != nil && !matchesEmbedding(r.model.generator.ComputeEmbedding(candidate.listing)):
 			mismatch = fmt.Errorf("wrong embedding or distance (%g) for version %d of %s", record.GetDistance(), version, id)
 		default:
@@ -161,10 +168,13 @@ func (r Read) checkRecord(record *lagboundv1.Record, matchesEmbedding func([]flo
 	return mismatch
 }
 
-// Request describes a search or, without an Embedding, a query in ascending order of price.
+// Request describes a search or, without an Embedding and IsRankedByText, a query in ascending order of price.
 type Request struct {
 	Filter    workload.Filter
 	Embedding []float32
+	// Text, if not nil, restricts the results.
+	Text           *workload.TextQuery
+	IsRankedByText bool
 	// Limit is the query's limit or the search's k.
 	Limit int
 	// Witness matches Filter.
@@ -188,7 +198,10 @@ func (r Read) CheckResults(request *Request, records []*lagboundv1.Record) error
 				return AreDistancesEqual(record.GetDistance(), vector.ComputeDistance(r.model.metric, request.Embedding, embedding))
 			}
 		}
-		if err := r.checkRecord(record, matchesDistance); err != nil {
+		if request.IsRankedByText {
+			sortKey = -record.GetScore()
+		}
+		if err := r.checkRecord(record, request.Text, matchesDistance); err != nil {
 			return err
 		}
 		switch {
@@ -203,7 +216,8 @@ func (r Read) CheckResults(request *Request, records []*lagboundv1.Record) error
 	}
 	// A full page of a search is approximate, and may omit any listing.
 	witness := request.Witness.Listing
-	hasRoom := len(records) < request.Limit || request.Embedding == nil && float64(r.model.generator.ComputePrice(witness)) < lastSortKey
+	isSortedByPrice := request.Embedding == nil && !request.IsRankedByText
+	hasRoom := len(records) < request.Limit || isSortedByPrice && float64(r.model.generator.ComputePrice(witness)) < lastSortKey
 	if hasRoom && !seenIDs[witness.FormatID()] && r.model.IsRequired(request.Witness) {
 		return fmt.Errorf("incomplete result: %d of %d records omit version %d of %s; the filter is %+v",
 			len(records), request.Limit, request.Witness.version, witness.FormatID(), request.Filter)

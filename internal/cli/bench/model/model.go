@@ -39,8 +39,9 @@ const (
 type entry struct {
 	version           uint64
 	generation        uint32
-	priceRevision     uint32
 	acknowledgedMs    uint32
+	priceRevision     uint16
+	titleRevision     uint16
 	embeddingRevision uint16
 	epoch             uint8
 	flags             flags
@@ -133,7 +134,10 @@ func (s lockedSlot) unlock() { s.stripe.mutex.Unlock() }
 func (s lockedSlot) getAcknowledged() state {
 	identity := workload.Identity{Partition: s.model.partition, Slot: s.slot, Generation: s.generation}
 	return state{
-		listing: workload.Listing{Identity: identity, PriceRevision: s.priceRevision, EmbeddingRevision: s.embeddingRevision, Epoch: s.epoch},
+		listing: workload.Listing{
+			Identity: identity, Epoch: s.epoch,
+			PriceRevision: s.priceRevision, EmbeddingRevision: s.embeddingRevision, TitleRevision: s.titleRevision,
+		},
 		version: s.version,
 		isLive:  s.flags&isLive != 0,
 	}
@@ -164,7 +168,7 @@ func (s lockedSlot) acknowledgeState(next state) {
 
 	*s.entry = entry{
 		version: next.version, generation: next.listing.Generation, priceRevision: next.listing.PriceRevision,
-		embeddingRevision: next.listing.EmbeddingRevision, epoch: next.listing.Epoch,
+		embeddingRevision: next.listing.EmbeddingRevision, titleRevision: next.listing.TitleRevision, epoch: next.listing.Epoch,
 		acknowledgedMs: s.model.readClockMs(), flags: s.flags&^isLive | isUsed,
 	}
 	if next.isLive {

@@ -21,7 +21,8 @@ func (m *Model) WriteSlots(output io.Writer) error {
 		latest, _ := s.getLatest()
 		buffer = binary.LittleEndian.AppendUint64(buffer[:0], s.version)
 		buffer = binary.LittleEndian.AppendUint32(buffer, latest.listing.Generation)
-		buffer = binary.LittleEndian.AppendUint32(buffer, s.priceRevision)
+		buffer = binary.LittleEndian.AppendUint16(buffer, s.priceRevision)
+		buffer = binary.LittleEndian.AppendUint16(buffer, s.titleRevision)
 		buffer = binary.LittleEndian.AppendUint16(buffer, s.embeddingRevision)
 		buffer = append(buffer, s.epoch, byte(s.flags))
 		s.unlock()
@@ -49,7 +50,7 @@ func (m *Model) ReadSlots(input io.Reader, slotCount, epoch uint32) (unresolved 
 		s := m.lockSlot(slot)
 		*s.entry = entry{
 			version: binary.LittleEndian.Uint64(buffer), generation: binary.LittleEndian.Uint32(buffer[8:]),
-			priceRevision:     binary.LittleEndian.Uint32(buffer[12:]),
+			priceRevision: binary.LittleEndian.Uint16(buffer[12:]), titleRevision: binary.LittleEndian.Uint16(buffer[14:]),
 			embeddingRevision: binary.LittleEndian.Uint16(buffer[16:]), epoch: buffer[18], flags: flags(buffer[19]),
 		}
 		if s.flags&(isUnresolved|isReserved) != 0 {

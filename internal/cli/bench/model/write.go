@@ -105,6 +105,8 @@ func (s lockedSlot) addPending(batch *Batch, kind workload.ChangeKind, latest st
 	switch kind {
 	case workload.PriceEdit:
 		latest.listing.PriceRevision++
+	case workload.TitleEdit:
+		latest.listing.TitleRevision++
 	case workload.EmbeddingEdit:
 		latest.listing.EmbeddingRevision++
 	}
