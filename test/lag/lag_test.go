@@ -134,6 +134,7 @@ func (r *run) startCluster() *localcluster.Cluster {
 	config.DisableRetries = true
 	r.loadClient = clustertest.NewClient(r.t, config)
 	r.probes = createProbes(r.t, r.client, r.workload.getFixedEmbedding())
+	r.probes.usesText = r.workload.textBytes > 0
 	return cluster
 }
 
@@ -180,6 +181,8 @@ func (r *run) startAdministration(kind writeKind, random *rand.Rand) {
 		_, err = r.client.DropIndex(r.t.Context(), &lagboundv1.DropIndexRequest{Field: field})
 		r.checkError(err)
 		_, err = r.client.AddIndex(r.t.Context(), &lagboundv1.AddIndexRequest{Field: field, Type: r.workload.getSchema().Fields[field]})
+	case textRebuild:
+		_, err = r.client.SetText(r.t.Context(), &lagboundv1.SetTextRequest{Text: &lagboundv1.TextSettings{Language: "de"}})
 	default:
 	}
 	r.checkError(err)

@@ -31,6 +31,8 @@ type probe struct {
 type probeSet struct {
 	t         *testing.T
 	embedding []float32
+	// usesText makes a patch also put its value in the title, where a text search must find it.
+	usesText  bool
 	lastValue atomic.Int64
 	// freeIDs holds the records that have no patch in progress.
 	freeIDs chan string
@@ -63,9 +65,12 @@ func createProbes(t *testing.T, connection *client.Client, embedding []float32) 
 func (p *probeSet) createPatch() *lagboundv1.Operation {
 	select {
 	case id := <-p.freeIDs:
-		return &lagboundv1.Operation{
-			Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: id, Fields: client.Fields{"probe": client.Int64(p.lastValue.Add(1))},
+		value := p.lastValue.Add(1)
+		fields := client.Fields{"probe": client.Int64(value)}
+		if p.usesText {
+			fields["title"] = client.Text(fmt.Sprint(value))
 		}
+		return &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: id, Fields: fields}
 	default:
 		return nil
 	}
@@ -93,10 +98,16 @@ func (p *probeSet) searchPending(ctx context.Context, connection *client.Client)
 	if len(values) == 0 {
 		return
 	}
+	request := &lagboundv1.SearchRequest{Embedding: p.embedding, Filter: client.Filter{"probe": client.In(values...)}}
+	if p.usesText {
+		const maxTermCount = 32
+		values = slices.Sorted(slices.Values(values))[:min(len(values), maxTermCount)]
+		query := &lagboundv1.TextQuery{Query: fmt.Sprint(values), Match: lagboundv1.TextMatch_TEXT_MATCH_ANY}
+		request = &lagboundv1.SearchRequest{Text: query}
+	}
+	request.K = proto.Uint32(uint32(len(values)))
 	startedAt := time.Now()
-	response, err := connection.Search(ctx, &lagboundv1.SearchRequest{
-		Embedding: p.embedding, K: proto.Uint32(uint32(len(values))), Filter: client.Filter{"probe": client.In(values...)},
-	})
+	response, err := connection.Search(ctx, request)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err != nil {

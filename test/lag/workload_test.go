@@ -2,6 +2,7 @@ package lag
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -27,6 +28,8 @@ type workload struct {
 	metric                                          string
 	int64Count, keywordCount, listCount, listLength int
 	keywordBytes                                    int
+	// textBytes is the size of a description. If it is 0, the schema lacks textFieldTypes.
+	textBytes int
 	// putCount selects the id of the next put.
 	putCount *atomic.Int64
 }
@@ -51,7 +54,12 @@ func (w workload) getSchema() *lagboundv1.Schema {
 			fields[fmt.Sprint(fieldType, "_", i)] = fieldType
 		}
 	}
-	return &lagboundv1.Schema{Dimensions: uint32(w.dimensions), Metric: w.metric, Fields: fields}
+	schema := &lagboundv1.Schema{Dimensions: uint32(w.dimensions), Metric: w.metric, Fields: fields}
+	if w.textBytes > 0 {
+		maps.Copy(fields, textFieldTypes)
+		schema.Text = &lagboundv1.TextSettings{Language: "en"}
+	}
+	return schema
 }
 
 type writeKind string
@@ -120,6 +128,11 @@ func (g *generator) generateOperation() *lagboundv1.Operation {
 	case fullPuts, putsOfFields, putsOfEmbeddings, repeatedEmbedding,
 		lowRankEmbeddings, offsetEmbeddings, outlierEmbeddings, unrelatedKeywords:
 		g.convertToPut(operation)
+	case textPuts, ideographPuts, textRebuild:
+		g.convertToPut(operation)
+		g.addText(operation.Fields)
+	case titlePatches:
+		g.addText(operation.Fields)
 	case scalarPatches:
 		g.addScalars(operation.Fields)
 	case listPatches:
