@@ -46,7 +46,7 @@ func TestPowerLossNeverCostsARebuild(t *testing.T) {
 			return nil
 		}
 		crashes = append(crashes, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: len(crashes) % 2 * 50, RNG: random}))
-		if operation.Kind == errorfs.OpRemove {
+		if operation.Kind == errorfs.OpRemoveAll && strings.HasSuffix(operation.Path, ".items") {
 			removeCount++
 		}
 		if len(crashes)%37 == 0 {
