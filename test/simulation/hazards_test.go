@@ -41,6 +41,7 @@ type directedHazard struct {
 
 func listDirectedHazards() []directedHazard {
 	const host, operations, faults = "./internal/replication/host", "./test/operations", "./test/faults"
+	const cluster, anonymousTest = "./internal/control/cluster", "TestAnonymousCallerInstallsNoMetadataOrAddress"
 	const upgradeTest = "TestRestoredDiskWaitsAtEveryStepOfAnUpgradeAndItsRollback"
 	return []directedHazard{
 		{"stamp-after-sending", "./internal/replication/wal", "TestLocalStampPrecedesDone", replaceText("replication/wal/writer.go",
@@ -66,6 +67,15 @@ func listDirectedHazards() []directedHazard {
 		{"stamp-before-finalization", faults, upgradeTest,
 			replaceText(nodeSource, " || !n.versionGate.IsActive(version.ConfirmedStart)", "")},
 		{"no-rollback-markers", faults, upgradeTest, replaceText("node/rollback_markers.go", "if isFinalized {", "if true {")},
+		{"anonymous-caller-installs-metadata", cluster, anonymousTest, replaceText("control/cluster/manager.go",
+			"peerpb.Cluster_Join_FullMethodName", "peerpb.Cluster_Join_FullMethodName, peerpb.Cluster_Publish_FullMethodName")},
+		{"anonymous-caller-installs-address", cluster, anonymousTest, replaceText("control/cluster/discovery/exchange.go",
+			"if request.IncarnationId == response.IncarnationId {", `if peer := metadata.NewNode(request.Node); peer.ID != 0 {
+				d.config.Transport.SetAddress(peer.ID, peer.PeerAddress)`)},
+		{"emptied-node-ignores-former-members", cluster, "TestEmptiedNodeJoinsItsFormerMembersOnlyInTheirIncarnation",
+			replaceText("control/cluster/discovery/join.go", ", d.config.RetiredState)", ")")},
+		{"recovery-does-not-finalize", operations, "TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded",
+			replaceText("control/cluster/metadata/incarnation.go", "s.ClusterVersion = version.Current", "")},
 		{"predecessor-is-refused", operations, "TestClientsFollowARecoveryAndNeverReturnToLostNodes",
 			replaceText("frontend/auth/cluster.go", " || slices.Contains(c.PredecessorIDs, expectedID)", "")},
 	}
