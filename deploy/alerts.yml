@@ -115,6 +115,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Purge {{ $labels.purge_id }} deletes nothing. A shard is unavailable or overloaded."
+      - alert: LagboundUpgradePending
+        expr: max by (job) (lagbound_upgrade_pending) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            An upgrade is not finalized, so an upgraded node that restarts waits for all its peers.
+            `lagbound status` names the next step.
       - alert: LagboundCertificateExpiring
         expr: lagbound_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

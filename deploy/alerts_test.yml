@@ -87,3 +87,13 @@ tests:
       - {expr: *critical, eval_time: 1m, exp_samples: []}
       - {expr: *critical, eval_time: 5m, exp_samples: [{labels: '{alertname="LagboundNodeAwaitsConfirmation"}', value: 1}]}
       - {expr: *critical, eval_time: 8m, exp_samples: []}
+  # n1 is upgraded at 10 m and n2 at 40 m, and the upgrade is finalized at 90 m.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="lagbound", instance="n1"}', values: 1x100}
+      - {series: 'lagbound_upgrade_pending{job="lagbound", instance="n1"}', values: _x10 1x79 0x10}
+      - {series: 'lagbound_upgrade_pending{job="lagbound", instance="n2"}', values: _x40 1x49 0x10}
+    promql_expr_test:
+      - {expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 65m, exp_samples: []}
+      - {expr: *firing, eval_time: 75m, exp_samples: [{labels: '{alertname="LagboundUpgradePending"}', value: 1}]}
+      - {expr: *firing, eval_time: 95m, exp_samples: []}

@@ -44,6 +44,7 @@ func (n *node) getMetricsState() (metrics.NodeState, error) {
 	result := metrics.NodeState{Report: report, IsReady: n.checkReady() == nil, RunningPurges: map[uint64]uint64{}}
 	if state := n.cluster.GetState(); state != nil {
 		result.LagBound, result.ReplicaCount, result.ShardCount = state.LagBound, state.ReplicaCount, len(state.Shards)
+		result.IsUpgradePending = !state.IsFinalized()
 		for _, job := range state.Purges {
 			if job.State == metadata.PurgeRunning && !job.IsUpdate {
 				result.RunningPurges[job.ID] = job.DeletedCount

@@ -134,6 +134,21 @@ func TestChartsShowTheFullestNodeAndNoLineAcrossAPause(t *testing.T) {
 	assert.Equal(t, "true", b.evaluate(t, "document.querySelector('#lag-chart g').querySelectorAll('polyline').length > 1"))
 }
 
+func TestDashboardShowsAPendingUpgrade(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	s := b.openTwelveNodes()
+	for expected, upgrade := range map[string]*lagboundv1.PendingUpgrade{
+		"Upgrade to 0.6.0runningupgrade n1, n2":    {Release: "0.6.0", OutdatedNodes: []string{"n1", "n2"}},
+		"blockedstart, replace or decommission n3": {DownNodes: []string{"n3"}, PostponingNodes: []string{"n4"}},
+		"postponedrun lagbound finalize-upgrade":   {PostponingNodes: []string{"n4"}},
+		"None is running.":                         nil,
+	} {
+		s.runLocked(func() { s.status.PendingUpgrade = upgrade })
+		b.waitForText("#jobs", expected)
+	}
+}
+
 func TestDashboardShowsAFullDiskAndBlockedJobs(t *testing.T) {
 	t.Parallel()
 	b := startBrowser(t)

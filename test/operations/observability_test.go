@@ -67,6 +67,7 @@ func TestMetricsFollowTheNode(t *testing.T) {
 		require.Subset(t, values, map[string]float64{
 			"lagbound_ready": 1, "lagbound_records": 100, "lagbound_index_lag_bound_seconds": 5, "lagbound_memory_limit_bytes": 512 << 20,
 			`lagbound_replica_serving{shard="1"}`: 1, `lagbound_replica_is_leader{shard="1"}`: 1, "lagbound_fenced_replicas": 0,
+			"lagbound_upgrade_pending": 0,
 			`lagbound_requests_total{code="OK",method="Init",protocol="grpc"}`:               1,
 			`lagbound_requests_total{code="NOT_FOUND",method="Get",protocol="http"}`:         1,
 			`lagbound_requests_total{code="NOT_FOUND",method="Get",protocol="grpc"}`:         1,

@@ -17,6 +17,8 @@ type NodeState struct {
 	LagBound     time.Duration
 	ReplicaCount int
 	ShardCount   int
+	// IsUpgradePending means that the cluster still has the version of the previous release.
+	IsUpgradePending bool
 	// RunningPurges maps each purge's ID to its deleted count.
 	RunningPurges map[uint64]uint64
 	// IndexedVectors maps the name of each embedding to the number of distinct values in its index.
@@ -111,6 +113,7 @@ func (e emitter) emitNode(state NodeState) {
 		e.emitGauge("index_lag_bound_seconds", "The cluster's lag bound.", state.LagBound.Seconds())
 		e.emitGauge("replication_factor", "Replicas that each shard should have.", float64(state.ReplicaCount))
 		e.emitGauge("shards", "Shards in the cluster.", float64(state.ShardCount))
+		e.emitFlag("upgrade_pending", "1 until the upgrade to this node's release is finalized.", state.IsUpgradePending)
 		e.emitGauge("running_purges", "Purges that are running in the cluster.", float64(len(state.RunningPurges)))
 	}
 }

@@ -157,6 +157,6 @@ func (s *State) DescribeWait(awaited, absent []transport.NodeID) string {
 		return slices.Compact(slices.Sorted(slices.Values(s.ListNamesOrIDs(ids))))
 	}
 	return fmt.Sprintf("waits for %[1]s to confirm that its data directory is current; "+
-		"bring back %[1]s intact, or run `lagbound resume --without %s`",
+		"bring back %[1]s with the same data, or, if that is lost or set aside, run `lagbound resume --without %s`",
 		strings.Join(listNames(awaited), ", "), strings.Join(listNames(absent), ","))
 }

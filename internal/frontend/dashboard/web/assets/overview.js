@@ -87,6 +87,14 @@ function getPurgeState({ shards, warnings }, purge) {
   return purge.state === "running" && isBlocked ? "blocked" : purge.state;
 }
 
+// Returns the state of a pending upgrade, and its next step.
+function describeUpgrade({ outdated_nodes: outdated = [], down_nodes: down = [], postponing_nodes: postponing = [] }) {
+  if (outdated.length > 0) return ["running", `upgrade ${outdated.join(", ")}`];
+  if (down.length > 0) return ["blocked", `start, replace or decommission ${down.join(", ")}`];
+  if (postponing.length > 0) return ["postponed", "run lagbound finalize-upgrade"];
+  return ["running", "finalizing"];
+}
+
 function showJobs(status) {
   const rows = status.indexes.filter((index) => index.state === "building")
     .map((index) => [`Index on ${index.field}`, createStateBadge(index.state), `${Math.floor(100 * index.progress)}%`]);
@@ -94,6 +102,10 @@ function showJobs(status) {
   if (!replicas.every(isServing)) {
     rows.unshift(["Repair", createStateBadge(getRepairState(status)),
       `${replicas.filter(isServing).length} of ${replicas.length} replicas serving, ${replicas.filter(isRecovering).length} recovering`]);
+  }
+  if (status.pending_upgrade) {
+    const [state, nextStep] = describeUpgrade(status.pending_upgrade);
+    rows.unshift([`Upgrade to ${status.pending_upgrade.release}`, createStateBadge(state), nextStep]);
   }
   fillTable(getElement("jobs"), ["Job", "State", "Progress"], rows, "None is running.");
 }
