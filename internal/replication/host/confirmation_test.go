@@ -8,10 +8,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
+	"github.com/lagbound/lagbound/internal/replication/wal"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
@@ -203,6 +206,45 @@ func TestVoteFloorNeverExpires(t *testing.T) {
 	c.start(1)
 	c.requireAgreement(threeNodes, "majority")
 	c.waitUntilConfirmed(3)
+}
+
+// The disks are the same whether a voter forgot "ambiguous" after it was committed, or the leader never synced it.
+func TestVoteFloorOfADemotedReplicaHoldsUntilItsWaiver(t *testing.T) {
+	testtier.RequireIntegration(t)
+	c := startCluster(t, threeNodes...)
+	c.moveLeader(1)
+	c.requireAgreement(threeNodes)
+	demotion, err := proto.Marshal(membership.NewChange(raftpb.ConfChangeAddLearnerNode, c.getGroup(3).GetStatus().Members[2]))
+	require.NoError(t, err)
+	c.crash(threeNodes...)
+	for _, node := range threeNodes {
+		log, err := wal.Open(wal.Config{FS: c.disks[node], Directory: "/raft", RetainedBytes: 1 << 20})
+		require.NoError(t, err)
+		write := wal.Write{Group: log.GetGroup(uint64(testGroup)), Done: func() {}}
+		_, last := write.Group.GetBounds()
+		last.Index++
+		write.Entries = []*raftpb.Entry{wal.NewEntry(last, raftpb.EntryConfChange, demotion)}
+		if node == 3 { // Only it has stored that its demotion is committed.
+			write.State = write.Group.GetState()
+			write.State.Commit = last.Index
+		}
+		log.Append(write)
+		require.NoError(t, log.Close())
+	}
+	c.appendToStoppedNode(3, "ambiguous")
+	remaining := []nodeID{1, 2}
+	c.copiedNodes = remaining
+	c.start(threeNodes...)
+	c.waitForElections(1)
+	require.Zero(t, c.findLeader())
+	for _, node := range remaining {
+		require.Equal(t, []nodeID{3}, c.getProcess(node).host.GetConfirmationStatus().Awaited)
+	}
+	for _, node := range remaining {
+		c.getProcess(node).host.WaiveWitnesses([]nodeID{3})
+	}
+	c.write("later")
+	c.requireAgreement(threeNodes, "later")
 }
 
 func TestWaiverRemovesTheVoteFloor(t *testing.T) {
