@@ -43,7 +43,7 @@ func RunCommand(arguments ...string) (status int, stdout, stderr string) {
 
 // NewCluster returns a cluster in a temporary directory, and starts no node. The
 // nodes are killed when the test ends, and a failed test prints their logs.
-func NewCluster(t *testing.T, config localcluster.Config) *localcluster.Cluster {
+func NewCluster(t testing.TB, config localcluster.Config) *localcluster.Cluster {
 	config.Binary, config.Directory = cmp.Or(config.Binary, os.Args[0]), t.TempDir()
 	cluster, err := localcluster.New(config)
 	require.NoError(t, err)
@@ -59,7 +59,7 @@ func NewCluster(t *testing.T, config localcluster.Config) *localcluster.Cluster 
 }
 
 // NewClient returns a client that is closed when the test ends.
-func NewClient(t *testing.T, config client.Config) *client.Client {
+func NewClient(t testing.TB, config client.Config) *client.Client {
 	connection, err := client.New(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, connection.Close()) })
