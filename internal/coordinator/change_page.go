@@ -38,7 +38,11 @@ func (r *changeReader) addPage(position *request.ChangePosition, page *peerpb.Sc
 func (r *changeReader) addChange(schema *record.Schema, logged *peerpb.LoggedChange) error {
 	base := record.Record{ID: logged.Id, Version: logged.Version, Fields: logged.Fields, Payload: logged.Payload}
 	base.Parts, base.SourceVersion = logged.Parts, logged.SourceVersion
-	message, err := request.NewRecordMessage(schema, base, logged.Embedding)
+	convertRecord := r.convertRecord
+	if len(logged.ChangedEmbeddingParts) > 0 {
+		convertRecord = request.NewRecordMessage // DescribeChangedEmbeddings reads the record.
+	}
+	message, err := convertRecord(schema, base, logged.Embedding)
 	if err != nil {
 		return err
 	}

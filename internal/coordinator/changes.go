@@ -50,6 +50,7 @@ func (c *Coordinator) ReadChanges(ctx context.Context, message *lagboundv1.ReadC
 		return nil, err
 	}
 	reader := &changeReader{coordinator: c, request: message, limit: parsed.Limit, cursor: parsed.Cursor}
+	reader.convertRecord = request.GetRecordConverter(ctx)
 	if err := reader.pollShards(ctx, time.Now().Add(parsed.Wait)); err != nil {
 		return nil, err
 	}
@@ -66,10 +67,11 @@ func (c *Coordinator) ReadChanges(ctx context.Context, message *lagboundv1.ReadC
 
 // changeReader assembles one page of the change feed.
 type changeReader struct {
-	coordinator *Coordinator
-	request     *lagboundv1.ReadChangesRequest
-	limit       int
-	cursor      request.ChangeCursor
+	coordinator   *Coordinator
+	request       *lagboundv1.ReadChangesRequest
+	limit         int
+	cursor        request.ChangeCursor
+	convertRecord request.RecordConverter
 
 	changes    []*lagboundv1.Change
 	byteCount  int
