@@ -145,7 +145,8 @@ func (a *analysis) checkRetries(write *Write) {
 	}
 	for _, retry := range write.Attempts {
 		isEvaluated := retry.Code == "" || retry.Code == NotFound || retry.Code == VersionConflict
-		if retry.Start > first.Start && isEvaluated && (retry.Code != "" || retry.Version != first.Version || retry.Found != first.Found) {
+		if retry.Start > first.Start && isEvaluated && (retry.Code != "" || retry.Version != first.Version || retry.Found != first.Found ||
+			retry.IsOutdated != first.IsOutdated || retry.Price != first.Price) {
 			a.report(P1, "a retry did not return the first result: %s", formatJSON(write))
 			return
 		}

@@ -90,6 +90,8 @@ func (c *Client) Write(ctx context.Context, idempotencyKey string, writes []*Wri
 				if attempt.Version, attempt.Found = result.Version, result.Found; result.Error != nil {
 					attempt.setAPIError(result.Error)
 				}
+				attempt.IsOutdated = result.Error == nil && write.SourceVersion != 0 && !result.Applied
+				attempt.Price = result.Fields["price"].GetInt64()
 			}
 			if previousCode.isEvaluatedRefusal() && attempt.Code != "" && !attempt.Code.IsUnknown() {
 				attempt.Code = Skipped

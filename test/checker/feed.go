@@ -29,6 +29,9 @@ type FeedPage struct {
 type Change struct {
 	Record
 	IsDeleted, IsEmbeddingChanged, IsSuperseded bool `json:",omitempty"`
+	// The rest is zero for a change from before the upgrade to release 0.6.0 was finalized.
+	CommittedAt         string `json:",omitempty"`
+	IsCreated, IsPurged bool   `json:",omitempty"`
 }
 
 // ReadChanges appends a page to feed, which belongs to the calling goroutine.
@@ -38,7 +41,10 @@ func (c *Client) ReadChanges(ctx context.Context, feed *Feed, limit uint32) Feed
 	})
 	page := FeedPage{Call: call}
 	for _, change := range response.GetChanges() {
-		page.Changes = append(page.Changes, Change{decodeRecord(change.Record), change.Deleted, change.EmbeddingChanged, change.Superseded})
+		page.Changes = append(page.Changes, Change{
+			Record: decodeRecord(change.Record), IsDeleted: change.Deleted, IsEmbeddingChanged: change.EmbeddingChanged,
+			IsSuperseded: change.Superseded, CommittedAt: change.CommittedAt, IsCreated: change.Created, IsPurged: change.PurgeId != "",
+		})
 	}
 	if call.Code == "" {
 		feed.cursor = response.Cursor
@@ -143,7 +149,7 @@ func isSameChange(a, b Change) bool {
 func (c *feedCheck) findGap() error {
 	for _, write := range c.key.writes {
 		result := write.GetAcknowledgment()
-		if result == nil || write.Kind == Delete && !result.Found {
+		if result == nil || !write.isChange(result) {
 			continue
 		}
 		if write.getEarliestEffect() > c.opening.End || len(c.changes) > 0 && result.Version > c.changes[0].Version {

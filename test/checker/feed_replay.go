@@ -38,7 +38,8 @@ func (c *feedCheck) replayChanges() error {
 // rankUnknownDeletes sets deleteRank. These deletes are interchangeable, so the search tries one order of them.
 func rankUnknownDeletes(steps []*step) []*step {
 	deletes := slices.DeleteFunc(slices.Clone(steps), func(s *step) bool {
-		return s.write == nil || s.result != nil || s.write.Kind != Delete || s.write.IfVersion != nil
+		return s.write == nil || s.result != nil || s.write.Kind != Delete || s.write.IfVersion != nil ||
+			s.write.SourceVersion != 0
 	})
 	slices.SortFunc(deletes, func(a, b *step) int { return cmp.Compare(a.start, b.start) })
 	for i, s := range deletes {
@@ -84,6 +85,10 @@ func (c *feedCheck) applyStep(state feedState, s *step) (bool, feedState) {
 		// A step without an end or an effect can be ordered last instead, which shortens the search.
 		return isPossible && s.end != never, state
 	}
+	if !state.exists && !next.exists {
+		state.register = next // Only the source version has changed.
+		return true, state
+	}
 	if s.deleteRank > 0 {
 		state.unknownDeleteCount++
 	}
@@ -93,6 +98,10 @@ func (c *feedCheck) applyStep(state feedState, s *step) (bool, feedState) {
 	change, cause := c.changes[index], s.write
 	if s.purge != nil {
 		cause = &Write{Kind: Delete}
+	}
+	if change.SourceVersion != next.sourceVersion ||
+		change.CommittedAt != "" && (change.IsCreated == state.exists || change.IsPurged != (s.purge != nil)) {
+		return false, state
 	}
 	next.version, next.isVersionHidden = change.Version, false
 	isExhausted := index == len(c.changes)-1 && (len(c.emptyPages) == 0 || c.emptyPages[len(c.emptyPages)-1] < c.pageIndexes[change.Version])

@@ -98,6 +98,12 @@ type Write struct {
 	IsUpsert bool `json:",omitempty"`
 	// NamedEmbedding, if not empty, gets the vector of Content.Embedding too. The model ignores it.
 	NamedEmbedding string `json:",omitempty"`
+	// SourceVersion, unless 0, skips the write unless it is above the id's.
+	SourceVersion uint64 `json:",omitempty"`
+	// Increment is added to the price by a patch that does not name it. The sum must not be 0.
+	Increment int64 `json:",omitempty"`
+	// JobDoneAt is when a client first saw that the update of which this patch is a part was done, or 0.
+	JobDoneAt time.Duration `json:",omitempty"`
 	// HasPredecessor is set if the batch has an earlier operation on the id.
 	HasPredecessor bool `json:",omitempty"`
 	Attempts       []Attempt
@@ -113,6 +119,15 @@ type Attempt struct {
 	Call
 	Version uint64 `json:",omitempty"`
 	Found   bool   `json:",omitempty"`
+	// IsOutdated is a success without an effect, because of Write.SourceVersion.
+	IsOutdated bool `json:",omitempty"`
+	// Price is the result of Write.Increment.
+	Price int64 `json:",omitempty"`
+}
+
+// isChange reports whether result, a success of w, has changed the record.
+func (w *Write) isChange(result *Attempt) bool {
+	return !result.IsOutdated && (w.Kind != Delete || result.Found)
 }
 
 // GetAcknowledgment returns the first successful attempt, or nil.
@@ -143,11 +158,12 @@ func (w *Write) IsUnknown() bool {
 
 // Record is a record in a response. Version 0 means that it is absent.
 type Record struct {
-	ID       string
-	Version  uint64  `json:",omitempty"`
-	Content  Content `json:",omitzero"`
-	Distance float64 `json:",omitempty"`
-	Score    float64 `json:",omitempty"`
+	ID            string
+	Version       uint64  `json:",omitempty"`
+	SourceVersion uint64  `json:",omitempty"`
+	Content       Content `json:",omitzero"`
+	Distance      float64 `json:",omitempty"`
+	Score         float64 `json:",omitempty"`
 }
 
 // Read is a key read of several ids.

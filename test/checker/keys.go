@@ -90,7 +90,7 @@ func (k *keyHistory) listMutations() []*step {
 		if result := write.GetAcknowledgment(); result != nil {
 			steps = append(steps, &step{start: write.getEarliestEffect(), end: result.End, write: write, result: result})
 		} else if write.IsUnknown() {
-			steps = append(steps, &step{start: write.getEarliestEffect(), end: never, write: write})
+			steps = append(steps, &step{start: write.getEarliestEffect(), end: cmp.Or(write.JobDoneAt, never), write: write})
 		}
 		for i, attempt := range write.Attempts {
 			if attempt.Code == NotFound || attempt.Code == VersionConflict {

@@ -20,6 +20,12 @@ var operationKinds = map[WriteKind]lagboundv1.OperationKind{
 func (w *Write) encode() *lagboundv1.Operation {
 	operation := &lagboundv1.Operation{Op: operationKinds[w.Kind], Id: w.ID, IfVersion: w.IfVersion, Fields: client.Fields{}}
 	operation.Upsert = w.IsUpsert
+	if w.SourceVersion != 0 {
+		operation.SourceVersion = &w.SourceVersion
+	}
+	if w.Increment != 0 {
+		operation.Increment = map[string]int64{"price": w.Increment}
+	}
 	content := w.Content
 	if w.Kind == Patch {
 		content = Content{}.applyPatch(content, w.Parts)
@@ -67,6 +73,7 @@ func decodeRecord(record *lagboundv1.Record) Record {
 	fields := record.GetFields()
 	decoded := Record{
 		ID: record.GetId(), Version: record.GetVersion(), Distance: float64(record.GetDistance()), Score: record.GetScore(),
+		SourceVersion: record.GetSourceVersion(),
 		Content: Content{
 			Seller: fields["seller"].GetKeyword(), Category: fields["category"].GetKeyword(),
 			Price: fields["price"].GetInt64(), ExpiresAt: fields["expires_at"].GetInt64(), Sizes: decodeList(fields["sizes"]),

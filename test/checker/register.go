@@ -14,6 +14,8 @@ type register struct {
 	// an unknown outcome has since stored a higher one.
 	version         uint64
 	isVersionHidden bool
+	// sourceVersion outlasts a delete, because no history is as long as the retention.
+	sourceVersion uint64
 }
 
 // step is one atomic action on a register. Exactly one of write, observed, purge,
@@ -24,8 +26,10 @@ type step struct {
 	// result is the write's success or failed condition, or nil if it is unknown.
 	result   *Attempt
 	observed *Record
-	node     string
-	purge    *Filter
+	// isFromBackup says that observed has the source version also of an absent record.
+	isFromBackup bool
+	node         string
+	purge        *Filter
 	// id is set with purge.
 	id string
 	// delivered has the id's changes in one page of a feed.
@@ -58,6 +62,8 @@ func (s *step) String() string {
 // apply returns whether s is possible in state r, and the state after it.
 func (r register) apply(s *step) (bool, register) {
 	switch {
+	case s.isFromBackup && s.observed.SourceVersion != r.sourceVersion:
+		return false, r
 	case s.observed != nil:
 		return r.observe(s.observed)
 	case s.delivered != nil:
@@ -66,7 +72,7 @@ func (r register) apply(s *step) (bool, register) {
 		}), r
 	case s.purge != nil:
 		if r.exists && s.purge.Matches(s.id, &r.content) {
-			return true, register{version: r.version}
+			return true, register{version: r.version, sourceVersion: r.sourceVersion}
 		}
 		return true, r
 	case s.result == nil:
@@ -76,6 +82,10 @@ func (r register) apply(s *step) (bool, register) {
 			r.isVersionHidden = r.exists
 		}
 		return true, r
+	case s.result.IsOutdated:
+		return r.isOutdated(s.write) && s.result.Found == r.exists && r.mayHaveVersion(s.result.Version), r
+	case r.isOutdated(s.write):
+		return false, r
 	case s.result.Code == NotFound:
 		return !r.exists, r
 	case s.result.Code == VersionConflict:
@@ -83,6 +93,10 @@ func (r register) apply(s *step) (bool, register) {
 	default:
 		return r.acknowledge(s.write, s.result)
 	}
+}
+
+func (r register) isOutdated(write *Write) bool {
+	return write.SourceVersion != 0 && write.SourceVersion <= r.sourceVersion
 }
 
 func (r register) mayHaveVersion(version uint64) bool {
@@ -96,7 +110,8 @@ func (r register) mayHaveVersion(version uint64) bool {
 }
 
 func (r register) observe(record *Record) (bool, register) {
-	if !r.mayHaveVersion(record.Version) || record.Content != r.content {
+	if !r.mayHaveVersion(record.Version) || record.Content != r.content ||
+		r.exists && record.SourceVersion != r.sourceVersion {
 		return false, r
 	}
 	r.version, r.isVersionHidden = max(r.version, record.Version), false
@@ -104,7 +119,7 @@ func (r register) observe(record *Record) (bool, register) {
 }
 
 func (r register) mayAccept(write *Write) bool {
-	if !r.exists && write.requiresRecord() {
+	if !r.exists && write.requiresRecord() || r.isOutdated(write) {
 		return false
 	}
 	return write.IfVersion == nil || r.mayHaveVersion(*write.IfVersion)
@@ -119,14 +134,15 @@ func (r register) store(write *Write) register {
 		// A condition that holds reveals a hidden version.
 		r.version = max(r.version, *write.IfVersion)
 	}
+	next := register{exists: write.Kind != Delete, version: r.version, sourceVersion: max(r.sourceVersion, write.SourceVersion)}
 	switch write.Kind {
 	case Put:
-		return register{exists: true, content: write.Content, version: r.version}
+		next.content = write.Content
 	case Patch:
-		return register{exists: true, content: r.content.applyPatch(write.Content, write.Parts), version: r.version}
-	default:
-		return register{version: r.version}
+		next.content = r.content.applyPatch(write.Content, write.Parts)
+		next.content.Price += write.Increment
 	}
+	return next
 }
 
 func (r register) acknowledge(write *Write, result *Attempt) (bool, register) {
@@ -135,9 +151,9 @@ func (r register) acknowledge(write *Write, result *Attempt) (bool, register) {
 	}
 	if write.Kind == Delete && !r.exists {
 		// This is no change, so later versions need not exceed its version.
-		return true, r
+		return true, r.store(write)
 	}
 	r = r.store(write)
 	r.version = result.Version
-	return true, r
+	return write.Increment == 0 || result.Price == r.content.Price, r
 }

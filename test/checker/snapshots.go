@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -15,6 +16,8 @@ type Snapshot struct {
 	Start, End          time.Duration
 	FirstHash, LastHash uint64
 	Records             []Record
+	// DeletedIDs are the absent records that have a source version.
+	DeletedIDs []Record `json:",omitempty"`
 }
 
 // HashID returns the hash that assigns id to a shard.
@@ -32,15 +35,27 @@ func (s *Snapshot) containsHash(hash uint64) bool { return s.FirstHash <= hash &
 // if it is complete. It asks getClient for the client of each later page, and
 // for another if that one has no connection.
 func (c *Client) ReadSnapshot(ctx context.Context, firstHash uint64, getClient func() *Client) {
-	response, call := invoke(ctx, c, c.Service.ReadBackup, &lagboundv1.ReadBackupRequest{FirstHash: firstHash})
+	opening := &lagboundv1.ReadBackupRequest{FirstHash: firstHash}
+	response, call := invoke(ctx, c, c.Service.ReadBackup, opening)
+	// A node of release 0.5.0 refuses RecordFormat.
+	if call.Code == InvalidArgument {
+		opening.RecordFormat = lagboundv1.RecordFormat
+		response, call = invoke(ctx, c, c.Service.ReadBackup, opening)
+	}
 	snapshot := Snapshot{Start: call.Start, End: call.End, FirstHash: firstHash, LastHash: response.GetLastHash()}
 	for response.GetNextCursor() != "" {
-		request := &lagboundv1.ReadBackupRequest{Cursor: response.NextCursor}
+		request := &lagboundv1.ReadBackupRequest{Cursor: response.NextCursor, RecordFormat: opening.RecordFormat}
 		for isPending := true; isPending; isPending = call.Code == NotSent && ctx.Err() == nil {
 			next := getClient()
 			response, call = invoke(ctx, next, next.Service.ReadBackup, request)
 		}
-		snapshot.Records = append(snapshot.Records, decodeRecords(response.GetRecords())...)
+		for _, message := range response.GetRecords() {
+			if message.Deleted {
+				snapshot.DeletedIDs = append(snapshot.DeletedIDs, decodeRecord(message))
+			} else {
+				snapshot.Records = append(snapshot.Records, decodeRecord(message))
+			}
+		}
 	}
 	if call.Code == "" {
 		c.recorder.RecordSnapshot(snapshot)
@@ -56,11 +71,12 @@ func (r *Recorder) RecordSnapshot(snapshot Snapshot) {
 // in the snapshot. It also adds that state to the id's snapshotReads.
 func (a *analysis) checkSnapshot(snapshot *Snapshot) {
 	records := map[string]*Record{}
-	for i, record := range snapshot.Records {
+	listed := slices.Concat(snapshot.Records, snapshot.DeletedIDs)
+	for i, record := range listed {
 		if records[record.ID] != nil || a.keys[record.ID] == nil || !snapshot.Contains(record.ID) {
 			a.report(Backup, "the snapshot of %s has %s twice, outside its range, or without a write", snapshot.Start, formatJSON(record))
 		}
-		records[record.ID] = &snapshot.Records[i]
+		records[record.ID] = &listed[i]
 	}
 	earliest, latest, earliestID, latestID := snapshot.Start, snapshot.End, "", ""
 	for _, key := range a.sortedKeys {
@@ -71,7 +87,8 @@ func (a *analysis) checkSnapshot(snapshot *Snapshot) {
 		if record == nil {
 			record = &Record{ID: key.id}
 		}
-		key.snapshotReads = append(key.snapshotReads, newObservation(Call{Start: snapshot.Start, End: snapshot.End}, record))
+		observation := newObservation(Call{Start: snapshot.Start, End: snapshot.End}, record)
+		observation.isFromBackup, key.snapshotReads = true, append(key.snapshotReads, observation)
 		start, end := key.findInterval(record, snapshot.Start, snapshot.End)
 		if start > earliest {
 			earliest, earliestID = start, key.id

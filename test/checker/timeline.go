@@ -32,13 +32,15 @@ type possibleState struct {
 	exists     bool
 	content    Content
 	start, end time.Duration
+	// incrementCount counts the increments with unknown outcomes since the acknowledged change.
+	incrementCount int
 }
 
 func (k *keyHistory) buildTimeline() {
 	var changes, unknown []*Write
 	k.acknowledgments = map[uint64]*Attempt{}
 	for _, write := range k.writes {
-		if result := write.GetAcknowledgment(); result != nil && (write.Kind != Delete || result.Found) {
+		if result := write.GetAcknowledgment(); result != nil && write.isChange(result) {
 			changes = append(changes, write)
 			k.acknowledgments[result.Version] = result
 		} else if write.IsUnknown() {
@@ -55,7 +57,7 @@ func (k *keyHistory) buildTimeline() {
 		next := version{number: result.Version, start: write.getEarliestEffect()}
 		for _, previous := range k.versions[len(k.versions)-1].states {
 			if previous.start <= result.End {
-				previous.start = next.start
+				previous.start, previous.incrementCount = next.start, 0
 				next.addSuccessor(previous, write)
 			}
 		}
@@ -78,12 +80,21 @@ func (v *version) addSuccessor(previous possibleState, write *Write) {
 		return
 	}
 	next := register{content: previous.content}.store(write)
-	v.addState(possibleState{exists: next.exists, content: next.content, start: max(previous.start, write.getEarliestEffect()), end: never})
+	if result := write.GetAcknowledgment(); write.Increment != 0 && result != nil {
+		next.content.Price = result.Price
+	} else if write.Increment != 0 {
+		previous.incrementCount++
+	}
+	v.addState(possibleState{
+		exists: next.exists, content: next.content, start: max(previous.start, write.getEarliestEffect()), end: never,
+		incrementCount: previous.incrementCount,
+	})
 }
 
 func (v *version) addState(state possibleState) {
 	if !slices.ContainsFunc(v.states, func(other possibleState) bool {
-		return other.exists == state.exists && other.content == state.content && other.start <= state.start && other.end >= state.end
+		return other.exists == state.exists && other.content == state.content && other.start <= state.start && other.end >= state.end &&
+			other.incrementCount <= state.incrementCount
 	}) {
 		v.states = append(v.states, state)
 	}
@@ -92,7 +103,12 @@ func (v *version) addState(state possibleState) {
 // addUnacknowledgedStates closes the states under the writes with unknown outcomes
 // and the purges, none of which has a known position among the versions.
 func (v *version) addUnacknowledgedStates(id string, unknown []*Write, purges []*Purge, acknowledgedAt time.Duration) {
-	acknowledgedCount := len(v.states)
+	acknowledgedCount, incrementCount := len(v.states), 0
+	for _, write := range unknown {
+		if write.Increment != 0 {
+			incrementCount++
+		}
+	}
 	for i := 0; i < len(v.states); i++ { //nolint:intrange // The loop appends to v.states.
 		state := v.states[i]
 		for _, purge := range purges {
@@ -104,6 +120,10 @@ func (v *version) addUnacknowledgedStates(id string, unknown []*Write, purges []
 			}
 		}
 		for _, write := range unknown {
+			// Other writes have the same effect when they are repeated, so only increments need a limit.
+			if write.Increment != 0 && state.incrementCount == incrementCount {
+				continue
+			}
 			if write.IfVersion == nil || *write.IfVersion == 0 || *write.IfVersion >= v.number {
 				v.addSuccessor(state, write)
 			}

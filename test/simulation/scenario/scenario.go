@@ -171,6 +171,9 @@ func (c *cluster) startClients() *checker.Feed {
 	if c.usesText {
 		w.StartClient(nil, 100*time.Millisecond, w.ChangeLanguage)
 	}
+	if c.usesEvents {
+		w.StartEventClients()
+	}
 	return feed
 }
 

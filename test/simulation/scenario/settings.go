@@ -33,6 +33,8 @@ type settings struct {
 	outdatesDisks bool
 	// usesText sets Driver.UsesText, and adds rebuilds of the text index.
 	usesText bool
+	// usesEvents adds source versions, increments and updates by filter.
+	usesEvents bool
 }
 
 func drawSettings() settings {
@@ -69,7 +71,7 @@ func drawSettings() settings {
 		s.nodeCount, s.replicaCount = 5, 5 // A group then has two survivors.
 	}
 	s.outdatesDisks = isChosen(0.3)
-	s.usesText = isChosen(0.4)
+	s.usesText, s.usesEvents = isChosen(0.4), isChosen(0.5)
 	return s
 }
 
