@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,10 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-const (
-	retiredSpaceInterval = time.Second
-	peerReportTimeout    = 2 * time.Second
-)
+const retiredSpaceInterval = time.Second
 
 // reclaimRetiredSpace deletes retired data before its replicas are replaced, if it takes the
 // space that their replacements need.
@@ -24,7 +22,7 @@ func (n *node) reclaimRetiredSpace(ctx context.Context) {
 		if state == nil || !n.isDiskFull() || !n.directory.hasRetiredStore(state) {
 			continue
 		}
-		reports := n.fetchReports(ctx, state)
+		reports := slices.Collect(maps.Values(n.cluster.CollectReports(ctx)))
 		if slices.ContainsFunc(state.Shards, func(shard metadata.Shard) bool {
 			return !isHeldByMajority(state, shard, n.transport.NodeID(), reports)
 		}) {
@@ -33,22 +31,6 @@ func (n *node) reclaimRetiredSpace(ctx context.Context) {
 		n.config.Logger.Warn("deleting retired data to make room for the repair, because a majority of each shard has all of it")
 		n.pruneRetired(state, raftName, spillName)
 	}
-}
-
-// fetchReports returns a report, or nil, for each node of state.
-func (n *node) fetchReports(ctx context.Context, state *metadata.State) []*peerpb.NodeReport {
-	ctx, cancel := context.WithTimeout(ctx, peerReportTimeout)
-	defer cancel()
-	reports := make([]*peerpb.NodeReport, len(state.Nodes))
-	concurrent.RunParallel(len(reports), func(i int) {
-		// A node that does not answer counts toward no majority.
-		if id := state.Nodes[i].ID; id == n.transport.NodeID() {
-			reports[i], _ = n.service.GetReport(ctx, &peerpb.GetReportRequest{})
-		} else {
-			reports[i], _ = peerpb.NewDataClient(n.transport.GetConnection(id)).GetReport(ctx, &peerpb.GetReportRequest{})
-		}
-	})
-	return reports
 }
 
 // isHeldByMajority reports whether a majority of the replica count has applied every entry of shard that

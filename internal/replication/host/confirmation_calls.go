@@ -113,7 +113,7 @@ func (h *Host) requestEmptyEntry(
 	ctx, cancel := context.WithTimeout(ctx, confirmationCallTimeout)
 	defer cancel()
 	response, err := h.newConfirmationClient(node).CommitEmptyEntry(ctx, &peerpb.CommitEmptyEntryRequest{Group: uint64(id)})
-	return decodePosition(response.GetApplied()), decodeNodes(response.GetVoters()), err
+	return decodePosition(response.GetApplied()), transport.ConvertIDs[transport.NodeID](response.GetVoters()), err
 }
 
 func (h *Host) newConfirmationClient(node transport.NodeID) peerpb.ConfirmationClient {

@@ -85,19 +85,15 @@ func (s confirmationService) CommitEmptyEntry(
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	response := &peerpb.CommitEmptyEntryResponse{Applied: encodePosition(g.replica.GetAppliedEntry())}
-	for _, member := range g.status.Members {
-		if member.IsVoter() {
-			response.Voters = append(response.Voters, uint64(member.Node))
-		}
-	}
-	return response, nil
+	voters := transport.ConvertIDs[uint64](membership.ListVoterNodes(g.status.Members))
+	return &peerpb.CommitEmptyEntryResponse{Applied: encodePosition(g.replica.GetAppliedEntry()), Voters: voters}, nil
 }
 
 func (s confirmationService) WaiveWitnesses(
 	_ context.Context, request *peerpb.WaiveWitnessesRequest,
 ) (*peerpb.WaiveWitnessesResponse, error) {
-	return &peerpb.WaiveWitnessesResponse{WasWaiting: s.host.WaiveWitnesses(decodeNodes(request.GetNodes()))}, nil
+	nodes := transport.ConvertIDs[transport.NodeID](request.GetNodes())
+	return &peerpb.WaiveWitnessesResponse{WasWaiting: s.host.WaiveWitnesses(nodes)}, nil
 }
 
 func encodeStamp(stamp wal.Stamp) *peerpb.LogStamp {
@@ -114,11 +110,4 @@ func encodePosition(id wal.EntryID) *peerpb.LogPosition {
 
 func decodePosition(position *peerpb.LogPosition) wal.EntryID {
 	return wal.EntryID{Index: position.GetIndex(), Term: position.GetTerm()}
-}
-
-func decodeNodes(ids []uint64) (nodes []transport.NodeID) {
-	for _, id := range ids {
-		nodes = append(nodes, transport.NodeID(id))
-	}
-	return nodes
 }

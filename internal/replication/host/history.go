@@ -32,11 +32,7 @@ func (s historyService) GetHistory(_ context.Context, request *peerpb.GetHistory
 		for _, end := range g.getHistory() {
 			response.LastIndexByTerm[end.Term] = end.Index
 		}
-		for _, member := range g.GetStatus().Members {
-			if member.IsVoter() {
-				response.Voters = append(response.Voters, uint64(member.Node))
-			}
-		}
+		response.Voters = transport.ConvertIDs[uint64](membership.ListVoterNodes(g.GetStatus().Members))
 	}
 	if len(response.LastIndexByTerm) == 0 {
 		return nil, status.Errorf(codes.NotFound, "the node has no running replica of group %d", request.GetGroup())
@@ -62,6 +58,6 @@ func (h *Host) fetchHistory(ctx context.Context, node transport.NodeID, id membe
 	for _, term := range slices.Sorted(maps.Keys(response.GetLastIndexByTerm())) {
 		fetched.History = append(fetched.History, wal.EntryID{Index: response.GetLastIndexByTerm()[term], Term: term})
 	}
-	fetched.voters = decodeNodes(response.GetVoters())
+	fetched.voters = transport.ConvertIDs[transport.NodeID](response.GetVoters())
 	return fetched, nil
 }

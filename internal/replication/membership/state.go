@@ -138,6 +138,16 @@ func (s AppliedState) FindNode(node transport.NodeID) Member {
 // IsVoter is false for a learner and for the zero Member.
 func (m Member) IsVoter() bool { return m.ReplicaID != 0 && !m.Learner }
 
+// ListVoterNodes returns the nodes of the voters among members.
+func ListVoterNodes(members []Member) (nodes []transport.NodeID) {
+	for _, member := range members {
+		if member.IsVoter() {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	return nodes
+}
+
 // CountVoters returns the number of members that are not learners.
 func (s AppliedState) CountVoters() (count int) {
 	for _, member := range s.Members {

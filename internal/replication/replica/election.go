@@ -90,7 +90,7 @@ func (r *Replica) campaignEarly() {
 	if !r.applied.FindReplica(r.id).IsVoter() || r.isElectionSuspended() {
 		return
 	}
-	if len(r.listVoterNodes()) == 1 {
+	if r.applied.CountVoters() == 1 {
 		r.skipTerms(nil) // A sole voter receives no message of its election.
 	}
 	if err := r.node.Campaign(); err != nil {

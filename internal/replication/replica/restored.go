@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lagbound/lagbound/internal/base/lineage"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
@@ -57,7 +58,7 @@ func (r *Replica) skipTerms(m *raftpb.Message) {
 		return
 	case r.environment.RequiresBranch && r.getLastLeaderTick() == 0:
 		minStep = lineage.BranchTermGap
-	case r.environment.IsLogNew || !slices.ContainsFunc(r.listVoterNodes(), r.lacksHandshake):
+	case r.environment.IsLogNew || !slices.ContainsFunc(membership.ListVoterNodes(r.applied.Members), r.lacksHandshake):
 		return
 	}
 	r.restored.hasSkippedTerms = true
@@ -95,7 +96,7 @@ func (r *Replica) ListWitnesses(
 		return nil, false
 	}
 	self, state := r.config.Node, &r.restored
-	voters, hasLeft := r.listVoterNodes(), false
+	voters, hasLeft := membership.ListVoterNodes(r.applied.Members), false
 	switch {
 	case state.observedIndex <= r.applied.Index:
 	case state.isForced:
@@ -117,15 +118,6 @@ func (r *Replica) handleConfirm(e Confirm) {
 	if r.node != nil {
 		r.scheduleFirstCampaign()
 	}
-}
-
-func (r *Replica) listVoterNodes() (nodes []transport.NodeID) {
-	for _, member := range r.applied.Members {
-		if member.IsVoter() {
-			nodes = append(nodes, member.Node)
-		}
-	}
-	return nodes
 }
 
 func (r *Replica) lacksHandshake(node transport.NodeID) bool {

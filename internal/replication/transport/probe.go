@@ -43,9 +43,6 @@ const (
 	Running
 )
 
-// HasProcess reports whether the probe has reached a process that is, or may be, the node.
-func (p Presence) HasProcess() bool { return p == Silent || p == Running }
-
 // ProbeAddress looks for node at address, in this node's cluster if it has one. The probe names
 // no sender, so its recipient learns no address from it.
 func (t *Transport) ProbeAddress(ctx context.Context, node NodeID, address string) Presence {
