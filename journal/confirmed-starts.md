@@ -35,7 +35,9 @@ The model had three Raft nodes, one copied disk, two machines, two writes, two t
 - **A floor from each peer's first answer.** One peer can answer, then receive an entry that the leader commits with a forgotten acknowledgment, and the leader can crash
   before its own sync. So the floors are read in a second round, after all first answers. This too came from reasoning.
 - **Every peer's last entry is a floor.** A simulation seed deadlocked: the longest log was on a demoted replica, which can never lead. Removed, fenced and demoted replicas now give
-  no floor. A demoted one still does if fewer than three voters remain, since it may then be the only other holder of a committed entry. If that deadlocks, `status` prints the `resume` that ends it.
+  no floor. A demoted one still does if fewer than three voters remain, since it may then be the only other holder of a committed entry. That does deadlock if the leader loses power before it syncs an entry that the demoted replica has stored
+  (`TestVoteFloorOfADemotedReplicaHoldsUntilItsWaiver`), and `status` prints the `resume` that ends it. Dropping the floor would lose a write, since a voter that was rolled back leaves the same disks.
+  A leader could instead sync before it sends to a demoted replica. That is not built: with three replicas, the case needs the replacement of a diverged one.
   For a like reason, a replica below its floor still sends pre-votes and only ignores the grants: a diverged or newly promoted replica needs them to start its own campaign.
 - **A local stamp during the upgrade.** Release 0.5.0 does not update it. So: upgrade, copy the disk, return to 0.5.0, acknowledge writes, restore the copy, and upgrade again.
   The stamp matches, where 0.5.0 would have recognized the copy. Only a file's identity could show that 0.5.0 had run, so no stamp is written before finalization,
@@ -55,7 +57,7 @@ These are the seconds from the start to a successful write in every shard, after
 | 2 | 1.35, 1.40, 1.33 | 1.39, 1.35, 1.30 | waits |
 
 Writing the stamp to tmpfs takes 1.2 to 1.3 µs per sync (`BenchmarkRecordSync`). Its effect on the rate of changes was not measured.
-The simulation passed its seeds 1 to 600.
+The simulation passed its seeds 1 to 600, and 1 to 500 again after the [review](review-of-replaced-tests.md#follow-up).
 
 ## Planted mistakes
 

@@ -53,6 +53,23 @@ Splitting `control/cluster` added 339 more. That package went from 6,061 lines t
 
 Six bugs were planted: an anonymous caller installs metadata, or an address; an emptied node ignores its former members; a contact keeps the local stamp;
 a predecessor's header is refused; and `recover` does not finalize. Tests caught the first five. Automatic finalization hid the last, so its test now postpones that.
+All six are in `test/simulation/hazards_test.go`.
+
+The goal of fewer lines for the whole subject was missed. These are the lines of Go in its commits since 0.5.0, without tests and generated code:
+
+| part | added | removed | change |
+|---|---|---|---|
+| The version gate, reasons of errors, and the end of 0.3.0 and 0.4.0 | 928 | 1,271 | -343 |
+| Epochs | 379 | 80 | +299 |
+| Confirmed starts | 1,521 | 1,075 | +446 |
+| Declared identity | 1,492 | 1,509 | -17 |
+| The split of `control/cluster` | 2,383 | 2,044 | +339 |
+| Recovery by key range, and K12 | 588 | 111 | +477 |
+| Duplicates and dead code | 24 | 58 | -34 |
+| All | 7,315 | 6,148 | +1,167 |
+
+`control/cluster`, `replication`, `node` and the packages of stamps and versions had 20,147 lines in 0.5.0, and 20,987 at c8b8c685. `deadcode` finds no unreachable function in them,
+and a search for unused names found one method. What remains for 0.5.0 is needed until the next release: branches, the rollback markers, the former handshake, and four peer fields.
 
 ## Replaced tests
 

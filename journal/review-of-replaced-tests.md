@@ -32,6 +32,34 @@ Three nodes took 1,400 sequential HTTP writes of boundary values of `float64`, `
 They refused exactly the 123 puts that needed `clear_embedding`. Reads, filters, orders and range facets matched a model, and `verify` passed,
 also after the restart, after round trips through JSON Lines, CSV and Parquet, and after a restore.
 
+## Follow-up
+
+Another model, which wrote none of the mechanisms, closed these findings.
+
+| finding | result |
+|---|---|
+| `failNodesInTurn` | It always cuts the power again. Seeds 1 to 500 passed without a change of the system. |
+| A survivor without a leader | `TestLostNodesStopForAMovedSurvivorWithoutALeader` passes. |
+| Mutual `--join` lists | `TestLostNodesStopOnMeetingASuccessor` has the five former moves, and they pass. |
+| L133 within 60 s | [Fixed](bugs/L133-slow-clock-backdates-later-checks.md). |
+| `TestPowerLossNeverCostsARebuild` under load | No rebuild occurred. Its check that some segment is removed counted `Remove`, and segments go by `RemoveAll` since c636fd8b. It passed only if an injected error hit a temporary file, and failed 10 of 10 runs with four processes on two cores. It now counts segments, which is stricter, and passed 12 of 12. |
+| Seed 19, `NOT_SERVING` | Both voters rebooted during the repair after a recovery, and one waited for the name of a lost node. That wait is designed, and the run preceded the simulated operator of a1876e10. The advice and the procedure now cover it. |
+| A vote floor on a demoted replica | [It can deadlock](confirmed-starts.md#wrong-guesses), safely. It is a known issue. |
+
+Commit c8b8c685 edited six tests, and weakened none:
+
+| test | verdict |
+|---|---|
+| `TestBudgetEndsExcessCallsAndNoBulkWork` | Stricter: the last call's error was ignored, and must now be `OVERLOADED`. |
+| `TestImportModes` | As strict: the same records result. `test/features/omitted_embedding_test.go` checks the refusal without the flag. |
+| The two tests of `expiry set` | As strict: only the text of the refusal changed. |
+| `TestDivergedFollowerIsReplacedDuringWrites` | As strict as in 0.5.0, whose puts erased the embedding. Without the edit they were refused, and it had no writes. |
+| The two tests of copies in `rollback_test.go` | As strict: the copies declare their move, and the assertions are unchanged. |
+
+The lines of `docs/guarantees.md` that changed since 0.5.0 were compared with the design. One narrowed a promise without it: lost nodes of earlier releases, which are now the known issue
+[W42](bugs/W42-old-lost-nodes-ignore-moved-survivor.md). Three designed limits were missing: the wait for a peer that has set its data aside, the wait of any restart before
+finalization, and a lost majority of five replicas that confirms a rebooted node.
+
 ## Not read
 
 The removed unit tests outside `control/purge` and their successors, `test/knownbugs`, and most added tests, including `restarts_test.go` and `outdated_disks.go`.

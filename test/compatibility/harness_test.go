@@ -35,7 +35,7 @@ func startNode(t *testing.T, directory string, arguments ...string) *testNode {
 	state, err := node.ReadClusterState(filepath.Join(directory, "n1"))
 	require.NoError(t, err)
 	if state != nil {
-		clusterConfig.Arguments = append(arguments, "--moved-from", state.Nodes[0].PeerAddress)
+		clusterConfig.Arguments = append(clusterConfig.Arguments, "--moved-from", state.Nodes[0].PeerAddress)
 	}
 	cluster, err := localcluster.Start(clusterConfig)
 	require.NoError(t, err)
