@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/cpu"
 
+	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/base/wire"
 )
 
@@ -87,12 +88,16 @@ func (e Embedding) AppendValues(values []float32) Embedding {
 	return e
 }
 
-// GetValues returns the values of e. They share its memory if its alignment and the byte order allow that.
-func (e Embedding) GetValues() []float32 {
-	if data := unsafe.Pointer(unsafe.SliceData(e)); len(e) >= 4 && uintptr(data)%4 == 0 && !cpu.IsBigEndian {
-		return unsafe.Slice((*float32)(data), len(e)/4)
+// GetEmbeddingValues returns the values of an embedding. They share the memory of encoded if its type, its alignment
+// and the byte order allow that, and are otherwise appended to buffer.
+func GetEmbeddingValues(elementType vector.ElementType, encoded []byte, buffer *[]float32) []float32 {
+	data := unsafe.Pointer(unsafe.SliceData(encoded))
+	if elementType == vector.Float32 && len(encoded) >= 4 && uintptr(data)%4 == 0 && !cpu.IsBigEndian {
+		return unsafe.Slice((*float32)(data), len(encoded)/4)
 	}
-	return e.Decode(nil)
+	start := len(*buffer)
+	*buffer = DecodeEmbedding(*buffer, elementType, encoded)
+	return (*buffer)[start:]
 }
 
 // Decode appends the values of e to values.

@@ -96,6 +96,9 @@ func (r *runner) prepareModel(ctx context.Context) error {
 			return fmt.Errorf("the schema's field %s has type %q; expected %q, as in the default schema", name, actual, expected)
 		}
 	}
+	if schema.GetNoDefaultEmbedding() {
+		return errors.New("the schema has no default embedding, which the workload writes and searches")
+	}
 	metric, err := vector.ParseMetric(schema.GetMetric())
 	if err != nil {
 		return err
@@ -104,6 +107,9 @@ func (r *runner) prepareModel(ctx context.Context) error {
 	dataset, err := r.config.openDataset(dimensions, metric)
 	if err != nil {
 		return err
+	}
+	if schema.GetElementType() == vector.Float16.String() {
+		dataset = workload.RoundToFloat16(dataset)
 	}
 	r.lagBound = time.Duration(status.GetLagBoundMs()) * time.Millisecond
 	r.report.Environment = Environment{

@@ -134,9 +134,22 @@ function showPlacement(status) {
   ]));
 }
 
+function showSchema({ dimensions, metric, fields, embeddings }) {
+  const named = Object.entries(embeddings ?? {});
+  const descriptions = named.map(([name, embedding]) => `${name}: ${embedding.dimensions} dimensions, ${embedding.metric}`);
+  getElement("schema").textContent = [dimensions && `${dimensions} dimensions`, metric, ...descriptions, Object.keys(fields).join(", ")]
+    .filter(Boolean).join(" · ");
+  const names = [...(dimensions ? ["default"] : []), ...named.map(([name]) => name)];
+  const select = getElement("using");
+  getElement("using-label").hidden = named.length === 0;
+  // Replacing the options would reset the user's choice.
+  if (names.join() !== [...select.options].map((option) => option.value).join()) {
+    select.replaceChildren(...names.map((name) => createElement("option", {}, name)));
+  }
+}
+
 export function showOverview(status) {
-  const { dimensions, metric, fields } = status.schema;
-  getElement("schema").textContent = [`${dimensions} dimensions`, metric, Object.keys(fields).join(", ")].filter(Boolean).join(" · ");
+  showSchema(status.schema);
   showHealth(...assessHealth(status), status.warnings);
   showSummary(status);
   showPlacement(status);

@@ -39,6 +39,7 @@ function buildRequest() {
   const members = [`"consistency": ${JSON.stringify(getElement("consistency").value)}`, `"${target ? "k" : "limit"}": ${limit}`];
   if (filter) members.push(`"filter": ${checkJson("filter", filter)}`);
   if (target) members.push(encodeTarget(target));
+  if (target && !getElement("using-label").hidden) members.push(`"using": ${JSON.stringify(getElement("using").value)}`);
   return { path: target ? "v1/search" : "v1/query", body: `{${members.join(", ")}}`, limit };
 }
 
