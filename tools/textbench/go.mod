@@ -1,0 +1,3 @@
+module github.com/lagbound/lagbound/tools/textbench
+
+go 1.26.8
