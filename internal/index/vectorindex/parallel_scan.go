@@ -33,7 +33,7 @@ func (s *search) scanInParallel() error {
 	}
 	helperCount, err := s.ScanInParallel(requestedCount, int64(s.request.estimateScanBytes()), s.offerRows, startHelper)
 	if helperCount > 0 && s.groups != nil {
-		s.groups.reader.ClearMaxGroupCount()
+		s.groups.Reader.ClearMaxGroupCount()
 	}
 	for _, part := range parts {
 		s.work.Add(part.work)
