@@ -127,7 +127,7 @@ func (x *Index) NeedsBackfill(definition component.Definition) bool {
 		}
 	}
 	isUnseen := definition.PartID.IsEmbedding() && uint32(definition.PartID) > x.newestEmbedding.Load()
-	return x.table.GetRowCount() > 0 && !isUnseen
+	return definition.IsBuilding || x.table.GetRowCount() > 0 && !isUnseen
 }
 
 // IsPartPending reports whether a pending component indexes the part id.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/component"
+	"github.com/lagbound/lagbound/internal/index/textindex"
 	"github.com/lagbound/lagbound/internal/index/textindex/textcomponent"
 	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
 )
@@ -22,10 +23,30 @@ func (k textKind) Open(environment component.Environment) (component.Component, 
 
 func appendTextDefinitions(definitions []component.Definition, schema *record.Schema) []component.Definition {
 	for _, textIndex := range schema.ListTextIndexes() {
-		definitions = append(definitions,
-			component.Definition{ID: textIndex.ID, PartID: record.TextPart, Kind: textKind{textIndex}})
+		definitions = append(definitions, component.Definition{
+			ID: textIndex.ID, PartID: record.TextPart, Kind: textKind{textIndex}, IsBuilding: textIndex != schema.Text.Index,
+		})
 	}
 	return definitions
+}
+
+// EstimateTextIndex returns the memory of another text index that is as large as the one which answers reads, and what
+// is free for it. That includes the memory of an unfinished one, which it replaces.
+func (x *Index) EstimateTextIndex(schema *record.Schema) (requiredBytes, availableBytes int64, err error) {
+	availableBytes = x.GetStats().GetBackfillRoom()
+	err = x.rows.RunShortRead(func() error {
+		fixedBytes := textindex.EstimateFixedBytes(x.config.Budget.Limit(), x.table.GetRowLimit())
+		requiredBytes = fixedBytes
+		for _, m := range x.listCurrentMembers() {
+			if schema.Text.Index != nil && m.ID == schema.Text.Index.ID {
+				requiredBytes += m.GetFootprint().LiveValueBytes
+			} else if m.PartID == record.TextPart {
+				availableBytes += fixedBytes + m.GetFootprint().ValueBytes
+			}
+		}
+		return nil
+	})
+	return requiredBytes, availableBytes, err
 }
 
 // UseText is UseComponent for a text index.

@@ -112,9 +112,26 @@ func listPlantedFeatureBugs(t *testing.T) []plantedBug {
 	}
 }
 
+// listPlantedTextBugs returns the bugs that need text in the workload.
+func listPlantedTextBugs(t *testing.T) []plantedBug {
+	return []plantedBug{
+		{checker.P5, "index-keeps-an-old-text", findFault(t, "kill-minority"), []patch{
+			{"internal/index/textindex/textcomponent/update.go", "c.index.HasDocument(write.Row, document) {",
+				"(write.Row%16 == 0 || c.index.HasDocument(write.Row, document)) {"},
+		}},
+		{checker.P3, "text-hit-is-not-validated", pauseAllBuilders, []patch{
+			{"internal/coordinator/text_ranking.go", "return current, score > 0", "return current, true"},
+		}},
+		{checker.P2, "text-search-prunes-a-result", findFault(t, "kill-minority"), []patch{
+			{"internal/index/textindex/search.go", "if current.bound < s.collector.GetMinScore() {",
+				"if current.bound < 1.2*s.collector.GetMinScore() {"},
+		}},
+	}
+}
+
 // TestPlantedBugsApply runs without -tags long, so that an edit of patched source fails at once.
 func TestPlantedBugsApply(t *testing.T) {
-	for _, bug := range slices.Concat(listPlantedBugs(t), listPlantedFeatureBugs(t)) {
+	for _, bug := range slices.Concat(listPlantedBugs(t), listPlantedFeatureBugs(t), listPlantedTextBugs(t)) {
 		_, err := newBuild(bug.patches).ApplyPatches()
 		require.NoError(t, err, bug.name)
 	}
@@ -126,10 +143,13 @@ func TestPlantedBugs(t *testing.T) {
 	testtier.RequireLong(t)
 	t.Parallel()
 	for _, bug := range listPlantedBugs(t) {
-		bug.runSubtest(t, 3, (*testCluster).runSchedule)
+		bug.runSubtest(t, clusterConfig{nodeCount: 3}, (*testCluster).runSchedule)
+	}
+	for _, bug := range listPlantedTextBugs(t) {
+		bug.runSubtest(t, clusterConfig{nodeCount: 3, usesText: true}, (*testCluster).runSchedule)
 	}
 	for _, bug := range listPlantedFeatureBugs(t) {
-		bug.runSubtest(t, 4, func(c *testCluster, faults []fault) {
+		bug.runSubtest(t, clusterConfig{nodeCount: 4}, func(c *testCluster, faults []fault) {
 			f := &featureWorkload{testCluster: c}
 			f.startFeatures()
 			f.injectFaults(faults)
@@ -138,13 +158,12 @@ func TestPlantedBugs(t *testing.T) {
 	}
 }
 
-func (b plantedBug) runSubtest(t *testing.T, nodeCount int, runSchedule func(*testCluster, []fault)) {
+func (b plantedBug) runSubtest(t *testing.T, config clusterConfig, runSchedule func(*testCluster, []fault)) {
 	name := string(b.promise) + "-" + b.name
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		runSchedule(startCluster(t, clusterConfig{
-			seed: 3000, nodeCount: nodeCount, lagBound: 2 * time.Second,
-			binary: buildPatched(t, name, b.patches), expectedViolation: b.promise,
-		}), []fault{b.fault, b.fault})
+		config.seed, config.lagBound = 3000, 2*time.Second
+		config.binary, config.expectedViolation = buildPatched(t, name, b.patches), b.promise
+		runSchedule(startCluster(t, config), []fault{b.fault, b.fault})
 	})
 }

@@ -7,6 +7,7 @@ package schemachange
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"reflect"
 	"time"
@@ -113,12 +114,19 @@ func declareField(schema *record.Schema, name, typeName string) (record.Field, e
 
 // checkMemory asks the nodes whether field fits.
 func (m *Manager) checkMemory(ctx context.Context, state *metadata.State, field record.Field) error {
-	request := &peerpb.EstimateFieldRequest{FieldId: uint32(field.ID), FieldType: uint32(field.Type)}
+	request := &peerpb.EstimateFieldRequest{
+		FieldId: uint32(field.ID), FieldType: uint32(field.Type), IsText: field.LogicalType == record.Text,
+	}
+	subject := fmt.Sprintf("an index on %q", field.Name)
+	if request.IsText {
+		subject = "the new text index, which is built beside the present one,"
+	}
 	return m.askNodes(ctx, state, func(ctx context.Context, node metadata.Node, client peerpb.BackfillClient) (refusal, err error) {
 		estimate, err := client.EstimateField(ctx, request)
 		if err == nil && estimate.RequiredBytes > estimate.AvailableBytes {
-			refusal = apierror.New(apierror.CapacityExceeded, "an index on %q needs about %d bytes on node %s, and --memory-limit leaves %d; drop an index, delete records or add nodes",
-				field.Name, estimate.RequiredBytes, node.Name, estimate.AvailableBytes)
+			refusal = apierror.New(apierror.CapacityExceeded,
+				"%s needs about %d bytes on node %s, and --memory-limit leaves %d; drop an index, delete records or add nodes",
+				subject, estimate.RequiredBytes, node.Name, estimate.AvailableBytes)
 		}
 		return refusal, err
 	})

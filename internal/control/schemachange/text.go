@@ -31,19 +31,23 @@ func (m *Manager) SetTextSettings(ctx context.Context, language string, synonyms
 
 // updateText starts the build that change calls for, which replaces any unfinished build of the text index.
 func (m *Manager) updateText(ctx context.Context, change func(*record.Schema) error) error {
-	return m.updateSchema(ctx, func(_ context.Context, state *metadata.State) error {
+	return m.updateSchema(ctx, func(ctx context.Context, state *metadata.State) error {
 		if err := state.CheckActive(version.RecordFormat); err != nil {
 			return err
 		}
 		schema := state.Schema
-		isBuildingOther := schema.IsBuilding() && schema.Text.NextIndex == nil
+		previous := schema.Text.NextIndex
+		isBuildingOther := schema.IsBuilding() && previous == nil
 		if err := change(schema); err != nil {
 			return apierror.From(err, apierror.InvalidArgument)
 		}
-		if schema.PlanTextIndex(); isBuildingOther && schema.Text.NextIndex != nil {
+		switch schema.PlanTextIndex(); {
+		case schema.Text.NextIndex == nil || schema.Text.NextIndex == previous:
+			return nil
+		case isBuildingOther:
 			return newBuildLimitError()
 		}
-		return nil
+		return m.checkMemory(ctx, state, schema.Text.NextIndex.Fields[0])
 	})
 }
 

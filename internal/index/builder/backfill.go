@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/builder/scheduler"
+	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
@@ -26,7 +27,8 @@ type backfill struct {
 	// schema is the one whose fields the index has.
 	schema *record.Schema
 	// hasComponents says that a component of schema is pending, or was dropped by the suspension.
-	hasComponents bool
+	// hasBuildingComponents says that of one which reads do not use yet.
+	hasComponents, hasBuildingComponents bool
 	// targets is set once the pass has ended. The fields are complete when the
 	// feeds have reached these states, and so replaced the rows that it skipped.
 	targets   []*store.ShardState
@@ -89,19 +91,29 @@ func (r *run) indexFields(schema *record.Schema) error {
 		pending &= schema.Building | pass.Fields
 	}
 	definitions := r.builder.config.Index.GetDefinitions(schema)
-	// Ready fields get a pass of their own first, so that a new field or component that does not fit
-	// cannot suspend them.
-	if incomplete := pending | pass.Fields&next; incomplete&^schema.Building != 0 {
+	// Ready fields get a pass of their own first, and then ready components, so that a new field or component that
+	// does not fit cannot suspend them.
+	isBuilding := func(d component.Definition) bool { return slices.Contains(schema.BuildingComponents, d.ID) }
+	incomplete := pending | pass.Fields&next
+	lacksReadyField := incomplete&^schema.Building != 0
+	if lacksReadyField || slices.ContainsFunc(definitions, func(d component.Definition) bool {
+		return !isBuilding(d) && r.index.NeedsBackfill(d)
+	}) {
 		deferred := incomplete & schema.Building
 		fields = slices.DeleteFunc(fields, func(field record.Field) bool { return deferred.Contains(field.ID) })
 		next, pending = next&^deferred, pending&^deferred
-		definitions = slices.DeleteFunc(slices.Clone(definitions), r.index.NeedsBackfill)
+		definitions = slices.DeleteFunc(slices.Clone(definitions), func(d component.Definition) bool {
+			return r.index.NeedsBackfill(d) && (lacksReadyField || isBuilding(d))
+		})
 	}
 	pass.schema, pass.Fields, pass.suspension = schema, pass.Fields&next, nil
 	if pending != 0 || r.startsBackfill(definitions) {
 		*pass = backfill{schema: schema, backfillPosition: backfillPosition{Fields: pass.Fields | pending}}
 	}
 	pass.hasComponents = len(r.selectCompleteComponents(definitions)) < len(definitions)
+	pass.hasBuildingComponents = slices.ContainsFunc(definitions, func(d component.Definition) bool {
+		return isBuilding(d) && r.index.NeedsBackfill(d)
+	})
 	err := r.setColumns(fields)
 	if err == nil {
 		err = r.setComponents(definitions)

@@ -40,7 +40,7 @@ func (b *backfill) isPending(field record.Field) bool { return b.Fields.Contains
 // hasOnlyReadyFields reports whether the cluster already uses the pending fields and components, which this node has
 // missed or has lost in a crash. They need no reserve, because admission has let writes take it.
 func (b *backfill) hasOnlyReadyFields() bool {
-	return b.Fields&b.schema.Building == 0 && (!b.hasComponents || len(b.schema.BuildingComponents) == 0)
+	return b.Fields&b.schema.Building == 0 && !b.hasBuildingComponents
 }
 
 // suspendBackfill drops the pending fields and components. To stop the pass would not stop their growth: every

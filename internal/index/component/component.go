@@ -31,6 +31,9 @@ type Definition struct {
 	// PartID is the part of the records that the component indexes. Several components may share one.
 	PartID record.PartID
 	Kind   Kind
+	// IsBuilding says that reads do not use the component yet, and that it may not fit.
+	// It is then pending even in an empty index, so that a lack of memory suspends only its backfill.
+	IsBuilding bool
 }
 
 // Kind holds the parameters of a component, such as the dimensions and the metric. It is immutable.

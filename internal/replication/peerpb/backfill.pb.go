@@ -352,7 +352,9 @@ type EstimateFieldRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	FieldId uint32                 `protobuf:"varint,1,opt,name=field_id,json=fieldId,proto3" json:"field_id,omitempty"`
 	// A record.FieldType.
-	FieldType     uint32 `protobuf:"varint,2,opt,name=field_type,json=fieldType,proto3" json:"field_type,omitempty"`
+	FieldType uint32 `protobuf:"varint,2,opt,name=field_type,json=fieldType,proto3" json:"field_type,omitempty"`
+	// Asks instead for another text index of the size of the present one.
+	IsText        bool `protobuf:"varint,30,opt,name=is_text,json=isText,proto3" json:"is_text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +401,13 @@ func (x *EstimateFieldRequest) GetFieldType() uint32 {
 		return x.FieldType
 	}
 	return 0
+}
+
+func (x *EstimateFieldRequest) GetIsText() bool {
+	if x != nil {
+		return x.IsText
+	}
+	return false
 }
 
 type EstimateFieldResponse struct {
@@ -573,11 +582,12 @@ const file_lagbound_peer_v1_backfill_proto_rawDesc = "" +
 	"\x0erequired_bytes\x18\x01 \x01(\x03R\rrequiredBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x03R\x0eavailableBytes\x12!\n" +
 	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount\x12'\n" +
-	"\x0frecord_capacity\x18\x04 \x01(\x04R\x0erecordCapacity\"P\n" +
+	"\x0frecord_capacity\x18\x04 \x01(\x04R\x0erecordCapacity\"i\n" +
 	"\x14EstimateFieldRequest\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12\x1d\n" +
 	"\n" +
-	"field_type\x18\x02 \x01(\rR\tfieldType\"g\n" +
+	"field_type\x18\x02 \x01(\rR\tfieldType\x12\x17\n" +
+	"\ais_text\x18\x1e \x01(\bR\x06isText\"g\n" +
 	"\x15EstimateFieldResponse\x12%\n" +
 	"\x0erequired_bytes\x18\x01 \x01(\x03R\rrequiredBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x03R\x0eavailableBytes\"\x19\n" +

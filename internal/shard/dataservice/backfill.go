@@ -42,7 +42,11 @@ func (b *BackfillServer) EstimateField(_ context.Context, request *peerpb.Estima
 	if data == nil {
 		return nil, apierror.From(builder.ErrNotLoaded, apierror.Unavailable)
 	}
-	requiredBytes, availableBytes, err := data.Builder.EstimateField(record.Field{ID: record.FieldID(request.GetFieldId()), Type: record.FieldType(request.GetFieldType())})
+	field := record.Field{ID: record.FieldID(request.GetFieldId()), Type: record.FieldType(request.GetFieldType())}
+	if request.GetIsText() {
+		field.LogicalType = record.Text
+	}
+	requiredBytes, availableBytes, err := data.Builder.EstimateField(field)
 	if err != nil {
 		return nil, apierror.From(err, apierror.Unavailable)
 	}

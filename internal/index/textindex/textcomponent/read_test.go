@@ -89,3 +89,36 @@ func TestInvalidAndCanceledReadsFail(t *testing.T) {
 	_, err = f.index.Count(t.Context(), request.Scope)
 	assert.ErrorContains(t, err, "no alternative")
 }
+
+func TestSearchTakesATextFilterAndGroups(t *testing.T) {
+	f := newFixture(t)
+	for first := 0; first < 2000; first += 40 {
+		f.putRecords(first, first+40, -first, true)
+	}
+	for range 20 {
+		filter, grouping := generateQuery(f.random), record.Grouping{Field: priceField, Limit: 2}
+		request := textcomponent.SearchRequest{Scope: newScope(record.FullRange, 35), Query: generateQuery(f.random), Limit: 30}
+		request.Restrictions = []rowtable.Restriction{f.text.NewFilter(filter)}
+		parts := map[record.Key][]byte{}
+		for _, hit := range scoreParts(f.text.GetKind(), filter, f.parts) {
+			if request.Filter.MatchesFields(hit.Key, f.fields[hit.Key]) {
+				parts[hit.Key] = f.parts[hit.Key]
+			}
+		}
+		matches := scoreParts(f.text.GetKind(), request.Query, parts)
+		requireAnswers(t, f.text, request, matches)
+
+		var expected []textcomponent.Hit
+		groupCounts := map[record.Group]int{}
+		for _, hit := range matches {
+			hit.Group = grouping.FindGroup(f.fields[hit.Key])
+			if groupCounts[hit.Group]++; groupCounts[hit.Group] <= grouping.Limit && len(expected) < request.Limit {
+				expected = append(expected, hit)
+			}
+		}
+		request.Grouping = &rowtable.Grouping{Grouping: grouping, MaxCandidateCount: 1000}
+		hits, err := f.text.Search(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, expected, hits)
+	}
+}
