@@ -1,6 +1,6 @@
 // The portable functions in kernel.go define the results of these kernels.
 
-#include "textflag.h"
+#include "kernel_amd64.h"
 
 // APPEND_SELECTED appends the lanes of candidates and scores that the 8-bit mask in DX selects to R8 and R9, at the
 // index R10. R12 points to setBitIndexes.
@@ -27,25 +27,17 @@ loop:
 // The outer loop compares 32 impacts into the mask AX, and the inner one compresses the groups of 8 postings that
 // have a selected one.
 TEXT ·selectPostingsAVX2(SB), NOSPLIT, $0-120
-	MOVQ documents_base+0(FP), SI
-	MOVQ impacts_base+24(FP), DI
-	MOVQ impacts_len+32(FP), CX
+	LOAD_POSTINGS
 	VMOVQ minImpact+48(FP), X0
 	VPBROADCASTB X0, Y0
 	VMOVQ weight+56(FP), X1
 	VPBROADCASTD X1, Y1
-	MOVQ candidates_base+64(FP), R8
-	MOVQ scores_base+88(FP), R9
 	LEAQ ·setBitIndexes(SB), R12
-	XORL R10, R10
 outer:
 	VPMINUB (DI), Y0, Y2
 	VPCMPEQB Y0, Y2, Y2
 	VPMOVMSKB Y2, AX
-	CMPQ CX, $32
-	JGE  full
-	BZHIL CX, AX, AX
-full:
+	LIMIT_MASK(32, AX)
 	TESTL AX, AX
 	JZ   next
 inner:
@@ -73,12 +65,10 @@ next:
 // Compares each candidate with the 32 documents in Y0 and Y1. R12 is the last of them, or 65536 at the end of the
 // list, and R13 has two bits for each that is in the list.
 TEXT ·lookUpArrayAVX2(SB), NOSPLIT, $0-96
-	MOVQ candidates_base+0(FP), R8
-	MOVQ candidates_len+8(FP), R10
+	LOAD_CANDIDATES(R10, output_base+72(FP))
 	MOVQ documents_base+24(FP), SI
 	MOVQ documents_len+32(FP), CX
 	MOVQ impacts_base+48(FP), DI
-	MOVQ output_base+72(FP), R9
 	XORL R11, R11
 	MOVQ $-1, R13
 load:
@@ -123,12 +113,10 @@ advance:
 // imagined at position -1. R13 is the inverted current word, and R12 is its position plus 1. R14 counts the clear bits
 // before that word, and R15 also those in it.
 TEXT ·searchEliasFanoAVX2(SB), NOSPLIT, $0-120
-	MOVQ candidates_base+0(FP), R8
-	MOVQ candidates_len+8(FP), R10
+	LOAD_CANDIDATES(R10, output_base+96(FP))
 	MOVQ lowBytes_base+24(FP), SI
 	MOVQ highBits_base+48(FP), R11
 	MOVQ impacts_base+72(FP), DI
-	MOVQ output_base+96(FP), R9
 	MOVQ $-63, R12
 	MOVQ $0x8000000000000000, R13
 	XORL R14, R14
@@ -230,12 +218,10 @@ findBit:
 // Scalar, because the gathers of processors without AVX-512 are no faster. It has no branch that depends on the data,
 // so its cache misses overlap.
 TEXT ·lookUpBitmapAVX2(SB), NOSPLIT, $0-120
-	MOVQ candidates_base+0(FP), R8
-	MOVQ candidates_len+8(FP), R10
+	LOAD_CANDIDATES(R10, output_base+96(FP))
 	MOVQ bitmap_base+24(FP), SI
 	MOVQ ranks_base+48(FP), R12
 	MOVQ impacts_base+72(FP), DI
-	MOVQ output_base+96(FP), R9
 	XORL R11, R11
 loop:
 	MOVL (R8)(R11*4), AX
@@ -258,10 +244,7 @@ loop:
 	RET
 
 TEXT ·addImpactsAVX2(SB), NOSPLIT, $0-104
-	MOVQ candidates_base+0(FP), R8
-	MOVQ candidates_len+8(FP), CX
-	MOVQ scores_base+24(FP), R9
-	MOVQ impacts_base+48(FP), SI
+	LOAD_SCORES
 	VMOVQ weight+72(FP), X3
 	VPBROADCASTD X3, Y3
 	VMOVQ minScore+80(FP), X4
@@ -270,8 +253,6 @@ TEXT ·addImpactsAVX2(SB), NOSPLIT, $0-104
 	VPBROADCASTD X5, Y5
 	VPXOR Y6, Y6, Y6
 	LEAQ ·setBitIndexes(SB), R12
-	XORL R10, R10
-	XORL R11, R11
 loop:
 	VPMOVZXWD (SI)(R11*2), Y0
 	VPCMPEQD Y6, Y0, Y2
@@ -283,10 +264,7 @@ loop:
 	VPCMPGTD Y0, Y4, Y2
 	VMOVMSKPS Y2, DX
 	XORL $255, DX
-	CMPQ CX, $8
-	JGE  full
-	BZHIL CX, DX, DX
-full:
+	LIMIT_MASK(8, DX)
 	APPEND_SELECTED(Y1, Y0)
 	ADDQ $8, R11
 	SUBQ $8, CX
@@ -319,26 +297,8 @@ loop:
 	RET
 
 TEXT ·joinLowBytesAVX2(SB), NOSPLIT, $0-48
-	MOVQ positions_base+0(FP), DI
-	MOVQ positions_len+8(FP), CX
-	MOVQ lowBytes_base+24(FP), SI
-	VMOVDQU ·laneIndexes(SB), Y0
-	MOVL $16, AX
-	VMOVD AX, X1
-	VPBROADCASTW X1, Y1
-	XORL AX, AX
-loop:
-	VMOVDQU (DI)(AX*2), Y2
-	VPSUBW Y0, Y2, Y2
-	VPSLLW $8, Y2, Y2
-	VPMOVZXBW (SI)(AX*1), Y3
-	VPADDW Y3, Y2, Y2
-	VMOVDQU Y2, (DI)(AX*2)
-	VPADDW Y1, Y0, Y0
-	ADDQ $16, AX
-	CMPQ AX, CX
-	JL   loop
-	VZEROUPPER
+	LOAD_OPERANDS(positions_base+0(FP), positions_len+8(FP), lowBytes_base+24(FP))
+	JOIN_LOW_BYTES(16, VMOVDQU, Y0, Y1, Y2, Y3)
 	RET
 
 #define COMBINE_BITMAPS(operation) \
@@ -349,31 +309,22 @@ loop: \
 	operation 32(SI), Y1, Y1 \
 	VMOVDQU Y0, (DI) \
 	VMOVDQU Y1, 32(DI) \
-	ADDQ $64, SI \
-	ADDQ $64, DI \
-	SUBQ $8, CX \
-	JG   loop \
+	REPEAT_WORDS(8, loop) \
 	VZEROUPPER
 
 TEXT ·uniteBitmapsAVX2(SB), NOSPLIT, $0-48
-	MOVQ output_base+0(FP), DI
-	MOVQ output_len+8(FP), CX
-	MOVQ input_base+24(FP), SI
+	LOAD_OPERANDS(output_base+0(FP), output_len+8(FP), input_base+24(FP))
 	COMBINE_BITMAPS(VPOR)
 	RET
 
 TEXT ·intersectBitmapsAVX2(SB), NOSPLIT, $0-48
-	MOVQ output_base+0(FP), DI
-	MOVQ output_len+8(FP), CX
-	MOVQ input_base+24(FP), SI
+	LOAD_OPERANDS(output_base+0(FP), output_len+8(FP), input_base+24(FP))
 	COMBINE_BITMAPS(VPAND)
 	RET
 
 // Looks up the bit count of each half byte in Y3.
 TEXT ·countIntersectionAVX2(SB), NOSPLIT, $0-56
-	MOVQ first_base+0(FP), DI
-	MOVQ first_len+8(FP), CX
-	MOVQ second_base+24(FP), SI
+	LOAD_OPERANDS(first_base+0(FP), first_len+8(FP), second_base+24(FP))
 	MOVQ $0x0302020102010100, AX
 	VMOVQ AX, X3
 	MOVQ $0x0403030203020201, AX
@@ -395,15 +346,8 @@ loop:
 	VPADDB Y2, Y0, Y0
 	VPSADBW Y5, Y0, Y0
 	VPADDQ Y0, Y1, Y1
-	ADDQ $32, SI
-	ADDQ $32, DI
-	SUBQ $4, CX
-	JG   loop
-	VEXTRACTI128 $1, Y1, X0
-	VPADDQ X0, X1, X1
-	VPEXTRQ $1, X1, AX
-	VMOVQ X1, BX
-	ADDQ BX, AX
+	REPEAT_WORDS(4, loop)
+	SUM_LANES
 	MOVQ AX, ret+48(FP)
 	VZEROUPPER
 	RET

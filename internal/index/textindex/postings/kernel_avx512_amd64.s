@@ -1,26 +1,18 @@
 // The portable functions in kernel.go define the results of these kernels.
 
-#include "textflag.h"
+#include "kernel_amd64.h"
 
 // The outer loop compares 64 impacts into the mask AX, and the inner one compresses 16 postings.
 TEXT ·selectPostingsAVX512(SB), NOSPLIT, $0-120
-	MOVQ documents_base+0(FP), SI
-	MOVQ impacts_base+24(FP), DI
-	MOVQ impacts_len+32(FP), CX
+	LOAD_POSTINGS
 	MOVQ minImpact+48(FP), AX
 	VPBROADCASTB AX, Z0
 	MOVQ weight+56(FP), AX
 	VPBROADCASTD AX, Z1
-	MOVQ candidates_base+64(FP), R8
-	MOVQ scores_base+88(FP), R9
-	XORQ R10, R10
 outer:
 	VPCMPUB $2, (DI), Z0, K1
 	KMOVQ K1, AX
-	CMPQ CX, $64
-	JGE  full
-	BZHIQ CX, AX, AX
-full:
+	LIMIT_MASK(64, AX)
 	XORQ BX, BX
 	TESTQ AX, AX
 	JZ   next
@@ -71,79 +63,40 @@ loop:
 	RET
 
 TEXT ·joinLowBytesAVX512(SB), NOSPLIT, $0-48
-	MOVQ positions_base+0(FP), DI
-	MOVQ positions_len+8(FP), CX
-	MOVQ lowBytes_base+24(FP), SI
-	VMOVDQU16 ·laneIndexes(SB), Z0
-	MOVL $32, AX
-	VMOVD AX, X1
-	VPBROADCASTW X1, Z1
-	XORL AX, AX
-loop:
-	VMOVDQU16 (DI)(AX*2), Z2
-	VPSUBW Z0, Z2, Z2
-	VPSLLW $8, Z2, Z2
-	VPMOVZXBW (SI)(AX*1), Z3
-	VPADDW Z3, Z2, Z2
-	VMOVDQU16 Z2, (DI)(AX*2)
-	VPADDW Z1, Z0, Z0
-	ADDQ $32, AX
-	CMPQ AX, CX
-	JL   loop
-	VZEROUPPER
+	LOAD_OPERANDS(positions_base+0(FP), positions_len+8(FP), lowBytes_base+24(FP))
+	JOIN_LOW_BYTES(32, VMOVDQU16, Z0, Z1, Z2, Z3)
 	RET
 
-TEXT ·uniteBitmapsAVX512(SB), NOSPLIT, $0-48
-	MOVQ output_base+0(FP), DI
-	MOVQ input_base+24(FP), SI
-	MOVQ output_len+8(FP), CX
-loop:
-	VMOVDQU64 (DI), Z0
-	VPORQ (SI), Z0, Z0
-	VMOVDQU64 Z0, (DI)
-	ADDQ $64, SI
-	ADDQ $64, DI
-	SUBQ $8, CX
-	JG   loop
+#define COMBINE_BITMAPS(operation) \
+loop: \
+	VMOVDQU64 (DI), Z0 \
+	operation (SI), Z0, Z0 \
+	VMOVDQU64 Z0, (DI) \
+	REPEAT_WORDS(8, loop) \
 	VZEROUPPER
+
+TEXT ·uniteBitmapsAVX512(SB), NOSPLIT, $0-48
+	LOAD_OPERANDS(output_base+0(FP), output_len+8(FP), input_base+24(FP))
+	COMBINE_BITMAPS(VPORQ)
 	RET
 
 TEXT ·intersectBitmapsAVX512(SB), NOSPLIT, $0-48
-	MOVQ output_base+0(FP), DI
-	MOVQ input_base+24(FP), SI
-	MOVQ output_len+8(FP), CX
-loop:
-	VMOVDQU64 (DI), Z0
-	VPANDQ (SI), Z0, Z0
-	VMOVDQU64 Z0, (DI)
-	ADDQ $64, SI
-	ADDQ $64, DI
-	SUBQ $8, CX
-	JG   loop
-	VZEROUPPER
+	LOAD_OPERANDS(output_base+0(FP), output_len+8(FP), input_base+24(FP))
+	COMBINE_BITMAPS(VPANDQ)
 	RET
 
 TEXT ·countIntersectionAVX512(SB), NOSPLIT, $0-56
-	MOVQ first_base+0(FP), DI
-	MOVQ second_base+24(FP), SI
-	MOVQ first_len+8(FP), CX
+	LOAD_OPERANDS(first_base+0(FP), first_len+8(FP), second_base+24(FP))
 	VPXORQ Z1, Z1, Z1
 loop:
 	VMOVDQU64 (DI), Z0
 	VPANDQ (SI), Z0, Z0
 	VPOPCNTQ Z0, Z0
 	VPADDQ Z0, Z1, Z1
-	ADDQ $64, SI
-	ADDQ $64, DI
-	SUBQ $8, CX
-	JG   loop
+	REPEAT_WORDS(8, loop)
 	VEXTRACTI64X4 $1, Z1, Y0
 	VPADDQ Y0, Y1, Y1
-	VEXTRACTI128 $1, Y1, X0
-	VPADDQ X0, X1, X1
-	VPEXTRQ $1, X1, AX
-	VMOVQ X1, BX
-	ADDQ BX, AX
+	SUM_LANES
 	MOVQ AX, ret+48(FP)
 	VZEROUPPER
 	RET
@@ -161,12 +114,10 @@ loop:
 // A binary search for the 32 candidates in Z0, among the 64 documents in Z1 and Z2 whose impacts are in Z3.
 // R11 is the last of those candidates, and R12 the last of those documents.
 TEXT ·lookUpArrayAVX512(SB), NOSPLIT, $0-96
-	MOVQ candidates_base+0(FP), R8
-	MOVQ candidates_len+8(FP), R10
+	LOAD_CANDIDATES(R10, output_base+72(FP))
 	MOVQ documents_base+24(FP), SI
 	MOVQ impacts_base+48(FP), DI
 	MOVQ documents_len+32(FP), CX
-	MOVQ output_base+72(FP), R9
 	SET_WORDS(32, Z16)
 	SET_WORDS(15, Z17)
 	SET_WORDS(16, Z18)
@@ -247,12 +198,10 @@ tail:
 
 // Gathers the words, ranks and impacts of 8 candidates. A shift makes each candidate's bit the sign of its word.
 TEXT ·lookUpBitmapAVX512(SB), NOSPLIT, $0-120
-	MOVQ candidates_base+0(FP), R8
-	MOVQ candidates_len+8(FP), CX
+	LOAD_CANDIDATES(CX, output_base+96(FP))
 	MOVQ bitmap_base+24(FP), SI
 	MOVQ ranks_base+48(FP), BX
 	MOVQ impacts_base+72(FP), DI
-	MOVQ output_base+96(FP), R9
 	MOVL $255, AX
 	VPBROADCASTQ AX, Z16
 	MOVL $63, AX
@@ -261,10 +210,7 @@ TEXT ·lookUpBitmapAVX512(SB), NOSPLIT, $0-120
 	VPBROADCASTQ AX, Z18
 	MOVL $255, DX
 loop:
-	CMPQ CX, $8
-	JGE  full
-	BZHIQ CX, DX, DX
-full:
+	LIMIT_MASK(8, DX)
 	KMOVB DX, K1
 	VPMOVZXDQ (R8), Z0
 	VPSRLQ $6, Z0, Z1
@@ -291,18 +237,13 @@ full:
 	RET
 
 TEXT ·addImpactsAVX512(SB), NOSPLIT, $0-104
-	MOVQ candidates_base+0(FP), R8
-	MOVQ scores_base+24(FP), R9
-	MOVQ impacts_base+48(FP), SI
-	MOVQ candidates_len+8(FP), CX
+	LOAD_SCORES
 	MOVQ weight+72(FP), AX
 	VPBROADCASTD AX, Z16
 	MOVQ minScore+80(FP), AX
 	VPBROADCASTD AX, Z17
 	MOVQ absentScore+88(FP), AX
 	VPBROADCASTD AX, Z18
-	XORQ R10, R10
-	XORQ R11, R11
 loop:
 	VPMOVZXWD (SI)(R11*2), Z0
 	VPTESTNMD Z0, Z0, K1
@@ -312,10 +253,7 @@ loop:
 	VMOVDQU32 (R8)(R11*4), Z1
 	VPCMPD $2, Z0, Z17, K1
 	KMOVW K1, AX
-	CMPQ CX, $16
-	JGE  full
-	BZHIQ CX, AX, AX
-full:
+	LIMIT_MASK(16, AX)
 	VPCOMPRESSD Z0, K1, Z0
 	VPCOMPRESSD Z1, K1, Z1
 	VMOVDQU32 Z0, (R9)(R10*4)
