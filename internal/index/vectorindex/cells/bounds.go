@@ -90,14 +90,16 @@ func (c *Cursor) boundHeads(scored entry, start, end int) {
 	})
 }
 
+// boundRecords joins each tail with its head.
 func (c *Cursor) boundRecords(scored entry, start, end int) {
+	records := &c.partition.records
 	estimator := c.ranking.newEstimator(scored.getScore(), c.errorCount)
 	for ; start < end; start += len(joinedPositions) {
 		count, joined := min(len(joinedPositions), end-start), c.joined[:0]
 		for _, position := range c.positions[start:][:count] {
-			joined = c.partition.records.appendRecord(joined, position)
+			joined = append(append(joined, records.getTail(position)...), records.getHead(position)...)
 		}
-		estimateScores(c.query.components, joined, joinedPositions[:count], c.bounds[start:][:count], estimator)
+		estimateScores(c.joinedQuery, joined, joinedPositions[:count], c.bounds[start:][:count], estimator)
 		c.joined = joined
 	}
 }

@@ -61,6 +61,8 @@ type Cursor struct {
 	// difference and joined are the scratch memory of boundHeads and boundRecords.
 	difference *point
 	joined     []byte
+	// joinedQuery has the query's components in the order of a joined record.
+	joinedQuery []byte
 	// candidates holds positions by the lower bound of their score.
 	candidates entryHeap
 }
@@ -90,6 +92,7 @@ func (p *Partition) NewCursor(query []float32, conditions []tags.Condition) *Cur
 		return nil
 	}
 	c.query.roundValues()
+	c.joinedQuery = p.records.appendTailFirst(c.joinedQuery[:0], c.query.components)
 	c.ranking.begin(p, c.query, conditions, nil)
 	return c
 }

@@ -12,10 +12,21 @@ var (
 	hasAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasFMA
 )
 
+// bitIndexes holds the indexes of the set bits of each byte, for expandMasksAVX2.
+var bitIndexes [256][8]byte
+
 func init() {
+	for mask := range bitIndexes {
+		indexes := bitIndexes[mask][:0]
+		for bit := range byte(8) {
+			if mask>>bit&1 != 0 {
+				indexes = append(indexes, bit)
+			}
+		}
+	}
 	if hasAVX2 {
 		estimateScores, matchTags, selectRange = estimateScoresAVX2, matchTagsAVX2, selectRangeAVX2
-		matchTagSet = matchTagSetAVX2
+		matchTagSet, expandMasks = matchTagSetAVX2, expandMasksAVX2
 		transformHadamard, encodeResidual, subtractOffsets = transformHadamardAVX2, encodeResidualAVX2, subtractOffsetsAVX2
 	}
 	if hasVNNI {
@@ -34,6 +45,8 @@ func matchTagsAVX512(tags []uint16, ranges []tags.Range, blocks, masks []uint32)
 func matchTagsAVX2(tags []uint16, ranges []tags.Range, blocks, masks []uint32)
 
 func matchTagSetAVX2(tags []uint16, set, blocks, masks []uint32)
+
+func expandMasksAVX2(blocks, masks, positions []uint32) (count int)
 
 func expandMasksAVX512(blocks, masks, positions []uint32) (count int)
 

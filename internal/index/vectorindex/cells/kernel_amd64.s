@@ -6,7 +6,7 @@
 // An earlier condition may have emptied most blocks.
 #define BLOCK_LOOKAHEAD 96
 
-// Registers of estimateScores: SI query, R8 code bytes, R9 record bytes, DI records, R10 positions,
+// Registers of estimateScoresVNNI: SI query, R8 code bytes, R9 record bytes, DI records, R10 positions,
 // R11 their count, R12 scores, R14 their count, CX index, X7 to X11 the estimator.
 #define LOAD_SUM_ARGUMENTS \
 	MOVQ query_base+0(FP), SI; \
@@ -117,46 +117,6 @@ reduce:
 	VPADDD     Y1, Y0, Y0
 	STORE_SCORE
 	JMP        next
-
-done:
-	VZEROUPPER
-	RET
-
-// byteIndexes repeats each byte of a 32-bit word eight times.
-DATA byteIndexes<>+0(SB)/8, $0x0000000000000000
-DATA byteIndexes<>+8(SB)/8, $0x0101010101010101
-DATA byteIndexes<>+16(SB)/8, $0x0202020202020202
-DATA byteIndexes<>+24(SB)/8, $0x0303030303030303
-GLOBL byteIndexes<>(SB), RODATA|NOPTR, $32
-
-// The 16-bit sums cannot overflow: 4,096 components give 128 terms of at most 254.
-TEXT ·estimateScoresAVX2(SB), NOSPLIT, $0-116
-	LOAD_SUM_ARGUMENTS
-	VPCMPEQB     Y12, Y12, Y12
-	VPABSB       Y12, Y15
-	VPABSW       Y12, Y12
-	VMOVDQU      byteIndexes<>(SB), Y14
-	MOVQ         $0x8040201008040201, AX
-	VMOVQ        AX, X13
-	VPBROADCASTQ X13, Y13
-	NEXT_RECORD
-	VPXOR X0, X0, X0
-
-word:
-	VPBROADCASTD (BX), Y1
-	VPSHUFB      Y14, Y1, Y1
-	VPAND        Y13, Y1, Y1
-	VPCMPEQB     Y13, Y1, Y1
-	VPAND        (DX), Y1, Y1
-	VPMADDUBSW   Y1, Y15, Y1
-	VPADDW       Y1, Y0, Y0
-	ADDQ         $32, DX
-	ADDQ         $4, BX
-	CMPQ         BX, R13
-	JB           word
-	VPMADDWD     Y12, Y0, Y0
-	STORE_SCORE
-	JMP          next
 
 done:
 	VZEROUPPER

@@ -47,7 +47,7 @@ func TestEstimateKernelsAgree(t *testing.T) {
 			writeFactors(records[(i+1)*recordBytes-factorBytes:], float32(i-20), float32(i%5+1))
 		}
 		positions := append(generateSlice(70, func() uint32 { return random.Uint32N(recordCount) }), 0)
-		for _, count := range []int{0, 1, 30, len(positions)} {
+		for _, count := range []int{0, 1, 4, 30, len(positions)} {
 			e := estimator{base: 3, offsetWeight: 2, sumWeight: 0.5, scaleWeight: -7, squareWeight: 4}
 			expected := make([]float32, len(positions))
 			estimateScoresPortable(query, records, positions, expected[:count], e)
@@ -67,6 +67,7 @@ func TestMaskKernelsAgree(t *testing.T) {
 	for _, count := range []int{0, 1, len(masks)} {
 		expected, positions := make([]uint32, count*blockRows), make([]uint32, count*blockRows)
 		expected = expected[:expandMasksPortable(blocks[:count], masks[:count], expected)]
+		require.Equal(t, expected, positions[:expandMasksAVX2(blocks[:count], masks[:count], positions)])
 		require.Equal(t, expected, positions[:expandMasks(blocks[:count], masks[:count], positions)])
 	}
 }
@@ -113,6 +114,22 @@ func TestTagSetAgreesWithRanges(t *testing.T) {
 			kernel(rowTags, condition.GetSet()[:], blocks, masks)
 			require.Equal(t, expected, masks)
 		}
+	}
+}
+
+// BenchmarkEstimateScores times 1,024 records in the cache.
+func BenchmarkEstimateScores(b *testing.B) {
+	const recordCount = 1024
+	random := rand.New(rand.NewPCG(1, 2))
+	positions := generateSlice(recordCount, func() uint32 { return random.Uint32N(recordCount) })
+	for _, length := range []int{64, 256, 768} {
+		query, records := make([]byte, length), make([]byte, recordCount*getRecordBytes(length))
+		scores := make([]float32, recordCount)
+		b.Run(strconv.Itoa(length), func(b *testing.B) {
+			for b.Loop() {
+				estimateScores(query, records, positions, scores, estimator{})
+			}
+		})
 	}
 }
 

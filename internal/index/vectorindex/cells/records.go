@@ -85,6 +85,12 @@ func (t *recordTable) appendRecord(buffer []byte, position uint32) []byte {
 	return append(append(buffer, tail[t.headStart:]...), head[codeBytes:][:factorBytes]...)
 }
 
+// appendTailFirst appends the components that correspond to the bits of a tail, and then those of a head.
+func (t *recordTable) appendTailFirst(buffer, components []byte) []byte {
+	start, end := 8*t.headStart, 8*t.headStart+t.getHeadBits()
+	return append(append(append(buffer, components[:start]...), components[end:]...), components[start:end]...)
+}
+
 func (t *recordTable) setRecord(position uint32, record []byte) {
 	head, tail, codeBytes := t.getHead(position), t.getTail(position), t.headBytes-factorBytes
 	copy(tail, record[:t.headStart])
