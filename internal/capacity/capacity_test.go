@@ -14,13 +14,12 @@ const (
 	recordBytes = rowBytes + entryBytes*(100+TombstonePercent)/100
 )
 
-func newGraphFootprint(isCacheOptional bool) Footprint {
-	return Footprint{
-		EstimateArrayBytes: func(_, entryLimit int) int64 { return entryBytes * int64(entryLimit) },
-		Cache: Cache{
-			EstimateBytes: func(rowCount int) int64 { return cachedBytes * int64(rowCount) }, IsOptional: isCacheOptional,
-		},
+func newGraphFootprint(lacksCache bool) Footprint {
+	footprint := Footprint{EstimateArrayBytes: func(_, entryLimit int) int64 { return entryBytes * int64(entryLimit) }}
+	if !lacksCache {
+		footprint.Cache.EstimateBytes = func(rowCount int) int64 { return cachedBytes * int64(rowCount) }
 	}
+	return footprint
 }
 
 // newModel returns an index whose first footprint is that of the columns.
@@ -33,7 +32,7 @@ func newModel(rowCount int, others ...Footprint) *Model {
 	}
 }
 
-func TestRecordCapacitySumsTheStructuresAndTheirRequiredCaches(t *testing.T) {
+func TestRecordCapacitySumsTheStructuresAndTheirCaches(t *testing.T) {
 	for expectedRecordBytes, model := range map[int]*Model{
 		rowBytes:                               newModel(0),
 		recordBytes:                            newModel(0, newGraphFootprint(true)),
@@ -89,7 +88,7 @@ func TestRowsBeyondTheCapacityKeepTheirSpareEntries(t *testing.T) {
 	const rowCount = budgetBytes / recordBytes
 	model := newModel(rowCount, newGraphFootprint(true))
 	require.Less(t, model.ComputeLimits(0).RecordCapacity, rowCount)
-	require.Equal(t, AddTombstoneSlack(rowCount)-rowCount, model.CountSpareEntries(rowCount, 0, RequiredCaches))
+	require.Equal(t, AddTombstoneSlack(rowCount)-rowCount, model.CountSpareEntries(rowCount, 0, AllCaches))
 }
 
 func TestBackfillThatIsInUseMayTakeTheReserve(t *testing.T) {

@@ -25,8 +25,8 @@ func (m *Model) ComputeLimits(withheldBytes int64) Limits {
 	_, freeBytes := m.sumValueBytes()
 	reserveBytes := ComputeValueReserveBytes(m.BudgetBytes)
 	limits := Limits{
-		RecordCapacity:        max(1, m.ComputeRecordCapacity(RequiredCaches, reserveBytes+withheldBytes)),
-		KeywordBytesAvailable: freeBytes + max(0, m.ComputeUnassignedBytes(RequiredCaches)-withheldBytes),
+		RecordCapacity:        max(1, m.ComputeRecordCapacity(AllCaches, reserveBytes+withheldBytes)),
+		KeywordBytesAvailable: freeBytes + max(0, m.ComputeUnassignedBytes(AllCaches)-withheldBytes),
 		ExcessBytes:           max(0, -freeBytes-m.ComputeUnassignedBytes(NoCaches)),
 		KeywordReserveBytes:   reserveBytes,
 		RowBytes:              m.estimateRowBytes(),
@@ -59,7 +59,7 @@ func (m *Model) ComputeRestoreLimits() Limits {
 func (m *Model) estimateRowBytes() int64 {
 	count := m.getMaxEntryCount()/2 + 1
 	size := m.estimateCompactBytes(2*count) - m.estimateCompactBytes(count) +
-		m.estimateCacheBytes(2*count, RequiredCaches) - m.estimateCacheBytes(count, RequiredCaches)
+		m.estimateCacheBytes(2*count, AllCaches) - m.estimateCacheBytes(count, AllCaches)
 	return max(size/int64(count), MinRowBytes)
 }
 

@@ -33,8 +33,6 @@ type Footprint struct {
 // Its zero value stands for none.
 type Cache struct {
 	EstimateBytes func(rowCount int) int64
-	// IsOptional says that reads are fast enough without the cache, so that records may take its memory.
-	IsOptional bool
 	// IsPresent says that the cache holds memory. IsDropped says that it holds none although reads would use it.
 	IsPresent, IsDropped bool
 }
@@ -42,18 +40,13 @@ type Cache struct {
 // CacheSet selects the caches whose memory an estimate includes.
 type CacheSet uint8
 
-// The sets of caches, each of which includes the previous one.
+// The sets of caches. The record capacity includes all, and only a restore may take their memory.
 const (
 	NoCaches CacheSet = iota
-	RequiredCaches
-	RequiredOrPresentCaches
 	AllCaches
 )
 
-func (s CacheSet) contains(cache *Cache) bool {
-	return cache.EstimateBytes != nil &&
-		(s == AllCaches || s >= RequiredCaches && !cache.IsOptional || s == RequiredOrPresentCaches && cache.IsPresent)
-}
+func (s CacheSet) contains(cache *Cache) bool { return cache.EstimateBytes != nil && s == AllCaches }
 
 // Model is an index's memory at one moment.
 type Model struct {
@@ -159,11 +152,11 @@ func (m *Model) CountSpareEntries(entryLimit, freeEntryCount int, caches CacheSe
 	return freeEntryCount + max(0, AddTombstoneSlack(recordCount)-entryLimit)
 }
 
-// HasRoomForCaches reports whether rowCount records, the present values, and the caches that are present or required
-// leave reserveBytes of the budget.
+// HasRoomForCaches reports whether rowCount records, the present values, and the caches leave
+// reserveBytes of the budget.
 func (m *Model) HasRoomForCaches(rowCount int, reserveBytes int64) bool {
 	size, _ := m.sumValueBytes()
-	size += m.estimateArrayBytes(rowCount) + m.estimateCacheBytes(rowCount, RequiredOrPresentCaches)
+	size += m.estimateArrayBytes(rowCount) + m.estimateCacheBytes(rowCount, AllCaches)
 	return size+reserveBytes <= m.BudgetBytes
 }
 

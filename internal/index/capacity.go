@@ -98,11 +98,11 @@ func (x *Index) EstimateEmbedding(embedding record.EmbeddingSpec) (estimate Embe
 	err = x.rows.RunShortRead(func() error {
 		opened.(component.TagHolder).SetTagColumns(fieldindex.ListTagColumns(x.table.GetFields()))
 		model := x.getMemoryModel()
-		unassignedBytes := model.ComputeUnassignedBytes(capacity.RequiredCaches)
+		unassignedBytes := model.ComputeUnassignedBytes(capacity.AllCaches)
 		model.Footprints = append(model.Footprints, opened.GetFootprint())
 		limits := model.ComputeLimits(0)
 		estimate = EmbeddingEstimate{
-			RequiredBytes:  unassignedBytes - model.ComputeUnassignedBytes(capacity.RequiredCaches),
+			RequiredBytes:  unassignedBytes - model.ComputeUnassignedBytes(capacity.AllCaches),
 			AvailableBytes: max(0, unassignedBytes-limits.KeywordReserveBytes),
 			RowCount:       model.RowCount, RecordCapacity: limits.RecordCapacity,
 		}

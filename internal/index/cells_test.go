@@ -194,7 +194,7 @@ func TestEqualEmbeddingsFillSeveralCells(t *testing.T) {
 	require.Less(t, slices.Max(sizes), len(copies)/4)
 }
 
-func TestCellsGiveWayToRecordsAndReturn(t *testing.T) {
+func TestCellsAreDroppedOnlyAboveTheCapacityAndReturn(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
 	config := newConfig(t, 16, 12<<20)
@@ -207,13 +207,15 @@ func TestCellsGiveWayToRecordsAndReturn(t *testing.T) {
 		require.NoError(t, x.Apply(changes))
 	}
 	rowCount := 0
-	for ; rowCount+100 <= x.getMemoryModel().ComputeRecordCapacity(capacity.AllCaches, x.GetStats().KeywordReserveBytes); rowCount += 50 {
-		createRows(rowCount, rowCount+50)
-	}
-	require.False(t, x.GetStats().LacksCells)
 	for ; rowCount+100 <= x.GetStats().RecordCapacity; rowCount += 50 {
 		createRows(rowCount, rowCount+50)
 		require.Greater(t, x.GetStats().KeywordBytesAvailable, x.GetStats().KeywordReserveBytes/2)
+	}
+	// Without its cells, a full index would measure every match for many searches (H127, H159).
+	require.False(t, x.GetStats().LacksCells)
+	// A restore may exceed the capacity.
+	for ; rowCount+100 <= x.getMemoryModel().ComputeRecordCapacity(capacity.NoCaches, x.GetStats().KeywordReserveBytes); rowCount += 50 {
+		createRows(rowCount, rowCount+50)
 	}
 	require.True(t, x.GetStats().LacksCells)
 	require.GreaterOrEqual(t, c.measureRecall(t, x, c.getSearchCases()[3], 10), 0.97)
@@ -226,8 +228,8 @@ func TestCellsGiveWayToRecordsAndReturn(t *testing.T) {
 	requireValidStructure(t, loaded)
 }
 
-func TestCapacityOfALargeIndexIncludesItsCells(t *testing.T) {
-	x := newIndex(t, newConfig(t, 64, 2<<30))
+func TestCapacityIncludesTheCells(t *testing.T) {
+	x := newIndex(t, newConfig(t, 64, 128<<20))
 	recordCapacity := x.GetStats().RecordCapacity
 	require.True(t, x.getMemoryModel().HasRoomForCaches(recordCapacity, x.GetStats().KeywordReserveBytes))
 	require.False(t, x.getMemoryModel().HasRoomForCaches(recordCapacity+1, x.GetStats().KeywordReserveBytes))

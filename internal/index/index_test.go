@@ -230,7 +230,7 @@ func TestReclaimBesideRowWritesGivesExactState(t *testing.T) {
 }
 
 func TestRecordCapacityOfDefaultBudget(t *testing.T) {
-	require.Greater(t, newIndex(t, newConfig(t, 64, 360<<20)).GetStats().RecordCapacity, 1_500_000)
+	require.Greater(t, newIndex(t, newConfig(t, 64, 360<<20)).GetStats().RecordCapacity, 1_350_000)
 }
 
 func TestInvalidInputIsRejected(t *testing.T) {

@@ -55,7 +55,7 @@ func TestDeletesFromAFullIndexKeepItsSpareSlots(t *testing.T) {
 	t.Parallel()
 	x, c := newFullIndex(t)
 	full := x.GetStats()
-	require.True(t, full.LacksCells)
+	dropCells(t, x)
 	deleteFirstListings(t, x, full.RowCount/14)
 	require.Equal(t, full.SpareSlotCount, x.GetStats().SpareSlotCount)
 

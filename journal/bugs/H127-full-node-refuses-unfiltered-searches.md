@@ -22,10 +22,12 @@ Accepting the wide beam without that comparison lowered the recall of such queri
 **Its cost.** A query that lay between clusters took 1 to 3 ms more before its scan. A beam that is rejected for another reason still leads to a scan, as
 under `dot` with embeddings of unequal lengths ([W81](W81-dot-search-misses-boosted-embeddings.md)).
 
-**Why it is open again.** That fix caused [W117](W117-full-node-misses-early-small-clusters.md): both traversals can miss the same cluster, and recall@10 fell to 0.23.
+**Why it was undone.** That fix caused [W117](W117-full-node-misses-early-small-clusters.md): both traversals can miss the same cluster, and recall@10 fell to 0.23.
 A wrong answer is worse than a visible refusal, so a high gap ratio leads to a scan again.
-[The script](../../test/knownbugs/scripts/h127_full_node_refuses_unfiltered_searches.py) shows it: on 8 busy cores, 596 of 1,370 searches were refused, and an answer took
-10.8 ms of CPU time. Its share of refusals depends on the machine, so it is not marked as deterministic.
+A script showed it: on 8 busy cores, 596 of 1,370 searches were refused, and an answer took
+10.8 ms of CPU time.
 
-The second traversal remains for a high `CoreSingleShare` ([W82](W82-query-between-wide-clusters.md)).
-In `TestGraphAnswersQueriesAtClusterEdgeWithoutCells`, 18 of 52 queries scan with it, and all 52 without it.
+**Fix.** The record capacity of every node now includes its cells, so only a node above its capacity lacks them. That costs small nodes records: 1,360,000 x 64 instead of
+1,510,000 at 512 MiB, and 87,000 instead of 101,000 at 128 MiB. Three attempts to answer without cells had each caused another bug.
+
+**Test.** `TestCellsAreDroppedOnlyAboveTheCapacityAndReturn` and `TestCapacityIncludesTheCells`.

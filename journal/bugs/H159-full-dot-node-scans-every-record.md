@@ -4,8 +4,8 @@
 
 **How it showed.** A 256 MiB node held 541,000 embeddings of 64 dimensions, 97% of its capacity, and so had no cells. One was 1.2 times as long as the others.
 On 4 cores with 128 clients, an answer took 21 ms of CPU time, and 30% of the searches got `OVERLOADED`. Before that fix, it took 4 ms, and under 1% did.
-[The script](../../test/knownbugs/scripts/h159_full_dot_node_scans_every_record.py) shows it on a 192 MiB node, where that one write multiplies the CPU time per
-answer by 18 to 25. It does not judge by the share of refusals, which was only 6% in one run.
+A script showed it on a 192 MiB node, where that one write multiplied the CPU time per
+answer by 18 to 25.
 
 **Cause.** The index knows the length of its longest embedding, but not where the long ones are. So it rejects the beam, and without cells only a scan remains.
 [W51](W51-dot-search-misses-long-embeddings.md) had that cost from about 1.6 times the length.
@@ -18,7 +18,9 @@ longest codes. A search that accepted a beam measured them too, so only the long
 - Each `dot` search computed up to 256 more distances. With equal lengths, an answer took 0.7 ms of CPU time, and 0.6 to 0.7 ms before, on a busy machine.
 - 300 longer embeddings still multiplied the CPU time by 24. Deleted ones could count until a restart, and a query whose beam started with a longer one still scanned.
 
-**Why it is open.** That attempt covers only 256 embeddings, and it removes scans that may mask the missing edges of
+**Why it was not merged.** That attempt covers only 256 embeddings, and it removes scans that may mask the missing edges of
 [W117](W117-full-node-misses-early-small-clusters.md).
 A wider traversal, as tried for [H127](H127-full-node-refuses-unfiltered-searches.md), is unlikely to find such embeddings: an `ef` of 256 did not.
 Undoing the fix of W81 would restore wrong answers.
+
+**Fix.** That of [H127](H127-full-node-refuses-unfiltered-searches.md): a full node keeps its cells, which find the longer embeddings.

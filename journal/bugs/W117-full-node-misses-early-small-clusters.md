@@ -17,4 +17,4 @@ It is worse than H127, whose refusals were visible, but it needs rarer data.
 **Test.** `TestSearchWithoutCellsFindsEarlySmallClusters` and `TestHighGapRatioWithoutCellsMeasuresEveryMatch` fail without the fix.
 The script that showed the bug went from 0.252 to 1.000.
 
-**Cost.** This undoes the fix of H127, which is open again and has the figures.
+**Cost.** This undoes the fix of H127, which has the figures and a later fix.

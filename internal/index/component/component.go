@@ -129,7 +129,7 @@ type Peer struct {
 type Stats struct {
 	// TombstoneCount entries wait for Sweep. Without further writes, sweeps must bring it to 0.
 	TombstoneCount int
-	// SpareSlotCount is the number of inserts possible before a sweep must finish, or an optional cache is dropped.
+	// SpareSlotCount is the number of inserts possible before a sweep must finish.
 	SpareSlotCount  int
 	SweepInProgress bool
 	// LacksCache says that the cache is being filled or has no memory, so that some reads are slower.

@@ -2,7 +2,6 @@ package vectorindex
 
 import (
 	"github.com/lagbound/lagbound/internal/base/memory"
-	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/tags"
@@ -43,11 +42,6 @@ func (l *layout) getCellConfig(host cells.Host) cells.Config {
 	return cells.Config{Dimensions: l.Dimensions, Metric: l.Metric, MaxRows: l.maxRows, Budget: l.budget, Host: host}
 }
 
-// areCellsOptional reports whether the index is so small that its record capacity leaves no room for cells.
-func (l *layout) areCellsOptional() bool {
-	return l.maxSlots*vector.GetPaddedLength(l.Dimensions) <= maxScannedCodeBytes
-}
-
 // estimateCellBytes takes the present partition, which may be nil.
 func (l *layout) estimateCellBytes(rowCount int, partition *cells.Partition, columns []tags.Column) int64 {
 	cellLimit := 0
@@ -70,7 +64,7 @@ func (x *Index) newFootprint(l *layout, partition *cells.Partition) capacity.Foo
 		MaxEntryCount: l.maxSlots,
 		Cache: capacity.Cache{
 			EstimateBytes: func(rowCount int) int64 { return l.estimateCellBytes(rowCount, partition, x.cells.columns) },
-			IsOptional:    l.areCellsOptional(), IsPresent: partition != nil,
+			IsPresent:     partition != nil,
 		},
 	}
 }
@@ -88,8 +82,7 @@ func (x *Index) EstimateFootprint(peer component.Peer) capacity.Footprint {
 	return x.newFootprint(new(x.newLayout(peer.Budget, peer.MaxRows)), nil)
 }
 
-// getSpareSlotCount includes the memory of optional cells, because an insert without a slot waits for a sweep.
 func (x *Index) getSpareSlotCount() int {
 	graph := x.graph.GetStats()
-	return x.getMemoryModel().CountSpareEntries(graph.SlotCount, graph.FreeCount, capacity.RequiredCaches)
+	return x.getMemoryModel().CountSpareEntries(graph.SlotCount, graph.FreeCount, capacity.AllCaches)
 }

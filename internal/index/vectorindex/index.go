@@ -99,7 +99,7 @@ func (x *Index) GetStats(model *capacity.Model) component.Stats {
 	graph := x.graph.GetStats()
 	return component.Stats{
 		TombstoneCount: graph.TombstoneCount, SweepInProgress: graph.SweepInProgress,
-		SpareSlotCount: model.CountSpareEntries(graph.SlotCount, graph.FreeCount, capacity.RequiredOrPresentCaches),
+		SpareSlotCount: model.CountSpareEntries(graph.SlotCount, graph.FreeCount, capacity.AllCaches),
 		LacksCache:     !x.cells.isComplete && graph.LiveCount >= MinCellEmbeddings,
 	}
 }

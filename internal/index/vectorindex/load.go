@@ -74,7 +74,7 @@ func (x *Index) restoreCells(directory itemlog.Directory, manifest []byte) error
 	}
 	x.savedCells = partition.GetLogs()
 	sample := x.sampleRows()
-	if !x.hasRoomForCells(x.table.GetRowCount(), x.getCellMarginBytes()) || len(sample) > 0 && partition.IsOriginDistant(sample) {
+	if !x.hasRoomForCells(x.table.GetRowCount(), 0) || len(sample) > 0 && partition.IsOriginDistant(sample) {
 		partition.Close()
 		return nil
 	}

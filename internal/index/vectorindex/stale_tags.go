@@ -26,7 +26,7 @@ func (x *Index) SetTagColumns(columns []tags.Column) {
 
 // EstimateTagBytes implements component.TagHolder.
 func (x *Index) EstimateTagBytes(columns []tags.Column) int64 {
-	if x.cells.partition == nil || x.areCellsOptional() {
+	if x.cells.partition == nil {
 		return 0
 	}
 	config, rowLimit := x.getCellConfig(nil), x.table.GetRowLimit()

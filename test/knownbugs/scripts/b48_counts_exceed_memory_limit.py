@@ -75,7 +75,7 @@ def run_load(duration_seconds: float) -> None:
 
 if __name__ == "__main__":
     with Cluster(sys.argv[1], BASE_PORT, init_flags=["--shards", "128"]) as cluster:
-        embeddings = ([value - 127 for value in random.randbytes(64)] for _ in range(97_000))
+        embeddings = ([value - 127 for value in random.randbytes(64)] for _ in range(84_000))
         puts = [{"op": "put", "id": f"m{i}", "embedding": values} for i, values in enumerate(embeddings)]
         for start in range(0, len(puts), 1000):  # The last creates may get CAPACITY_EXCEEDED.
             cluster.write_operations(puts[start : start + 1000])

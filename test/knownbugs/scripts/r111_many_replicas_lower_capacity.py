@@ -9,7 +9,7 @@ import sys
 from cluster import BASE_PORT, Cluster
 from support import exit_with_verdict, wait_until
 
-DOCUMENTED_CAPACITY = 1_510_000
+DOCUMENTED_CAPACITY = 1_360_000
 
 if __name__ == "__main__":
     init_flags = ["--replicas", "1", "--dimensions", "64", "--shards", "256" if "--control" in sys.argv else "384"]
