@@ -149,6 +149,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Two leads that did not reproduce: EIO in a compaction, and a stale schema](leads-result-compaction-and-stale-schema.md)
 - [What the fixes after 0.4.0 cost together](cost-of-fixes.md)
 - [Review of the changes to the fault tests](review-of-fault-tests.md)
+- [What the epochs, the record format and the components cost together](cost-of-restructuring.md)
 - [Model review of the fault tests replaced after 0.5.0](review-of-replaced-tests.md)
 
 ## Bugs
