@@ -100,10 +100,10 @@ func failInactiveFeatures(state *metadata.State, messages []*lagboundv1.Operatio
 }
 
 // setResult describes an operation that has succeeded.
-func (c *Coordinator) setResult(result *lagboundv1.OperationResult, finished *operation) {
+func (c *Coordinator) setResult(result *lagboundv1.OperationResult, finished *operation, isEncoded bool) {
 	result.Version, result.Found, result.Applied = finished.version, finished.found, !finished.detail.GetSkipped()
 	if incremented := finished.detail.GetIncremented(); len(incremented) > 0 {
-		result.Fields = request.NewIncrementedFields(c.cluster.GetState().Schema, incremented)
+		request.SetIncrementedFields(result, c.cluster.GetState().Schema, incremented, isEncoded)
 	}
 }
 
@@ -125,7 +125,7 @@ func (c *Coordinator) applyOperation(ctx context.Context, message *lagboundv1.Op
 		return nil, operations[0].err
 	}
 	result := &lagboundv1.OperationResult{}
-	c.setResult(result, &operations[0])
+	c.setResult(result, &operations[0], false)
 	return result, nil
 }
 
@@ -140,11 +140,12 @@ func (c *Coordinator) Write(ctx context.Context, message *lagboundv1.WriteReques
 	// Consecutive operations that were refused together share a message, so that refusal is cheap.
 	var lastError *apierror.Error
 	var lastMessage *lagboundv1.Error
+	isEncoded := request.AcceptsEncodedRecords(ctx)
 	for i := range operations {
 		finished, result := &operations[i], &results[i]
 		response.Results[i] = result
 		if finished.err == nil {
-			c.setResult(result, finished)
+			c.setResult(result, finished, isEncoded)
 			continue
 		}
 		if finished.err != lastError {

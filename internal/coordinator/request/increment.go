@@ -1,6 +1,8 @@
 package request
 
 import (
+	"google.golang.org/protobuf/encoding/protowire"
+
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -31,12 +33,23 @@ func appendIncrements(buffer record.Fields, schema *record.Schema, message *lagb
 	return buffer, nil
 }
 
-// NewIncrementedFields returns the public form of the new values of an increment that was encoded with schema,
-// or with an earlier one.
-func NewIncrementedFields(schema *record.Schema, incremented record.Fields) map[string]*lagboundv1.Value {
-	fields := map[string]*lagboundv1.Value{}
-	for id, value := range incremented.All() {
-		fields[schema.Fields[id].Name] = fieldtype.Int64.EncodeMessage(value)
+// SetIncrementedFields gives result the new values of an increment that was encoded with schema, or with an earlier one.
+// With isEncoded, it holds them as NewEncodedRecord does.
+func SetIncrementedFields(result *lagboundv1.OperationResult, schema *record.Schema, values record.Fields, isEncoded bool) {
+	if !isEncoded {
+		result.Fields = map[string]*lagboundv1.Value{}
+		for id, value := range values.All() {
+			result.Fields[schema.Fields[id].Name] = fieldtype.Int64.EncodeMessage(value)
+		}
+		return
 	}
-	return fields
+	const fieldsNumber = 81
+	encoded := make([]byte, 0, 48)
+	for id, value := range values.All() {
+		var scratch [128]byte
+		// The entry is that of a Record, apart from its one-byte tag.
+		entry := appendMapEntry(scratch[:0], schema.Fields[id].Name, value)
+		encoded = append(protowire.AppendTag(encoded, fieldsNumber, protowire.BytesType), entry[1:]...)
+	}
+	result.ProtoReflect().SetUnknown(encoded)
 }

@@ -144,15 +144,18 @@ func (t *transaction) computeFields(operation *record.Operation, target *row, in
 	if operation.KeepsFields() {
 		base = target.record.Fields
 	}
-	if len(incremented) > 0 {
+	patch := operation.Fields
+	if len(patch) == 0 {
+		patch = incremented
+	} else if len(incremented) > 0 {
 		base = make(record.Fields, 0, len(base)+len(incremented)).AppendPatched(base, incremented)
 	}
 	start := len(t.arena)
-	if size := len(base) + len(operation.Fields); start+size > cap(t.arena) {
+	if size := len(base) + len(patch); start+size > cap(t.arena) {
 		// Earlier rows keep every smaller arena alive, so it grows in few steps.
 		t.arena = slices.Grow(t.arena, start+size)
 	}
-	t.arena = record.Fields(t.arena).AppendPatched(base, operation.Fields)
+	t.arena = record.Fields(t.arena).AppendPatched(base, patch)
 	return t.arena[start:]
 }
 
