@@ -25,7 +25,9 @@ func (s *script) addFinishedUpdate() {
 }
 
 func TestEventsIncrementsAndUpdates(t *testing.T) {
-	withPrice := func(price int64) Record { return Record{ID: "a", Version: 9, Content: Content{Price: price, Embedding: 1}} }
+	withPrice := func(price int64) Record {
+		return Record{ID: "a", Version: 9, Content: Content{Price: price, Embedding: 1}}
+	}
 	for name, test := range map[string]struct {
 		expected Promise
 		run      func(*script)

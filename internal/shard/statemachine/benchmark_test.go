@@ -177,3 +177,28 @@ func BenchmarkStore(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkDeleteMarkers deletes absent ids with a source version, each of which reads and writes a marker.
+// Every period adds b.N markers, so it needs -benchtime 1000000x or more to exceed the block cache.
+func BenchmarkDeleteMarkers(b *testing.B) {
+	shard := newChurnShard(b, 0)
+	for period := range 8 {
+		b.Run(fmt.Sprint("period=", period), func(b *testing.B) {
+			start, operations := process.GetCPUTime(), make([]record.Operation, benchmarkBatchSize)
+			for range b.N / benchmarkBatchSize {
+				for i := range operations {
+					shard.nextID++
+					operations[i] = withSourceVersion(newDelete(fmt.Sprint("listing-", shard.nextID)), 1<<40)
+				}
+				shard.entryCount++
+				write := machinetest.NewWrite(b, fmt.Sprint("request-", shard.entryCount), operations...)
+				data := statemachine.EncodeEntry(machinetest.Unlimited, []statemachine.Command{write})
+				shard.applyEntries(b, []statemachine.Entry{{Index: shard.entryCount, Data: data}})
+				shard.store.GetLoad() // As a node's reports do.
+			}
+			b.ReportMetric(float64(process.GetCPUTime()-start)/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(shard.store.GetLoad().DiskBytes>>20), "disk-MiB")
+		})
+	}
+	require.NoError(b, shard.store.Close())
+}

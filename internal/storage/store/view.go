@@ -18,9 +18,9 @@ type View struct {
 	store *Store
 	pin   *pin
 	// snapshot, unless nil, supplies the saved results, and table then supplies the entries.
-	snapshot *Snapshot
-	table    *keydir.Table
-	results  resultstore.Reader
+	snapshot         *Snapshot
+	table            *keydir.Table
+	results, markers resultstore.Reader
 
 	// last is the item of the latest lookup, in itemBuffer.
 	last                   item
@@ -34,13 +34,13 @@ type View struct {
 func (s *Store) NewView() *View { return s.newView(s.pinCurrent()) }
 
 func (s *Store) newView(pinned *pin) *View {
-	return &View{store: s, pin: pinned, results: s.results.NewReader()}
+	return &View{store: s, pin: pinned, results: s.results.NewReader(), markers: s.results.NewSmallValueReader()}
 }
 
 // Close frees the view.
 func (v *View) Close() error {
 	v.store.pins.remove(v.pin)
-	return v.results.Close()
+	return errors.Join(v.results.Close(), v.markers.Close())
 }
 
 // WithView calls read with a new view, and closes the view.
@@ -161,6 +161,9 @@ func (v *View) GetEmbedding(key record.Key) (record.Embedding, error) {
 func (v *View) GetResults(generation Generation, key record.Key) ([]byte, error) {
 	if v.snapshot != nil {
 		return v.snapshot.results.Get(generation.getResultKey(key))
+	}
+	if generation.Number&markerGenerationBit != 0 {
+		return v.markers.Get(generation.getResultKey(key))
 	}
 	return v.results.Get(generation.getResultKey(key))
 }
