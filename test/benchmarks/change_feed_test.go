@@ -40,6 +40,17 @@ func BenchmarkChangeFeed(b *testing.B) {
 			})
 		})
 	}
+	if len(partitionCounts) == 1 {
+		return
+	}
+	b.Run("with-existing", func(b *testing.B) {
+		page, err := c.client.ReadChanges(b.Context(), &lagboundv1.ReadChangesRequest{WithExisting: true})
+		require.NoError(b, err)
+		c.measure(b, func() int {
+			require.Equal(b, idCount, readPartitions(b, c, []string{page.Cursor}))
+			return idCount
+		})
+	})
 }
 
 // readPartitions returns the number of changes after cursors.

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -383,8 +384,27 @@ func TestNewFeatureIsRefusedUntilTheUpgradeIsFinalized(t *testing.T) {
 	require.Equal(t, lagboundv1.ErrorReason_ERROR_REASON_UPGRADE_NOT_FINALIZED, client.GetReason(err), "%v", err)
 	require.Contains(t, sendHTTP("PUT", "/v1/expiry", `{"field": "price", "interval_seconds": 60, "suspended": true}`),
 		`"reason":"UPGRADE_NOT_FINALIZED"`)
+	requests := [][3]string{
+		{"PUT", "/v1/records/event", `{"source_version": 1}`},
+		{"DELETE", "/v1/records/event?source_version=2", ""},
+		{"PATCH", "/v1/records/counter", `{"increment": {"price": 1}, "upsert": true}`},
+		{"POST", "/v1/updates", `{"filter": {"price": 1}, "fields": {"price": 2}}`},
+		{"POST", "/v1/changes", `{"partition": {"index": 0, "count": 2}}`},
+		{"POST", "/v1/changes", `{"with_existing": true}`},
+	}
+	for _, request := range requests {
+		require.Contains(t, sendHTTP(request[0], request[1], request[2]), `"reason":"UPGRADE_NOT_FINALIZED"`)
+	}
 
 	require.JSONEq(t, `{"cluster_version": "0.6.0"}`, sendHTTP("POST", "/v1/finalize-upgrade", ""))
+	for _, request := range requests {
+		require.NoError(t, c.PollUntil(func() error {
+			if response := sendHTTP(request[0], request[1], request[2]); strings.Contains(response, `"error"`) {
+				return errors.New(response)
+			}
+			return nil
+		}))
+	}
 	_, err = connection.SetExpiry(t.Context(), request)
 	require.NoError(t, err)
 }

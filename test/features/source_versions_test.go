@@ -14,6 +14,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/cli/backup"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
 
@@ -193,8 +194,13 @@ func TestSourceVersionsThroughHTTPAndCommands(t *testing.T) {
 		{"version": 0, "found": false, "applied": false},
 		{"version": 2, "found": false, "applied": true},
 		{"version": 2, "found": true, "applied": false}]}`)
-	_, response := c.sendHTTP("GET", path, "")
-	require.Contains(t, response, `"source_version":9223372036854775806`)
+	for _, request := range [][3]string{
+		{"GET", path, ""}, {"POST", "/v1/read", `{"ids": ["m1"]}`},
+		{"POST", "/v1/query", `{"consistency": "strong", "with_fields": []}`},
+	} {
+		_, response := c.sendHTTP(request[0], request[1], request[2])
+		require.Contains(t, response, `"source_version":9223372036854775806`, request[1])
+	}
 	for _, value := range []string{"0", "-1", "1.5", `"8"`, "null", "9223372036854775808"} {
 		c.requireInvalid("PUT", path, `{"source_version": `+value+`}`, "source_version")
 		c.requireInvalid("DELETE", path+"?source_version="+value, "", "source_version")
@@ -203,6 +209,24 @@ func TestSourceVersionsThroughHTTPAndCommands(t *testing.T) {
 		require.Contains(t, c.requireSuccess(command+" --source-version 8"), "Skipped")
 	}
 	require.Regexp(t, "SOURCE VERSION +9223372036854775806", c.requireSuccess("get m1"))
+}
+
+func TestAbortedRestoreLeavesNoSourceVersion(t *testing.T) {
+	t.Parallel()
+	c, source, directory := startCluster(t, localcluster.Config{NodeCount: 1}, 2), newSourceDatabase(2000), t.TempDir()
+	source.sendEvents(c, nil)
+	manifest, err := backup.Create(t.Context(), newBackupConfig(c, directory))
+	require.NoError(t, err)
+	c.requireSuccess(`purge --wait --filter {"price":{"gte":0}}`)
+	c.interruptRestore(directory, manifest)
+	c.requireSuccess("restore --abort")
+	var deletes []*lagboundv1.Operation
+	for _, event := range source.lastEvents {
+		deletes = append(deletes, &lagboundv1.Operation{
+			Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: event.Id, SourceVersion: new(uint64(1)),
+		})
+	}
+	require.NotContains(t, c.write(deletes), uint64(0), "a skipped delete of an absent id has version 0")
 }
 
 func TestSourceVersionOfDeletedIDExpires(t *testing.T) {
