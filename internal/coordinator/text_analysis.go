@@ -7,6 +7,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/coordinator/textstats"
+	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
 	"github.com/lagbound/lagbound/internal/index/textindex/bm25"
 	"github.com/lagbound/lagbound/internal/index/textindex/expansion"
 	"github.com/lagbound/lagbound/internal/index/textindex/termstats"
@@ -57,6 +58,7 @@ type textSession struct {
 	statistics *termstats.Statistics
 	batch      *bm25.Batch
 	texts      [][]byte
+	initials   analyzer.Initials
 }
 
 // openText sets s.text, until closeText is called. The schema must have a text index.
@@ -79,6 +81,8 @@ func (t *textSession) analyzeRecord(batch *bm25.Batch, base *record.Record) {
 
 // scoreRecord returns the score that an index with the current text of base gives it, or 0 if it does not match.
 func (t *textSession) scoreRecord(query *request.TextQuery, base *record.Record) int {
+	t.initials = query.Resolution.Query.CollectInitials()
+	t.batch.SelectInitials(&t.initials)
 	t.analyzeRecord(t.batch, base)
 	return query.Resolution.Query.ComputeScore(t.batch.GetImpact)
 }

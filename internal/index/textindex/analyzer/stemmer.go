@@ -58,7 +58,7 @@ func preventsStemming(character rune) bool {
 func (s *stemmer) computeStem(word string) string {
 	environment := snowballstem.NewEnv(word)
 	s.stem(environment)
-	if stem := environment.Current(); stem != "" && len(stem) <= MaxTermBytes {
+	if stem := environment.Current(); stem != "" && len(stem) <= MaxTermBytes && stem[0] == word[0] {
 		return stem
 	}
 	return word

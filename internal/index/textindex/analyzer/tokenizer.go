@@ -33,6 +33,7 @@ type Tokenizer struct {
 	analyzer   *Analyzer
 	normalizer normalizer
 	visit      func(Token)
+	initials   *Initials
 	// previous is the last word, if nothing but a connector has followed it. isConnected says that one has.
 	previous       []byte
 	isConnected    bool
@@ -207,5 +208,9 @@ func (t *Tokenizer) emitToken(word []byte, kind TokenKind) {
 		}
 		word = word[:end]
 	}
-	t.visit(Token{Word: word, Term: t.analyzer.stemWord(word, t.stem[:]), Kind: kind})
+	token := Token{Word: word, Kind: kind}
+	if t.initials == nil || t.initials.containsFirstByte(word) {
+		token.Term = t.analyzer.stemWord(word, t.stem[:])
+	}
+	t.visit(token)
 }

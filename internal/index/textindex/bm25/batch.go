@@ -69,6 +69,10 @@ func (b *Batch) Reset() {
 	b.terms, b.termBytes, b.postings, b.documentStart = b.terms[:0], b.termBytes[:0], b.postings[:0], 0
 }
 
+// SelectInitials makes AddDocument skip the terms with other first bytes, and leaves the impacts of the rest as they
+// are. A nil initials selects all terms.
+func (b *Batch) SelectInitials(initials *analyzer.Initials) { b.tokenizer.SelectInitials(initials) }
+
 // AddDocument analyzes one text per field, and returns the number of postings that it appended.
 func (b *Batch) AddDocument(texts [][]byte) (postingCount int) {
 	b.documentStart, b.frequencies = len(b.postings), b.frequencies[:0]
@@ -112,6 +116,9 @@ func (b *Batch) addToken(token analyzer.Token) {
 	}
 	if token.Kind == analyzer.Primary {
 		b.fieldLength++
+	}
+	if token.Term == nil {
+		return
 	}
 	termIndex := b.internTerm(token.Term)
 	term := &b.terms[termIndex]

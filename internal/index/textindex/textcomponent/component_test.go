@@ -60,6 +60,7 @@ func generateQuery(random *rand.Rand) textquery.Query {
 // scoreParts ranks parts as a coordinator would, without the index.
 func scoreParts(kind textcomponent.Kind, query textquery.Query, parts map[record.Key][]byte) (hits []textcomponent.Hit) {
 	batch := bm25.NewBatch(kind.Analyzer, kind.ListParameters())
+	batch.SelectInitials(new(query.CollectInitials()))
 	for key, part := range parts {
 		batch.Reset()
 		batch.AddDocument(kind.AppendTexts(nil, part))

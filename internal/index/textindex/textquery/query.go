@@ -67,6 +67,18 @@ func (a Alternative) computeScore(getImpact func(term string) uint8) (score int)
 	return score
 }
 
+// CollectInitials returns the first bytes of the terms of a valid query.
+func (q Query) CollectInitials() (initials analyzer.Initials) {
+	for _, clause := range q.Clauses {
+		for _, alternative := range clause {
+			for _, term := range alternative {
+				initials.AddTerm(term.Text)
+			}
+		}
+	}
+	return initials
+}
+
 // CountTerms returns the number of terms in all alternatives.
 func (q Query) CountTerms() (termCount int) {
 	for _, clause := range q.Clauses {
