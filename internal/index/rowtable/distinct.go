@@ -145,7 +145,9 @@ func (s *rowSet) filterNewRows(rows []uint32) []uint32 {
 
 // addNewRows compacts rows to those that were not in the set, and adds them.
 func (s *rowSet) addNewRows(rows []uint32) []uint32 {
-	s.reserveRows(len(rows))
+	if s.reserveRows(len(rows)); s.words != nil {
+		return s.addNewRowsToBitmap(rows)
+	}
 	added := rows[:0]
 	for _, row := range rows {
 		if !s.containsRow(row) {
@@ -154,4 +156,17 @@ func (s *rowSet) addNewRows(rows []uint32) []uint32 {
 		}
 	}
 	return added
+}
+
+// addNewRowsToBitmap has no branch on a bit, so that its cache misses overlap.
+func (s *rowSet) addNewRowsToBitmap(rows []uint32) []uint32 {
+	words, rowLimit, count := s.words, uint32(s.rowLimit), 0
+	for _, row := range rows {
+		if row < rowLimit {
+			word := words[row/64]
+			words[row/64], rows[count] = word|1<<(row%64), row
+			count += int(^word >> (row % 64) & 1)
+		}
+	}
+	return rows[:count]
 }

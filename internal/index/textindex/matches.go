@@ -13,6 +13,9 @@ type bitmapWords [(postings.MaxDocuments + 63) / 64]uint64
 
 var bitmaps = sync.Pool{New: func() any { return new(bitmapWords) }}
 
+// noMatches is read-only.
+var noMatches bitmapWords
+
 // matchSet holds the matching documents of a segment. Its lists never change, so no delete or move outdates the set.
 type matchSet struct {
 	segment *segment
@@ -42,9 +45,13 @@ func (r *Reader) releaseMatchSets() {
 	r.matchSets = r.matchSets[:0]
 }
 
+func (r *Reader) growMatchSets() {
+	r.matchSets = append(r.matchSets, make([]matchSet, len(r.index.slots)-len(r.matchSets))...)
+}
+
 // resetMatchSet returns the empty set for current.
 func (r *Reader) resetMatchSet(current *segment) *matchSet {
-	r.matchSets = append(r.matchSets, make([]matchSet, len(r.index.slots)-len(r.matchSets))...)
+	r.growMatchSets()
 	set := &r.matchSets[current.slot]
 	set.release()
 	set.segment = current
@@ -132,19 +139,36 @@ func (r *Reader) sumMatchCounts() (count int) {
 // FilterRows compacts rows to those whose present text matches. It evaluates the query on a segment when it first meets
 // one of its rows. It requires the shared lock.
 func (r *Reader) FilterRows(rows []uint32) []uint32 {
-	return slices.DeleteFunc(rows, func(row uint32) bool {
-		entry := &r.index.rows.Items[row]
-		if entry.slot == 0 {
-			return true
+	// Each stage has no branch on what it loads, so that its cache misses overlap.
+	const batchSize = 256
+	var locations [batchSize]struct{ slot, document uint16 }
+	count := 0
+	for batch := range slices.Chunk(rows, batchSize) {
+		for i, row := range batch {
+			entry := &r.index.rows.Items[row]
+			locations[i].slot, locations[i].document = entry.slot, entry.document
 		}
-		owner := r.index.slots[entry.slot]
-		if int(entry.slot) >= len(r.matchSets) || r.matchSets[entry.slot].segment != owner {
-			r.resetMatchSet(owner)
-			for _, current := range r.planSegments(owner) {
-				r.findMatches(current)
+		for _, location := range locations[:len(batch)] {
+			if slot := int(location.slot); slot >= len(r.matchSets) || r.matchSets[slot].segment != r.index.slots[slot] {
+				r.evaluateSegment(r.index.slots[slot])
 			}
 		}
-		words := r.matchSets[entry.slot].words
-		return words == nil || !postings.Bitmap(words[:]).Contains(int(entry.document))
-	})
+		for i, location := range locations[:len(batch)] {
+			words := cmp.Or(r.matchSets[location.slot].words, &noMatches)
+			rows[count] = batch[i]
+			count += int(words[location.document/64] >> (location.document % 64) & 1)
+		}
+	}
+	return rows[:count]
+}
+
+// evaluateSegment stores the match set of owner, which is nil for the rows without a document.
+func (r *Reader) evaluateSegment(owner *segment) {
+	if r.growMatchSets(); owner == nil {
+		return
+	}
+	r.resetMatchSet(owner)
+	for _, current := range r.planSegments(owner) {
+		r.findMatches(current)
+	}
 }
