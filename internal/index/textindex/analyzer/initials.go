@@ -1,0 +1,13 @@
+package analyzer
+
+// Initials is a set of the first bytes of terms. A word has the same first byte as its term.
+type Initials [4]uint64
+
+// AddTerm adds the first byte of term, which is not empty.
+func (s *Initials) AddTerm(term string) { s[term[0]/64] |= 1 << (term[0] % 64) }
+
+func (s *Initials) containsFirstByte(word []byte) bool { return s[word[0]/64]>>(word[0]%64)&1 != 0 }
+
+// SelectInitials saves the stemming of the words that cannot be one of a few terms. From now on, a token whose first
+// byte is not in initials has a nil Term. A nil initials selects all tokens.
+func (t *Tokenizer) SelectInitials(initials *Initials) { t.initials = initials }
