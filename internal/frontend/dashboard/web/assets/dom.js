@@ -17,7 +17,8 @@ export const createBadge = (severity, text) => createElement("span", { class: `b
 
 // A cell is a string, an element or an array of them.
 export function fillTable(table, headings, rows, emptyText) {
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, ...[cell].flat())));
+  const createRow = (tag, cells) => createElement("tr", {},
+    ...cells.map((cell, index) => createElement(tag, { "data-heading": headings[index] }, ...[cell].flat())));
   const emptyRow = createElement("tr", {}, createElement("td", { class: "muted", colspan: headings.length }, emptyText));
   table.replaceChildren(createRow("th", headings), ...(rows.length > 0 ? rows.map((row) => createRow("td", row)) : [emptyRow]));
 }

@@ -2,7 +2,7 @@ import { callApi } from "./api.js";
 import { updateCharts } from "./charts.js";
 import { getElement } from "./dom.js";
 import { showHealth, showOverview } from "./overview.js";
-import { runSearch } from "./search.js";
+import { setSearchSchema, startSearchConsole } from "./search.js";
 
 const POLL_INTERVAL_MS = 1000;
 const AGE_INTERVAL_MS = 200;
@@ -41,10 +41,13 @@ async function pollStatus() {
   }
   setTimeout(pollStatus, POLL_INTERVAL_MS);
   updateCharts(status);
-  if (status) showOverview(status);
+  if (status) {
+    showOverview(status);
+    setSearchSchema(status);
+  }
   showAge();
 }
 
-getElement("search").onsubmit = runSearch;
+startSearchConsole();
 setInterval(showAge, AGE_INTERVAL_MS);
 pollStatus();

@@ -1,103 +1,106 @@
 // The search console.
 
 import { callApi } from "./api.js";
-import { createBadge, createElement, fillTable, getElement } from "./dom.js";
-import { formatDuration } from "./format.js";
-import { parseRecords } from "./records.js";
+import { createElement, getElement } from "./dom.js";
+import { formatCount, formatDuration } from "./format.js";
+import { parsePage } from "./records.js";
+import { showFacets, showProfile, showRecords, showTextNotes } from "./results.js";
+import { buildRequest } from "./search_request.js";
 
-const MAX_PAYLOAD_LENGTH = 500;
+const FACET_TYPES = ["keyword", "keyword_list", "bool"];
+const MAX_FACET_COUNT = 4;
+const SUGGESTION_LIMIT = 5;
 
-// Returns text unchanged if it is JSON, since parsing would round large integers.
-function checkJson(name, text) {
+let fieldTypes = new Map();
+// Each has a field, its type, and the set of its checked values.
+let facets = [];
+// A response is shown only if no later request of its kind has been sent.
+let searchCount = 0;
+let suggestionCount = 0;
+
+export function setSearchSchema({ schema, indexes = [] }) {
+  fieldTypes = new Map(Object.entries(schema?.fields ?? {}));
+  const readyFields = indexes.filter(({ state }) => state === "ready").map(({ field }) => field);
+  getElement("text-label").hidden = !readyFields.some((field) => fieldTypes.get(field) === "text");
+  if (getElement("text-label").hidden) getElement("text").value = "";
+  facets = readyFields.filter((field) => FACET_TYPES.includes(fieldTypes.get(field))).slice(0, MAX_FACET_COUNT)
+    .map((field) => facets.find((facet) => facet.field === field)
+      ?? { field, type: fieldTypes.get(field), selected: new Set() });
+}
+
+function describePage({ records, next_cursor: nextCursor, count, estimated }, request, offset) {
+  if (offset === 0 && !nextCursor) return `${records.length} found`;
+  if (records.length === 0) return "no more found";
+  const range = offset === 0 ? `the first ${records.length}` : `${offset + 1} to ${offset + records.length}`;
+  return request.isCounted ? `${range} of ${estimated ? "about " : ""}${formatCount(count)}` : range;
+}
+
+function setPageButton(id, request, position) {
+  getElement(id).hidden = !position;
+  getElement(id).onclick = () => showPage(() => request, position);
+}
+
+// position has the page's cursor, the number of records before it, and the position of the previous page.
+async function showPage(getRequest, position) {
+  const searchNumber = ++searchCount;
+  const startTime = performance.now();
+  clearSuggestions();
+  getElement("run-search").disabled = true;
+  let request, page, error;
   try {
-    JSON.parse(text);
-  } catch (error) {
-    throw new Error(`The ${name} is not JSON: ${error.message}`);
+    request = getRequest();
+    page = parsePage(await callApi(request.path, request.encodeBody(position.cursor)));
+  } catch (caught) {
+    error = caught;
   }
-  return text;
+  if (searchNumber !== searchCount) return;
+  getElement("run-search").disabled = false;
+  getElement("search-error").textContent = error?.message ?? "";
+  getElement("result-summary").textContent = page
+    ? `${describePage(page, request, position.offset)} in ${formatDuration(performance.now() - startTime)}` : "";
+  if (page) showRecords(page.records, fieldTypes);
+  else getElement("results").replaceChildren();
+  showTextNotes(page ?? {});
+  showFacets(request?.facets ?? [], page?.facets);
+  showProfile(page?.profile);
+  setPageButton("previous-page", request, position.previous);
+  setPageButton("next-page", request, page?.next_cursor
+    && { cursor: page.next_cursor, offset: position.offset + page.records.length, previous: position });
 }
 
-// The target is a JSON string, which is an id; or a list of numbers; or else an id as it is.
-function encodeTarget(target) {
-  if (/^".*"$/s.test(target)) return `"like_id": ${checkJson("quoted id", target)}`;
-  if (/^\s*\[\s*-?\d[\d\s,.eE+-]*\]?\s*$/.test(target)) return `"embedding": ${checkJson("embedding", target)}`;
-  return `"like_id": ${JSON.stringify(target)}`;
+function clearSuggestions() {
+  suggestionCount++;
+  getElement("suggestions").replaceChildren();
 }
 
-// Quotes text that could be taken for other text or for a list, and escapes its invisible characters.
-function formatText(text) {
-  const invisiblePattern = /(?! )[\p{C}\p{Z}]/gu;
-  if (!/^$|^["[ ]| $/.test(text) && text.search(invisiblePattern) < 0) return text;
-  const escapeUnit = (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`;
-  return JSON.stringify(text).replace(invisiblePattern, (character) => character.split("").map(escapeUnit).join(""));
+async function showSuggestions() {
+  const prefix = getElement("text").value;
+  if (!prefix.trim()) return clearSuggestions();
+  const suggestionNumber = ++suggestionCount;
+  // The search itself reports an error that also affects it.
+  const text = await callApi("v1/suggest", JSON.stringify({ prefix, limit: SUGGESTION_LIMIT })).catch(() => "{}");
+  if (suggestionNumber !== suggestionCount) return;
+  getElement("suggestions").replaceChildren(...(JSON.parse(text).suggestions ?? []).map((suggestion) => {
+    const button = createElement("button", { type: "button", class: "secondary", dir: "auto" }, suggestion);
+    button.onclick = () => {
+      getElement("text").value = suggestion;
+      getElement("search").requestSubmit();
+    };
+    return button;
+  }));
 }
 
-function buildRequest() {
-  const target = getElement("target").value;
-  const filter = getElement("filter").value.trim();
-  const limit = getElement("limit").valueAsNumber;
-  const members = [`"consistency": ${JSON.stringify(getElement("consistency").value)}`, `"${target ? "k" : "limit"}": ${limit}`];
-  if (filter) members.push(`"filter": ${checkJson("filter", filter)}`);
-  if (target) members.push(encodeTarget(target));
-  if (target && !getElement("using-label").hidden) members.push(`"using": ${JSON.stringify(getElement("using").value)}`);
-  return { path: target ? "v1/search" : "v1/query", body: `{${members.join(", ")}}`, limit };
-}
-
-function createIdButton(id) {
-  const button = createElement("button", { type: "button", title: "Find similar records" }, formatText(id));
-  button.onclick = () => {
-    getElement("target").value = formatText(id);
-    getElement("search").requestSubmit();
+export function startSearchConsole() {
+  const form = getElement("search");
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    showPage(() => buildRequest(facets), { offset: 0 });
   };
-  return button;
-}
-
-function formatValue(value) {
-  if (typeof value === "string") return formatText(value);
-  return Array.isArray(value) ? JSON.stringify(value) : String(value ?? "");
-}
-
-function createPayloadCell(payload) {
-  const characters = [...payload];
-  const shown = createElement("span", {}, characters.slice(0, MAX_PAYLOAD_LENGTH).join(""));
-  if (characters.length > MAX_PAYLOAD_LENGTH) {
-    shown.append("…", createBadge("warning", `cut: ${MAX_PAYLOAD_LENGTH} of ${characters.length} characters`));
-  }
-  return shown;
-}
-
-function showRecords(records) {
-  const fieldNames = [...new Set(records.flatMap((record) => Object.keys(record.fields ?? {})))].sort();
-  const hasDistance = records.some((record) => "distance" in record);
-  fillTable(getElement("results"), ["id", ...(hasDistance ? ["distance"] : []), ...fieldNames, "payload"], records.map((record) => {
-    const fields = new Map(Object.entries(record.fields ?? {}));
-    return [
-      createIdButton(record.id),
-      ...(hasDistance ? [record.distance?.toFixed(4) ?? "unknown"] : []),
-      ...fieldNames.map((name) => createElement("span", {}, formatValue(fields.get(name)))),
-      createPayloadCell(record.payload ?? ""),
-    ];
-  }), "No record matches.");
-}
-
-export async function runSearch(event) {
-  event.preventDefault();
-  const button = getElement("run-search");
-  if (button.disabled) return;
-  button.disabled = true;
-  getElement("search-error").textContent = "";
-  try {
-    const { path, body, limit } = buildRequest();
-    const startTime = performance.now();
-    const records = parseRecords(await callApi(path, body));
-    const outcome = records.length < limit ? `${records.length} found` : `the first ${limit}`;
-    getElement("result-summary").textContent = `${outcome} in ${formatDuration(performance.now() - startTime)}`;
-    showRecords(records);
-  } catch (error) {
-    getElement("search-error").textContent = error.message;
-    getElement("result-summary").textContent = "";
-    getElement("results").replaceChildren();
-  } finally {
-    button.disabled = false;
-  }
+  // A browser ignores Enter while the button is disabled, but a new search replaces a slow one.
+  form.onkeydown = (event) => {
+    if (event.key !== "Enter" || event.isComposing || event.target.tagName !== "INPUT") return;
+    event.preventDefault();
+    form.requestSubmit();
+  };
+  getElement("text").oninput = showSuggestions;
 }
