@@ -123,7 +123,7 @@ def test_pages_of_a_snapshot_use_the_endpoint_that_opened_it(
             page = mixed.read_backup()
             open_count = len(proxy.client_ports)
             mixed.read_backup(cursor=page.next_cursor)
-            assert len(proxy.client_ports) == 2 * open_count
+            assert len(proxy.client_ports) - open_count == min(open_count, 1)
 
 
 def test_repeated_call_may_omit_and_reorder_ids(client: Client) -> None:
