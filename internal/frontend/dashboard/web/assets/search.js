@@ -12,7 +12,7 @@ const MAX_FACET_COUNT = 4;
 const SUGGESTION_LIMIT = 5;
 
 let fieldTypes = new Map();
-// Each has a field, its type, and the set of its checked values.
+// Each has a field, and the set of its checked values.
 let facets = [];
 // A response is shown only if no later request of its kind has been sent.
 let searchCount = 0;
@@ -24,8 +24,7 @@ export function setSearchSchema({ schema, indexes = [] }) {
   getElement("text-label").hidden = !readyFields.some((field) => fieldTypes.get(field) === "text");
   if (getElement("text-label").hidden) getElement("text").value = "";
   facets = readyFields.filter((field) => FACET_TYPES.includes(fieldTypes.get(field))).slice(0, MAX_FACET_COUNT)
-    .map((field) => facets.find((facet) => facet.field === field)
-      ?? { field, type: fieldTypes.get(field), selected: new Set() });
+    .map((field) => facets.find((facet) => facet.field === field) ?? { field, selected: new Set() });
 }
 
 function describePage({ records, next_cursor: nextCursor, count, estimated }, request, offset) {

@@ -24,8 +24,8 @@ function encodeTarget(target) {
 
 // Returns the typed filter, as JSON text, with the conditions of the checked facet values added.
 function encodeFilter(typedFilter, facets) {
-  const conditions = facets.filter(({ selected }) => selected.size > 0).map(({ field, type, selected }) =>
-    `${JSON.stringify(field)}: ${JSON.stringify({ [type === "keyword_list" ? "any" : "in"]: [...selected] })}`);
+  const conditions = facets.filter(({ selected }) => selected.size > 0).map(({ field, selected }) =>
+    `${JSON.stringify(field)}: ${JSON.stringify({ in: [...selected] })}`);
   return `{${[typedFilter.slice(1, -1).trim(), ...conditions].filter(Boolean).join(", ")}}`;
 }
 
