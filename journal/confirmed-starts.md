@@ -57,7 +57,7 @@ These are the seconds from the start to a successful write in every shard, after
 | 2 | 1.35, 1.40, 1.33 | 1.39, 1.35, 1.30 | waits |
 
 Writing the stamp to tmpfs takes 1.2 to 1.3 µs per sync (`BenchmarkRecordSync`). Its effect on the rate of changes was not measured.
-The simulation passed its seeds 1 to 600, and 1 to 500 again after the [review](review-of-replaced-tests.md#follow-up).
+The simulation passed its seeds 1 to 600, and 1 to 640 again after the [review](review-of-replaced-tests.md#follow-up).
 
 ## Planted mistakes
 
@@ -73,7 +73,7 @@ A stamp that is written after sending survived 134 seeds, so it has a test of th
 | A stamp while unconfirmed | 103 |
 | A stamp of an earlier epoch matches | 129 |
 
-Any change of the code changes these seeds.
+Any change of the code changes these seeds. After the review, all six were found again within 92 seeds.
 
 ## Replaced tests
 

@@ -38,7 +38,7 @@ Another model, which wrote none of the mechanisms, closed these findings.
 
 | finding | result |
 |---|---|
-| `failNodesInTurn` | It always cuts the power again. Seeds 1 to 500 passed without a change of the system. |
+| `failNodesInTurn` | It always cuts the power again. Seeds 1 to 640 passed without a change of the system. |
 | A survivor without a leader | `TestLostNodesStopForAMovedSurvivorWithoutALeader` passes. |
 | Mutual `--join` lists | `TestLostNodesStopOnMeetingASuccessor` has the five former moves, and they pass. |
 | L133 within 60 s | [Fixed](bugs/L133-slow-clock-backdates-later-checks.md). |

@@ -17,4 +17,4 @@ suspends nothing for records that were written in time. Only values that arrive 
 a suspension loses nothing, and ends once newer values outnumber them. The cost is one more count for each purge while the two times differ.
 
 **Tests.** `TestNoCheckPassesWhileClocksDisagree`, and `TestValuesLoadedAfterACheckCountAsPassedByItsLatestClock` for skews of 4 to 60 s.
-Without the stored number, `TestClocksWithinAMinuteConfirmAField` fails.
+The original script, with 15 s of skew on node processes, keeps all 100 records. Without the stored number, `TestClocksWithinAMinuteConfirmAField` fails.
