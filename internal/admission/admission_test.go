@@ -32,18 +32,21 @@ type simulatedReplica struct {
 }
 
 type simulation struct {
-	now        time.Time
-	controller Controller
-	replicas   []*simulatedReplica
+	now, exchangedAt time.Time
+	controller       Controller
+	queue            Queue[struct{}]
+	replicas         []*simulatedReplica
 	// admittedAt[i] is when weight i*testWeight is logged.
 	admittedAt []time.Time
 	// foregroundRate is offered beside the rate that offer is given.
 	foregroundRate         float64
 	foregroundRefusalCount int
+	// maxForegroundWait is that of the admitted writes.
+	maxForegroundWait time.Duration
 }
 
 func newSimulation(rates ...float64) *simulation {
-	s := &simulation{now: testStart}
+	s := &simulation{now: testStart, exchangedAt: testStart}
 	for _, rate := range rates {
 		s.replicas = append(s.replicas, &simulatedReplica{rate: rate, reportedRate: rate})
 	}
@@ -68,7 +71,7 @@ func (s *simulation) exchangeReports() {
 	var reports []Report
 	for node, replica := range s.replicas {
 		lag := s.getLag(replica)
-		if replica.report.Age += 10 * testStep; !replica.isDown {
+		if replica.report.Age += s.now.Sub(s.exchangedAt); !replica.isDown {
 			replica.maxLag = max(replica.maxLag, lag)
 			replica.report = Report{
 				Node: uint64(node), DiskWindow: math.MaxUint64, IsSlowMachine: replica.isSlowMachine,
@@ -82,6 +85,8 @@ func (s *simulation) exchangeReports() {
 		reports = append(reports, replica.report)
 	}
 	s.controller.Update(s.now, s.getLeaderState(), reports, len(reports))
+	s.exchangedAt = s.now
+	s.queue.DecideAll(s.now, s.decide)
 }
 
 func (s *simulation) getLeaderState() LeaderState {
@@ -95,26 +100,34 @@ func newController(reports ...Report) *Controller {
 	return controller
 }
 
-func (s *simulation) sendStep(rate float64, elastic bool) (refusalCount int) {
-	for range int(rate * testStep.Seconds() / testWeight) {
-		request := Request{Cost: Cost{Weight: testWeight}, Elastic: elastic}
-		if decision := s.controller.Decide(s.now, s.getLeaderState(), request); decision.Action == Admit {
-			s.admittedAt = append(s.admittedAt, s.now.Add(decision.Delay).Truncate(testStep))
-		} else {
-			refusalCount++
+func (s *simulation) decide(_ struct{}, request Request) Decision {
+	decision := s.controller.Decide(s.now, s.getLeaderState(), request)
+	if decision.Action == Admit {
+		s.admittedAt = append(s.admittedAt, s.now)
+	}
+	if !request.Elastic {
+		s.maxForegroundWait = max(s.maxForegroundWait, request.Waited)
+		if decision.Action == Refuse {
+			s.foregroundRefusalCount++
 		}
 	}
-	return refusalCount
+	return decision
+}
+
+func (s *simulation) sendStep(rate float64, elastic bool) {
+	for range int(rate * testStep.Seconds() / testWeight) {
+		s.queue.Submit(s.now, struct{}{}, Request{Cost: Cost{Weight: testWeight}, Elastic: elastic}, s.decide)
+	}
 }
 
 // offer returns the weight per second that was admitted.
 func (s *simulation) offer(rate float64, duration time.Duration, elastic bool) float64 {
 	startCount := len(s.admittedAt)
 	for step := range int(duration / testStep) {
-		if step%10 == 0 {
+		if step%10 == 0 || !s.queue.IsEmpty() {
 			s.exchangeReports()
 		}
-		s.foregroundRefusalCount += s.sendStep(s.foregroundRate, false)
+		s.sendStep(s.foregroundRate, false)
 		s.sendStep(rate, elastic)
 		s.now = s.now.Add(testStep)
 		for _, replica := range s.replicas {
@@ -172,32 +185,47 @@ func (s *simulation) pause(rate float64, duration time.Duration) {
 	s.replicas[2].isDown = false
 }
 
-func TestPausedReplicaServesWithinItsPausePlusTenSeconds(t *testing.T) {
+func TestReplicaThatIsFasterThanTheWritesCatchesUpWithoutDelayingAny(t *testing.T) {
 	testtier.RequireIntegration(t)
-	for _, rate := range []float64{70_000, 300_000} {
-		for _, duration := range []time.Duration{3 * time.Second, 8 * time.Second, 20 * time.Second, time.Minute} {
+	for _, rate := range []float64{40_000, 70_000, 90_000} {
+		for _, duration := range []time.Duration{8 * time.Second, 20 * time.Second, time.Minute} {
 			s := newSimulation(100_000, 100_000, 100_000)
 			s.pause(rate, duration)
-			s.offer(rate, duration+10*time.Second, false)
-			s.replicas[2].maxLag = 0
-			require.Greater(t, s.offer(rate, time.Minute, false), 0.95*min(rate, 100_000))
-			require.Less(t, s.replicas[2].maxLag, testLagBound, "rate %v, pause %s", rate, duration)
+			// It indexes nothing while it fetches its log.
+			const transferTime = 3 * time.Second
+			s.replicas[2].rate = 0
+			s.offer(rate, transferTime, false)
+			s.replicas[2].rate = 100_000
+			s.offer(rate, time.Duration(float64(duration+transferTime)*rate/(100_000-rate)), false)
+			require.Less(t, s.getLag(s.replicas[2]), time.Second, "rate %v, pause %s", rate, duration)
+			require.Zero(t, s.foregroundRefusalCount, "rate %v, pause %s", rate, duration)
+			require.LessOrEqual(t, s.maxForegroundWait, testStep, "rate %v, pause %s", rate, duration)
 		}
 	}
 }
 
-func TestCatchUpRefusesNothingIfTheReplicaMeetsItsDeadline(t *testing.T) {
-	s := newSimulation(100_000, 100_000, 100_000)
-	s.pause(40_000, 20*time.Second)
-	require.InDelta(t, 40_000, s.offer(40_000, 30*time.Second, false), 1)
-	require.Less(t, s.getLag(s.replicas[2]), testLagBound)
+func TestPausedReplicaCatchesUpInAnOverload(t *testing.T) {
+	testtier.RequireIntegration(t)
+	for _, duration := range []time.Duration{3 * time.Second, 8 * time.Second, 20 * time.Second} {
+		s := newSimulation(100_000, 100_000, 100_000)
+		s.pause(300_000, duration)
+		require.Greater(t, s.offer(300_000, computeCatchUpTime(duration), false), 0.98*catchUpShare*100_000)
+		s.replicas[2].maxLag = 0
+		require.Greater(t, s.offer(300_000, time.Minute, false), 95_000.0)
+		require.Less(t, s.replicas[2].maxLag, testLagBound, "pause %s", duration)
+	}
+}
+
+// computeCatchUpTime returns the time in which a replica clears backlog at its own rate, beside an overload.
+func computeCatchUpTime(backlog time.Duration) time.Duration {
+	return (maxStagnantCount+1)*progressInterval + time.Duration(float64(backlog)/(1-catchUpShare))
 }
 
 func TestCatchUpThatMakesItsMachineSeemSlowStillLimitsWrites(t *testing.T) {
 	s := newSimulation(100_000, 100_000, 100_000)
 	s.pause(300_000, 20*time.Second)
 	s.replicas[2].isSlowMachine = true
-	s.offer(300_000, 30*time.Second, false)
+	s.offer(300_000, computeCatchUpTime(20*time.Second), false)
 	require.Less(t, s.getLag(s.replicas[2]), testLagBound)
 }
 
@@ -210,21 +238,18 @@ func TestCatchUpAfterAnIndexBuildRefusesNothing(t *testing.T) {
 	require.Less(t, s.getLag(s.replicas[2]), testLagBound)
 }
 
-func TestLaggingReplicaGainsDespiteAnOverestimatedRate(t *testing.T) {
-	s := newSimulation(100_000, 100_000, 100_000)
-	s.pause(300_000, 20*time.Second)
-	s.replicas[2].rate = 25_000
-	require.Greater(t, s.offer(300_000, 2*time.Minute, false), 5_000.0)
-	require.Less(t, float64(s.getLeaderState().AppliedWeight)-s.replicas[2].indexed, 200_000.0)
-}
-
-func TestReplicaAtATenthOfTheRateGains(t *testing.T) {
+func TestSlowReplicaGainsDespiteAnOverestimatedRate(t *testing.T) {
 	testtier.RequireIntegration(t)
-	s := newSimulation(100_000, 100_000, 100_000)
-	s.pause(300_000, 20*time.Second)
-	s.replicas[2].rate = 10_000
-	require.Greater(t, s.offer(300_000, 10*time.Minute, false), 5_000.0)
-	require.Less(t, float64(s.getLeaderState().AppliedWeight)-s.replicas[2].indexed, 200_000.0)
+	for _, rate := range []float64{25_000, 10_000} {
+		s := newSimulation(100_000, 100_000, 100_000)
+		s.pause(300_000, 6*time.Second)
+		s.replicas[2].rate = rate
+		s.offer(300_000, computeCatchUpTime(0), false)
+		getBacklog := func() float64 { return float64(s.getLeaderState().AppliedWeight) - s.replicas[2].indexed }
+		backlog := time.Duration(getBacklog() / rate * float64(time.Second))
+		require.Greater(t, s.offer(100_000, computeCatchUpTime(backlog), false), 0.8*rate)
+		require.Less(t, getBacklog(), 200_000.0)
+	}
 }
 
 func TestStalledReplicaLimitsNothing(t *testing.T) {
@@ -309,10 +334,8 @@ func TestWriteCannotOvershootTheKeywordWindow(t *testing.T) {
 	}{
 		{600, Request{Cost: Cost{Weight: 500}}, Decision{}},
 		{601, Request{Cost: Cost{Weight: 500}}, Decision{Action: Wait, Reason: IndexLag, Delay: maxWait}},
-		{601, Request{Cost: Cost{Weight: 500}, Waited: maxWait}, newRefusal(IndexLag, 0)},
+		{601, Request{Cost: Cost{Weight: 500}, Waited: maxWait}, newRefusal(IndexLag, queueRetryDelay)},
 		{601, Request{Cost: Cost{Weight: 1001}}, Decision{Shortage: Shortage{KeywordsFull: true}}},
-		{1100, Request{Cost: Cost{Weight: 126}}, Decision{Action: Wait, Reason: IndexLag, Delay: maxWait}},
-		{1100, Request{Cost: Cost{Weight: 125}}, newRefusal(IndexLag, 0)},
 	} {
 		controller := newController(
 			Report{Serving: true, IndexedWeight: 100, Window: 1 << 20, Memory: capacity.ShardLimits{KeywordWindow: 1000}},
@@ -342,41 +365,5 @@ func TestWriteBeyondTheKeywordWindowIsJudgedByItsKeywords(t *testing.T) {
 		decision := newController(reports...).Decide(testStart, leader, request)
 		require.Equal(t, test.expectedAction, decision.Action, name)
 		require.Equal(t, test.allowsKeywords, !decision.Shortage.KeywordsFull, name)
-	}
-}
-
-func TestWriteIsDividedIfItsPartsFit(t *testing.T) {
-	policy := Policy{Memory: capacity.ShardLimits{KeywordWindow: 1000, KeywordBytes: 10_000}, DiskWindow: 1 << 20}
-	for name, test := range map[string]struct {
-		request  Cost
-		expected bool
-	}{
-		"half of the weight":   {Cost{Weight: 500, MemoryBytes: 1 << 20}, false},
-		"half of the bytes":    {Cost{Weight: 1 << 20, MemoryBytes: 5000}, false},
-		"few parts by weight":  {Cost{Weight: 10_000, MemoryBytes: 1 << 20}, true},
-		"few parts by bytes":   {Cost{Weight: 1 << 20, MemoryBytes: 5001}, true},
-		"many parts":           {Cost{Weight: 1 << 20, MemoryBytes: 1 << 20}, true},
-		"larger than the disk": {Cost{Weight: 10_000, MemoryBytes: 1 << 20, DiskBytes: 2 << 20}, false},
-	} {
-		require.Equal(t, test.expected, policy.ShouldDivide(test.request), name)
-	}
-	full := Policy{Memory: capacity.ShardLimits{KeywordWindow: 10, KeywordBytes: 1000}, DiskWindow: 1 << 20}
-	require.True(t, full.ShouldDivide(Cost{Weight: 1000, MemoryBytes: 10_000}), "few small parts")
-	require.False(t, full.ShouldDivide(Cost{Weight: 1000, MemoryBytes: 100_000}), "many small parts")
-}
-
-func TestFirstPartSeparatesOperationsThatCannotFit(t *testing.T) {
-	policy := Policy{Memory: capacity.ShardLimits{KeywordBytes: 1000}}
-	for _, test := range []struct {
-		keywordBytes  []uint64
-		expectedCount int
-	}{
-		{[]uint64{200, 0, 300, 1}, 3}, {[]uint64{900, 900}, 1}, {[]uint64{2000, 2000, 10}, 2}, {[]uint64{10, 2000}, 1},
-	} {
-		var operations []Cost
-		for _, size := range test.keywordBytes {
-			operations = append(operations, Cost{Weight: 10, MemoryBytes: size})
-		}
-		require.Equal(t, test.expectedCount, policy.CountFirstPart(operations), "%v", test.keywordBytes)
 	}
 }

@@ -5,20 +5,17 @@ import "time"
 const (
 	// maxApplyBacklog bounds the time that an admitted write waits to be applied.
 	maxApplyBacklog = 400 * time.Millisecond
-	// maxWait spans a few reports, and bounds the time that a request waits for admission.
+	// maxWait bounds the time that a request waits for admission.
 	maxWait = 500 * time.Millisecond
-	// If fewer than minRequestsPerWindow requests fit a window of memory or disk, they wait
-	// for room. A refused batch that is retried whole would take each shard's room with
-	// repeated operations, and never pass on all shards at once.
-	minRequestsPerWindow = 8
 
 	// elasticFloorInterval guarantees progress to elastic work under any load.
 	elasticFloorInterval = maxWait
 	// IdleInterval is how long after the last read or write other work still yields to its kind.
 	IdleInterval = time.Second
 
-	minRetryDelay = 20 * time.Millisecond
-	maxRetryDelay = time.Second
+	// A write that finds its queue full, or waits for maxWait, may be repeated after queueRetryDelay.
+	queueRetryDelay = 100 * time.Millisecond
+	maxRetryDelay   = time.Second
 	// BacklogRetryDelay is the retry delay while admitted writes wait for the log or for apply.
 	BacklogRetryDelay = 50 * time.Millisecond
 )
@@ -33,14 +30,12 @@ type Controller struct {
 	// sharedFreeWeight is what the shard has added to sharedWindow, which may be nil.
 	sharedWindow     *SharedWindow
 	sharedFreeWeight int64
-	// waiting sums the requests that waitForWorkWindow has delayed since the last Update.
-	waiting Cost
+	// waitReasons has the reason for which the first request of each class waits.
+	waitReasons [classCount]Reason
 	// pacer spaces all writes, and bulkDeletes only those.
 	pacer, bulkDeletes pacer
 
 	lastElastic time.Time
-	// lastLarge is when a request that is large beside the keyword window was last admitted.
-	lastLarge time.Time
 	// lastForeground is when a write that is not elastic last asked for admission.
 	lastForeground time.Time
 	// lastInteractive is the same for a write that is no bulk delete either.
@@ -55,12 +50,10 @@ func (c *Controller) Update(now time.Time, leader LeaderState, reports []Report,
 		// Commands that are already admitted still need a limit.
 		c.policy.Memory.RecordLimit = previousRecordLimit
 	}
-	c.waiting = Cost{}
 	c.laggards.update(now, leader.getAdmittedWeight(), reports, c.policy.DrainRate)
 	c.ledger.update(leader, c.policy.serving)
-	effectiveWeight := c.getEffectiveWeight(leader.getAdmittedWeight(), Work{})
-	c.updateSharedWindow(effectiveWeight, leader.IsFollower)
-	if leader.exceedsApplyBacklog(maxApplyBacklog/2) || c.isWindowHalfUsed(c.policy.Limit, effectiveWeight) {
+	c.updateSharedWindow(c.getEffectiveWeight(leader.getAdmittedWeight(), Work{}), leader.IsFollower)
+	if leader.exceedsApplyBacklog(maxApplyBacklog/2) || leader.getAdmittedWeight()+c.policy.Window/2 > c.policy.Limit {
 		c.RecordOverload(now)
 	}
 	c.readDelay.update(now, &c.policy)
@@ -100,7 +93,7 @@ func (c *Controller) applyRules(now time.Time, leader LeaderState, request Reque
 	switch {
 	case request.Weight == 0:
 		return admitted
-	case leader.exceedsApplyBacklog(maxApplyBacklog):
+	case policy.IndexFull && leader.exceedsApplyBacklog(maxApplyBacklog):
 		return newRefusal(ApplyBacklog, BacklogRetryDelay)
 	case policy.IndexFull && request.IsDeleteOnly:
 		return admitted
@@ -112,40 +105,69 @@ func (c *Controller) applyRules(now time.Time, leader LeaderState, request Reque
 		return newRefusal(DiskFull, maxRetryDelay)
 	}
 	c.recordArrival(now, request)
-	if delay := c.getBulkDeleteDelay(now, leader.LastRead, request); delay > 0 {
+	if delay := c.getBulkDeleteDelay(now, leader.LastRead, request); delay > 0 && request.precedingWeight == 0 {
+		c.waitReasons[request.getClass()] = ElasticYield
 		return Decision{Action: Wait, Reason: ElasticYield, Delay: delay}
 	}
-	admittedWeight := leader.getAdmittedWeight()
-	if decision := c.checkSpace(now, admittedWeight, request); decision.Action != Admit {
-		return decision
+	if reason, delay := c.findObstacle(now, leader, request, needsSharedWindow); reason != "" {
+		return c.delayOrRefuse(now, leader, request, reason, delay)
 	}
-	if decision := c.checkWindow(now, c.getEffectiveWeight(admittedWeight, Work{}), request); decision.Action != Admit {
-		return c.waitForWorkWindow(decision, admittedWeight, request)
-	}
-	if needsSharedWindow {
-		if decision := c.checkSharedWindow(request); decision.Action != Admit {
-			return decision
-		}
-	}
-	paced := c.chargeRate(now, admittedWeight, request)
-	if paced.Action != Admit {
-		return c.waitForWorkWindow(paced, admittedWeight, request)
-	}
-	admitted.Delay = paced.Delay
+	c.chargeRate(now, leader.getAdmittedWeight(), request)
 	if request.isBulkDelete() {
 		c.bulkDeletes = pacer{now, request.Weight}
 	}
 	if request.Elastic {
 		c.lastElastic = now
 	}
-	if c.isLargeForKeywords(request) {
-		c.lastLarge = now
-	}
 	return admitted
 }
 
-func (c *Controller) isLargeForKeywords(request Request) bool {
-	return request.Weight > c.policy.Memory.KeywordWindow/minRequestsPerWindow
+// findObstacle returns why request cannot be admitted now, if it cannot, and the time after which that may have
+// changed without an Update.
+func (c *Controller) findObstacle(
+	now time.Time, leader LeaderState, request Request, needsSharedWindow bool,
+) (Reason, time.Duration) {
+	policy, admittedWeight := &c.policy, leader.getAdmittedWeight()
+	effectiveWeight, mustYield := c.getEffectiveWeight(admittedWeight, Work{}), c.mustYield(now, request)
+	unindexedWeight := admittedWeight - min(admittedWeight, policy.IndexedWeight)
+	switch {
+	case request.precedingWeight > 0:
+		return c.waitReasons[request.getClass()], maxWait
+	case leader.exceedsApplyBacklog(maxApplyBacklog):
+		return ApplyBacklog, maxWait
+	case policy.Memory.IsKeywordMemoryPending(unindexedWeight, request.Weight, request.MemoryBytes):
+		return IndexLag, maxWait
+	case !request.IsDeleteOnly && request.DiskBytes <= policy.DiskWindow &&
+		c.ledger.getUnreported(policy.IndexedWeight).DiskBytes > policy.DiskWindow-request.DiskBytes:
+		return DiskBacklog, maxWait
+	case mustYield && (request.hasForegroundQueue || effectiveWeight >= c.getElasticLimit(now)):
+		return ElasticYield, maxWait
+	case effectiveWeight >= policy.Limit, needsSharedWindow && c.sharedWindow.freeWeight.Load() <= 0:
+		return IndexLag, maxWait
+	}
+	rate, reason := c.getRateLimit(admittedWeight)
+	if delay := c.pacer.getDelay(now, rate); delay > 0 {
+		return reason, delay
+	}
+	return "", 0
+}
+
+// delayOrRefuse lets a request wait while the shard can admit it within maxWait, so that an overload is refused at once.
+func (c *Controller) delayOrRefuse(
+	now time.Time, leader LeaderState, request Request, reason Reason, delay time.Duration,
+) Decision {
+	c.waitReasons[request.getClass()] = reason
+	if request.Elastic && (reason == IndexLag || reason == ReadDelay || reason == CatchUp) && c.mustYield(now, request) {
+		reason = ElasticYield
+	}
+	rate, _ := c.getRateLimit(leader.getAdmittedWeight())
+	if request.Waited < maxWait && convertToDuration(request.precedingWeight, min(rate, c.policy.DrainRate)) < maxWait {
+		return Decision{Action: Wait, Reason: reason, Delay: min(delay, maxWait-request.Waited)}
+	}
+	if !request.Elastic {
+		c.readDelay.refusedWeight += request.Weight
+	}
+	return newRefusal(reason, queueRetryDelay)
 }
 
 func (c *Controller) recordArrival(now time.Time, request Request) {
@@ -157,44 +179,13 @@ func (c *Controller) recordArrival(now time.Time, request Request) {
 	}
 }
 
-// checkSpace holds back a request that fits the replicas' keyword memory and disks,
-// but not beside the admitted writes that their reports do not yet reflect.
-func (c *Controller) checkSpace(now time.Time, admittedWeight uint64, request Request) Decision {
-	policy, diskBytes := &c.policy, request.DiskBytes
-	var reason Reason
-	var isLarge bool
-	switch {
-	case policy.Memory.IsKeywordMemoryPending(admittedWeight-min(admittedWeight, policy.IndexedWeight),
-		request.Weight, request.MemoryBytes):
-		// A request that follows a large one may be the small last part of the same write.
-		reason, isLarge = IndexLag, c.isLargeForKeywords(request) || now.Add(-request.Waited).Sub(c.lastLarge) < maxWait
-	case !request.IsDeleteOnly && diskBytes <= policy.DiskWindow &&
-		c.ledger.getUnreported(policy.IndexedWeight).DiskBytes > policy.DiskWindow-diskBytes:
-		reason, isLarge = DiskBacklog, diskBytes > policy.DiskWindow/minRequestsPerWindow
-	default:
-		return Decision{}
+func (c *Controller) getElasticLimit(now time.Time) uint64 {
+	limit := c.policy.ElasticLimit
+	if now.Sub(c.lastForeground) >= IdleInterval && c.policy.Limit > limit {
+		// A fifth of the window does not keep the builder busy.
+		limit += (c.policy.Limit - limit) * 3 / 4
 	}
-	if isLarge && request.Waited < maxWait {
-		return Decision{Action: Wait, Reason: reason, Delay: maxWait - request.Waited}
-	}
-	return newRefusal(reason, minRetryDelay)
-}
-
-// checkWindow holds the lag bound on a majority.
-func (c *Controller) checkWindow(now time.Time, admittedWeight uint64, request Request) Decision {
-	policy := &c.policy
-	limit, reason := policy.Limit, IndexLag
-	if c.mustYield(now, request) {
-		limit, reason = policy.ElasticLimit, ElasticYield
-		if now.Sub(c.lastForeground) >= IdleInterval && policy.Limit > limit {
-			// A fifth of the window does not keep the builder busy between reports.
-			limit += (policy.Limit - limit) * 3 / 4
-		}
-	}
-	if admittedWeight >= limit {
-		return newRefusal(reason, convertToDuration(admittedWeight+request.Weight-limit, policy.DrainRate))
-	}
-	return Decision{}
+	return limit
 }
 
 // mustYield reports whether request is elastic work that has had its guaranteed progress.

@@ -10,6 +10,10 @@ type Request struct {
 	HasDelete, IsDeleteOnly bool
 	// Waited is the time since the first decision about this request.
 	Waited time.Duration
+
+	// A Queue sets precedingWeight to that of the waiting requests before this one in its class.
+	precedingWeight    uint64
+	hasForegroundQueue bool
 }
 
 // LeaderState is what a shard's leader knows without a report.
@@ -36,7 +40,7 @@ func (s LeaderState) exceedsApplyBacklog(limit time.Duration) bool {
 type Action uint8
 
 const (
-	// Admit means that the request is charged and must be logged after Decision.Delay.
+	// Admit means that the request is charged and must be logged.
 	Admit Action = iota
 	// Wait means that the request must be decided again after Decision.Delay or the next Update.
 	Wait
@@ -74,5 +78,5 @@ type Decision struct {
 type Shortage struct{ KeywordsFull, DiskFull bool }
 
 func newRefusal(reason Reason, delay time.Duration) Decision {
-	return Decision{Action: Refuse, Reason: reason, Delay: min(max(delay, minRetryDelay), maxRetryDelay)}
+	return Decision{Action: Refuse, Reason: reason, Delay: delay}
 }

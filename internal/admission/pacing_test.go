@@ -20,13 +20,6 @@ func TestOverloadIsAdmittedEvenly(t *testing.T) {
 	}
 }
 
-func TestWritesAfterAStallAreNotPacedBelowHalfOfTheWindow(t *testing.T) {
-	s := newSimulation(100_000, 100_000, 100_000)
-	s.offer(70_000, time.Second, false)
-	// Half a second of writes arrives in one step.
-	require.Zero(t, s.sendStep(50*70_000, false))
-}
-
 func TestBulkDeletesAreDelayedOnlyBesideOtherRequests(t *testing.T) {
 	now := testStart
 	controller := newController(Report{Serving: true, Window: 1 << 30, DrainRate: 100_000})
@@ -52,16 +45,4 @@ func TestBulkDeletesAreDelayedOnlyBesideOtherRequests(t *testing.T) {
 
 	bulkDelete.Waited = maxWait
 	require.Equal(t, unpaced, sendDeletes(now))
-}
-
-func TestPacedWritesAreDelayedByTheirWeightUntilMaxPaceDelay(t *testing.T) {
-	controller := newController(Report{Serving: true, Window: 100_000, DrainRate: 100_000})
-	// The remaining weight of 30,000 over paceHorizon allows one request every 25 ms, less paceBurst once.
-	leader, request := LeaderState{AppliedWeight: 70_000}, Request{Cost: Cost{Weight: 2500}}
-	for _, expectedMilliseconds := range []int64{0, 15, 40, 65, 90} {
-		decision := controller.Decide(testStart, leader, request)
-		require.Equal(t, Admit, decision.Action)
-		require.Equal(t, expectedMilliseconds, decision.Delay.Milliseconds())
-	}
-	require.Equal(t, newRefusal(IndexLag, minRetryDelay), controller.Decide(testStart, leader, request))
 }

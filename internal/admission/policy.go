@@ -16,9 +16,6 @@ const (
 	elasticWindowDivisor = 5
 	// Neither waiting reads nor a minority's window limit writes to less than floorShare of the majority's drain rate.
 	floorShare = 0.5
-	// Each part of a divided write may wait for a report. A shard without room for parts of minPartBytes
-	// is full, and so divides only a write of at most maxSmallPartCount.
-	minPartBytes, maxSmallPartCount = 4 << 10, 32
 )
 
 // Report is the latest news from one replica of a shard.
@@ -75,34 +72,6 @@ type Policy struct {
 }
 
 func (p *Policy) getFloorRate() float64 { return floorShare * p.DrainRate }
-
-// ShouldDivide reports whether request is too large for one part, and the shard has room for its parts.
-// A request that exceeds DiskWindow stays whole, because the refusal of a part would hold back its later deletes.
-func (p *Policy) ShouldDivide(request Cost) bool {
-	return request.DiskBytes <= p.DiskWindow && !p.Memory.AllowsPart(request.Weight, request.MemoryBytes) &&
-		p.Memory.AllowsPart(min(request.Weight/maxSmallPartCount+1, minPartBytes/capacity.BytesPerWeight),
-			min(request.MemoryBytes/maxSmallPartCount+1, minPartBytes))
-}
-
-// CountFirstPart returns how many of operations, at least one, form the first part of a divided write.
-// Consecutive operations whose keywords do not fit even alone share a part.
-func (p *Policy) CountFirstPart(operations []Cost) (count int) {
-	for count < len(operations) && operations[count].MemoryBytes > 0 &&
-		!p.Memory.AllowsKeywords(operations[count].Weight, operations[count].MemoryBytes) {
-		count++
-	}
-	if count > 0 {
-		return count
-	}
-	var part Cost
-	for i, operation := range operations {
-		part = part.Add(operation)
-		if !p.Memory.AllowsPart(part.Weight, part.MemoryBytes) {
-			return max(i, 1)
-		}
-	}
-	return len(operations)
-}
 
 // newPolicy combines the reports of a shard with voterCount voters. It follows
 // the slowest member of the fastest majority of serving voters, or the slowest

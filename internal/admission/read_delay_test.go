@@ -31,8 +31,10 @@ func TestBurstIsLimitedByTheReadDelayOfAFollower(t *testing.T) {
 	require.InDelta(t, 60_000, s.offer(60_000, 5*time.Second, false), 1)
 	s.offer(600_000, 10*time.Second, false)
 	require.InEpsilon(t, 80_000, s.offer(600_000, 20*time.Second, false), 0.03)
-	s.offer(60_000, time.Second, false)
-	require.InDelta(t, 60_000, s.offer(60_000, 5*time.Second, false), 1)
+	s.foregroundRefusalCount = 0
+	s.offer(60_000, 5*time.Second, false)
+	require.Zero(t, s.foregroundRefusalCount)
+	require.True(t, s.queue.IsEmpty())
 }
 
 func TestBurstWithinTheDrainRateIsAdmittedWholeDespiteReadDelay(t *testing.T) {
@@ -57,11 +59,11 @@ func TestReadDelayDoesNotBlockWrites(t *testing.T) {
 func TestElasticWorkGetsOnlyTheRateThatOtherWritesLeave(t *testing.T) {
 	s := newContendedSimulation(70_000)
 	s.offer(300_000, 20*time.Second, false)
-	s.now = s.now.Add(maxPaceDelay / 2)
-	decide := func(isElastic bool) Reason {
-		return s.controller.Decide(s.now, s.getLeaderState(), Request{Cost: Cost{Weight: testWeight}, Elastic: isElastic}).Reason
-	}
-	require.Equal(t, []Reason{"", ElasticYield, ""}, []Reason{decide(true), decide(true), decide(false)})
+	s.offer(0, maxWait, false)
+	s.foregroundRate, s.foregroundRefusalCount, s.maxForegroundWait = 40_000, 0, 0
+	require.Greater(t, s.offer(300_000, 20*time.Second, true), 60_000.0)
+	require.Zero(t, s.foregroundRefusalCount)
+	require.LessOrEqual(t, s.maxForegroundWait, 2*testStep)
 }
 
 func TestBulkDeletesYieldToWaitingReadsOnAnyReplica(t *testing.T) {

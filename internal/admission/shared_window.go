@@ -36,15 +36,3 @@ func (c *Controller) updateSharedWindow(effectiveWeight uint64, isFollower bool)
 		c.setSharedFreeWeight(int64(c.policy.Limit - effectiveWeight))
 	}
 }
-
-// checkSharedWindow holds back a request that exceeds the window of its shard.
-func (c *Controller) checkSharedWindow(request Request) Decision {
-	switch {
-	case c.sharedWindow.freeWeight.Load() > 0:
-		return Decision{}
-	case request.Waited < maxWait:
-		return Decision{Action: Wait, Reason: IndexLag, Delay: maxWait - request.Waited}
-	default:
-		return newRefusal(IndexLag, paceHorizon)
-	}
-}

@@ -115,13 +115,3 @@ func TestMeterDoesNotOverstateTheRateOfLongPeriods(t *testing.T) {
 	}
 	require.InEpsilon(t, initialRate, meter.GetRate(), 0.01)
 }
-
-func TestSmallRequestAfterALargeOneWaitsForKeywordMemory(t *testing.T) {
-	report := newWorkReport(0, Work{})
-	report.Memory.KeywordWindow = 1000
-	controller, leader, small := newController(report), LeaderState{ApplyRate: 1e9}, Request{Cost: Cost{Weight: 10}}
-	require.Equal(t, Admit, controller.Decide(testStart, leader, Request{Cost: Cost{Weight: report.Memory.KeywordWindow}}).Action)
-	leader.AppliedWeight = report.Memory.KeywordWindow
-	require.Equal(t, Wait, controller.Decide(testStart, leader, small).Action)
-	require.Equal(t, Refuse, controller.Decide(testStart.Add(maxWait), leader, small).Action)
-}

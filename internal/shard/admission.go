@@ -1,17 +1,20 @@
 package shard
 
 import (
-	"slices"
+	"errors"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
+
+var errElasticMemory = errors.New("elastic writes get only half of the proposal memory")
 
 // Reports is the latest news from the members of a shard.
 type Reports struct {
@@ -27,7 +30,7 @@ func (r *Replica) SetReports(reports Reports) {
 	leader := r.getLeaderStateLocked()
 	leader.IsFollower = !r.GetRaftStatus().IsLeader
 	p.controller.Update(time.Now(), leader, reports.Replicas, reports.VoterCount)
-	if len(p.waiting) > 0 {
+	if !p.waiting.IsEmpty() {
 		r.scheduleDecisionLocked(time.Now())
 	}
 }
@@ -73,9 +76,8 @@ func (r *Replica) Propose(command statemachine.Command, elastic bool) *Proposal 
 	proposal.request = admission.Request{Elastic: elastic}
 	proposal.request.HasDelete, proposal.request.IsDeleteOnly = statemachine.FindDeletes(command)
 	// The reservation also bounds the commands that wait for admission.
-	if err := r.set.config.Proposals.TryReserve(proposal.getMemoryBytes()); err != nil {
+	if err := r.reserveProposal(proposal); err != nil {
 		r.set.config.OnRefusal("proposal_memory")
-		r.recordOverload()
 		proposal.err = apierror.NewOverloaded(admission.BacklogRetryDelay, "shard %d: %v", r.id, err)
 		close(proposal.done)
 		return proposal
@@ -89,57 +91,68 @@ func (r *Replica) Propose(command statemachine.Command, elastic bool) *Proposal 
 	proposal.request.Cost = cost
 	p := &r.proposer
 	p.mutex.Lock()
-	action := r.decideLocked(proposal)
-	if action == admission.Wait {
-		p.waiting = append(p.waiting, proposal)
+	now := time.Now()
+	decision := p.waiting.Submit(now, proposal, proposal.request, r.decideLocked)
+	if decision.Action == admission.Wait {
+		r.waitForReportsLocked(now.Add(decision.Delay))
 	}
 	p.mutex.Unlock()
-	if action == admission.Admit {
+	if decision.Action == admission.Admit {
 		r.proposeQueued()
 	}
 	return proposal
 }
 
-func (r *Replica) recordOverload() {
-	r.proposer.mutex.Lock()
-	defer r.proposer.mutex.Unlock()
-	r.proposer.controller.RecordOverload(time.Now())
+// reserveProposal leaves half of the budget to the writes that are not elastic.
+func (r *Replica) reserveProposal(proposal *Proposal) error {
+	budget := r.set.config.Proposals
+	if proposal.request.Elastic && budget.Used() > budget.Limit()/2 {
+		return errElasticMemory
+	}
+	err := budget.TryReserve(proposal.getMemoryBytes())
+	if err != nil && !proposal.request.Elastic {
+		r.proposer.mutex.Lock()
+		defer r.proposer.mutex.Unlock()
+		r.proposer.controller.RecordOverload(time.Now())
+	}
+	return err
 }
 
-// decideWaiting repeats the decision about each waiting command, oldest first.
+// decideWaiting repeats the decision about the waiting commands.
 func (r *Replica) decideWaiting() {
 	p := &r.proposer
 	p.mutex.Lock()
 	p.nextDecisionAt = time.Time{}
-	p.waiting = slices.DeleteFunc(p.waiting, func(proposal *Proposal) bool { return r.decideLocked(proposal) != admission.Wait })
+	now := time.Now()
+	if delay := p.waiting.DecideAll(now, r.decideLocked); !p.waiting.IsEmpty() {
+		r.waitForReportsLocked(now.Add(delay))
+	}
 	p.mutex.Unlock()
 	r.proposeQueued()
 }
 
-// decideLocked queues proposal for the log, fails it, or schedules its next decision.
-func (r *Replica) decideLocked(proposal *Proposal) admission.Action {
+// decideLocked queues proposal for the log, fails it, or tells it to wait.
+func (r *Replica) decideLocked(proposal *Proposal, request admission.Request) admission.Decision {
 	if failure := r.checkPreconditionsLocked(proposal.command); failure != nil {
 		r.finishProposal(proposal, failure)
-		return admission.Refuse
+		return admission.Decision{Action: admission.Refuse}
 	}
-	p, request, now := &r.proposer, &proposal.request, time.Now()
-	request.Waited = now.Sub(proposal.submittedAt)
+	p := &r.proposer
 	// The last records of a backup belong to few shards, so one record may exceed its shard's share of the free memory.
 	if restore, isRestore := proposal.command.(*statemachine.Restore); isRestore && restore.HasSingleRecord() {
 		request.MemoryBytes = min(request.MemoryBytes, p.controller.GetPolicy().Memory.KeywordBytes)
 	}
-	decision := p.controller.Decide(now, r.getLeaderStateLocked(), *request)
+	decision := p.controller.Decide(time.Now(), r.getLeaderStateLocked(), request)
 	switch decision.Action {
 	case admission.Admit:
-		proposal.shortage, proposal.dueAt = decision.Shortage, now.Add(decision.Delay)
+		proposal.shortage, proposal.request = decision.Shortage, request
 		p.queue = append(p.queue, proposal)
 		p.pendingCost = p.pendingCost.Add(request.Cost)
 	case admission.Wait:
-		r.scheduleDecisionLocked(now.Add(decision.Delay))
 	case admission.Refuse:
 		r.finishProposal(proposal, r.convertRefusal(decision))
 	}
-	return decision.Action
+	return decision
 }
 
 // checkPreconditionsLocked returns why this replica cannot log command at any load.
@@ -171,6 +184,22 @@ func (r *Replica) getLeaderStateLocked() admission.LeaderState {
 		AppliedWeight: r.GetState().Weight, Pending: r.proposer.pendingCost,
 		ApplyRate: r.GetApplyRate(), LastRead: *r.set.lastRead.Load(),
 	}
+}
+
+// waitForReportsLocked asks for new reports. decideWaiting runs when they arrive, and no later than due.
+func (r *Replica) waitForReportsLocked(due time.Time) {
+	r.scheduleDecisionLocked(due)
+	concurrent.Signal(r.set.reportDemand)
+}
+
+// GetReportDemand returns a channel that is signaled while a write waits for admission.
+func (s *Set) GetReportDemand() <-chan struct{} { return s.reportDemand }
+
+// HasWaitingWrite reports whether a write waits for admission.
+func (r *Replica) HasWaitingWrite() bool {
+	r.proposer.mutex.Lock()
+	defer r.proposer.mutex.Unlock()
+	return !r.proposer.waiting.IsEmpty()
 }
 
 // scheduleDecisionLocked makes decideWaiting run no later than due.

@@ -78,11 +78,12 @@ type Set struct {
 	lastRead atomic.Pointer[time.Time]
 	// sharedWindow is that of every replica in replicas.
 	sharedWindow admission.SharedWindow
+	reportDemand chan struct{}
 }
 
 // Open attaches the stored replicas to the builder and starts their Raft groups.
 func Open(config Config) (*Set, error) {
-	s := &Set{config: config}
+	s := &Set{config: config, reportDemand: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.replicas.Store(new([]*Replica))
 	s.lastRead.Store(&time.Time{})

@@ -83,6 +83,7 @@ func (s *Service) Start(data *Data) {
 	s.tasks.Start(s.exchange.run)
 	s.tasks.Start(s.exchange.runRefreshLoop)
 	s.tasks.Start(s.removeDroppedEmbeddings)
+	s.tasks.Start(s.exchange.runDemandLoop)
 }
 
 // Close stops the exchange of reports.

@@ -29,11 +29,12 @@ func (w *Write) TakeFirstOperations(count int) *Write {
 	return part
 }
 
-// ListOperationCosts returns the weight and the memory of each operation, which need no stored record.
+// ListOperationCosts returns the part of each operation's cost that needs no stored record, apart from its disk space.
 func (w *Write) ListOperationCosts() []admission.Cost {
 	costs := make([]admission.Cost, len(w.operations))
 	for i := range w.operations {
-		costs[i] = admission.Cost{Weight: computeWeight(&w.operations[i]), MemoryBytes: sumValueCosts(w.operations[i : i+1])}
+		costs[i] = sumValueCosts(w.operations[i : i+1])
+		costs[i].Weight = computeWeight(&w.operations[i])
 	}
 	return costs
 }

@@ -22,7 +22,7 @@ func ComputeFixedCost(command Command) admission.Cost {
 		write = restore.Records
 	}
 	if write != nil {
-		cost.MemoryBytes = sumValueCosts(write.operations)
+		cost = cost.Add(sumValueCosts(write.operations))
 	}
 	if update, isJob := command.(*Purge); isJob && update.Patch != nil {
 		cost.MemoryBytes = uint64(len(update.Keys)) * sumValueCosts([]record.Operation{*update.Patch})
@@ -31,14 +31,33 @@ func ComputeFixedCost(command Command) admission.Cost {
 	return cost
 }
 
-func sumValueCosts(operations []record.Operation) (total uint64) {
+// sumValueCosts returns the memory of the values in operations, and the work of the components that index their parts.
+func sumValueCosts(operations []record.Operation) (cost admission.Cost) {
+	textBytes := 0
 	for i := range operations {
 		for _, value := range operations[i].Fields.All() {
-			total += uint64(fieldindex.GetValueCost(value))
+			cost.MemoryBytes += uint64(fieldindex.GetValueCost(value))
 		}
-		total += capacity.EstimateTextBytes(len(operations[i].Parts.GetText()))
+		cost.Work[admission.GraphWork] += computeGraphWork(record.EmbeddingPart, operations[i].Embedding)
+		for id, value := range operations[i].Parts.All() {
+			cost.Work[admission.GraphWork] += computeGraphWork(id, value)
+		}
+		textBytes += len(operations[i].Parts.GetText())
 	}
-	return total
+	cost.MemoryBytes += capacity.EstimateTextBytes(textBytes)
+	cost.Work[admission.TextWork] = admission.ComputeTextWork(textBytes)
+	return cost
+}
+
+func computeGraphWork(id record.PartID, value []byte) uint64 {
+	switch {
+	case len(value) == 0 || !id.IsEmbedding():
+		return 0
+	case id.GetKind() == record.Float16Embedding:
+		return admission.ComputeGraphWork(len(value) / 2)
+	default:
+		return admission.ComputeGraphWork(len(value) / 4)
+	}
 }
 
 // EstimateCost returns the whole cost of command, for which it compares that with the records that source holds now.
@@ -59,7 +78,7 @@ func EstimateCost(
 	e.Work[admission.ChangedEntryWork] = admission.ComputeEntryWork(e.changedCount)
 	e.Work[admission.UnchangedEntryWork] = admission.ComputeEntryWork(e.unchangedCount)
 	e.Work[admission.LongKeywordWork] = admission.ComputeLongKeywordWork(e.longKeywordBytes)
-	e.Work[admission.TextWork] = admission.ComputeTextWork(e.textBytes)
+	e.Work[admission.TextWork] += admission.ComputeTextWork(e.keptTextBytes)
 	return e.Cost, err
 }
 
@@ -92,8 +111,8 @@ type estimator struct {
 	changedCount, unchangedCount int
 	// longKeywordBytes sums the long keywords of the changed entries.
 	longKeywordBytes int
-	// textBytes sums the texts that the index must analyze.
-	textBytes int
+	// keptTextBytes sums the stored texts that the index must analyze again.
+	keptTextBytes int
 	// entryFieldBytes is that of a transaction in which the command has an entry to itself.
 	entryFieldBytes int
 }
@@ -128,7 +147,7 @@ func (e *estimator) readAndAddOperation(operation *record.Operation) error {
 			return err
 		}
 		keptBytes := len(record.Fields(nil).AppendPatched(text, operation.Parts.GetText())) - len(operation.Parts.GetText())
-		e.textBytes, e.entryFieldBytes = e.textBytes+max(keptBytes, 0), e.entryFieldBytes+len(text)
+		e.keptTextBytes, e.entryFieldBytes = e.keptTextBytes+max(keptBytes, 0), e.entryFieldBytes+len(text)
 		e.DiskBytes += uint64(max(keptBytes, 0))
 	}
 	var stored record.Record
@@ -145,24 +164,7 @@ func (e *estimator) readAndAddOperation(operation *record.Operation) error {
 	return nil
 }
 
-// addPart charges the work of the components that index a new value of a part.
-func (e *estimator) addPart(id record.PartID, value []byte) {
-	switch kind := id.GetKind(); {
-	case len(value) == 0:
-	case kind == record.Float32Embedding:
-		e.Work[admission.GraphWork] += admission.ComputeGraphWork(len(value) / 4)
-	case kind == record.Float16Embedding:
-		e.Work[admission.GraphWork] += admission.ComputeGraphWork(len(value) / 2)
-	case kind == record.TextFields:
-		e.textBytes += len(value)
-	}
-}
-
 func (e *estimator) addOperation(operation *record.Operation, stored record.Fields) {
-	e.addPart(record.EmbeddingPart, operation.Embedding)
-	for id, value := range operation.Parts.All() {
-		e.addPart(id, value)
-	}
 	keepsFields := operation.KeepsFields()
 	if e.isNarrow {
 		if keepsFields {

@@ -53,7 +53,7 @@ func TestCommandsAreChargedForTheRecordsThatTheyTouch(t *testing.T) {
 	put.Embedding = make(record.Embedding, 4*schema.Dimensions)
 	write := machinetest.NewWrite(t, "", put)
 	for _, command := range []statemachine.Command{write, &statemachine.Restore{Records: write}} {
-		require.Equal(t, admission.ComputeGraphWork(768), estimateStoredCost(command).Work[admission.GraphWork])
+		require.Equal(t, admission.ComputeGraphWork(768), statemachine.ComputeFixedCost(command).Work[admission.GraphWork])
 	}
 }
 
@@ -106,7 +106,7 @@ func TestEveryIndexedPartIsCharged(t *testing.T) {
 		"price patch":            {newPriceOperation(record.Patch, string(put.ID), 1), 0, 0},
 	} {
 		cost := estimateCost(test.operation)
-		require.InDelta(t, admission.ComputeTextWork(test.textBytes), cost.Work[admission.TextWork], 1, name)
+		require.InDelta(t, admission.ComputeTextWork(test.textBytes), cost.Work[admission.TextWork], 2, name)
 		require.GreaterOrEqual(t, cost.MemoryBytes, capacity.EstimateTextBytes(test.addedBytes), name)
 		require.GreaterOrEqual(t, cost.Weight*capacity.BytesPerWeight, cost.MemoryBytes, name)
 	}
