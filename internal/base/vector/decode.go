@@ -113,30 +113,6 @@ func (t *CodeTable) isSlotExtended(slot uint32) bool {
 	return isExtended(t.components.Items[int(slot)*t.stride:])
 }
 
-// computeDecodedLinkDistances replaces the link distance of each pair that has an extended code.
-func (t *CodeTable) computeDecodedLinkDistances(source uint32, slots []uint32, distances []float32) {
-	buffers := t.acquireBuffers()
-	defer t.buffers.Put(buffers)
-	t.DecodeSlot(source, buffers.source)
-	var sourceNorm float64
-	if t.metric == Dot {
-		sourceNorm = computeNorm(buffers.source) + minLinkNorm
-	}
-	isSourceExtended := t.isSlotExtended(source)
-	for i, slot := range slots {
-		if !isSourceExtended && !t.isSlotExtended(slot) {
-			continue
-		}
-		t.DecodeSlot(slot, buffers.target)
-		if t.metric == Dot {
-			euclidean := float64(ComputeDistance(L2, buffers.source, buffers.target))
-			distances[i] = clampToFloat32(euclidean / (sourceNorm * (computeNorm(buffers.target) + minLinkNorm)))
-		} else {
-			distances[i] = ComputeDistance(t.metric, buffers.source, buffers.target)
-		}
-	}
-}
-
 // unpackLayout tells the SIMD kernel where laneCount packed integers of one width are.
 type unpackLayout struct {
 	// byteIndexes selects the four bytes that contain each integer.
