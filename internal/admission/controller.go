@@ -26,6 +26,7 @@ type Controller struct {
 	policy    Policy
 	laggards  laggardSet
 	ledger    ledger
+	slowStart slowStart
 	readDelay readDelayLimit
 	// sharedFreeWeight is what the shard has added to sharedWindow, which may be nil.
 	sharedWindow     *SharedWindow
@@ -52,6 +53,8 @@ func (c *Controller) Update(now time.Time, leader LeaderState, reports []Report,
 	}
 	c.laggards.update(now, leader.getAdmittedWeight(), reports, c.policy.DrainRate)
 	c.ledger.update(leader, c.policy.serving)
+	_, indexed := c.ledger.findReported(c.policy.IndexedWeight)
+	c.slowStart.update(now, leader.LagBound, indexed.Work, c.policy.serving)
 	c.updateSharedWindow(c.getEffectiveWeight(leader.getAdmittedWeight(), Work{}), leader.IsFollower)
 	if leader.exceedsApplyBacklog(maxApplyBacklog/2) || leader.getAdmittedWeight()+c.policy.Window/2 > c.policy.Limit {
 		c.RecordOverload(now)

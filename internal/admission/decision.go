@@ -26,6 +26,7 @@ type LeaderState struct {
 	ApplyRate float64
 	// LastRead is when the node last served a read.
 	LastRead time.Time
+	LagBound time.Duration
 	// IsFollower means that another node admits the shard's writes.
 	IsFollower bool
 }

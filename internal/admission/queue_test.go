@@ -49,7 +49,7 @@ func (s *queuedShard) reportProgress(indexedWeight uint64) []int {
 }
 
 func TestWritesWaitInOrderAndAreReleasedAsWorkFinishes(t *testing.T) {
-	s := &queuedShard{now: testStart}
+	s := &queuedShard{controller: newFixedWindowController(), now: testStart}
 	s.reportProgress(0)
 	s.submitRequests(0, 30, false)
 	require.Len(t, s.admitted, 8)
@@ -68,7 +68,7 @@ func TestWritesWaitInOrderAndAreReleasedAsWorkFinishes(t *testing.T) {
 }
 
 func TestElasticWritesWaitForOthersButCannotStarve(t *testing.T) {
-	s := &queuedShard{now: testStart}
+	s := &queuedShard{controller: newFixedWindowController(), now: testStart}
 	s.reportProgress(0)
 	s.submitRequests(100, 110, true)
 	require.Equal(t, []int{100, 101, 102, 103, 104, 105, 106}, s.admitted, "they leave a part of the window")

@@ -7,8 +7,8 @@ const (
 	// slack for a failover and for errors in the drain rate.
 	targetLagFraction = 0.3
 	// A leader cannot tell the cost of an embedding, which varies by a factor of up to 80. With these
-	// factors, a window of GraphWork drains in 45% of the lag bound even if it holds only the costliest.
-	graphWindowFraction, maxGraphCostRatio = 0.5, 3
+	// factors, a window of GraphWork drains in targetLagFraction even if it holds only the costliest.
+	graphWindowFraction, maxGraphCostRatio = 0.5, 2
 	// entryWindowFraction shrinks the windows of changed entries, long keywords and text, whose
 	// time varies by a factor of about 4 with the values.
 	entryWindowFraction = 0.5

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -10,13 +11,27 @@ import (
 	"github.com/lagbound/lagbound/internal/capacity"
 )
 
-// newWorkReport returns a report whose weight window was measured on very cheap work.
+var unlimitedMemory = capacity.ShardLimits{KeywordWindow: 1 << 40}
+
+// newWorkReport returns a report whose weight window was measured on very cheap work, and that allows window
+// without recent work.
 func newWorkReport(indexedWeight uint64, window Work) Report {
 	const unlimited = 1 << 40
+	for kind := range window {
+		window[kind] *= initialWindowDivisor
+	}
 	return Report{
 		Serving: true, IndexedWeight: indexedWeight, WorkWindow: window,
-		Window: unlimited, DrainRate: unlimited, Memory: capacity.ShardLimits{KeywordWindow: unlimited}, DiskWindow: unlimited,
+		Window: unlimited, DrainRate: unlimited, Memory: unlimitedMemory, DiskWindow: unlimited,
 	}
+}
+
+// newFixedWindowController returns a controller whose windows do not open beyond those of newWorkReport.
+func newFixedWindowController() (controller Controller) {
+	for kind := range controller.slowStart.indexed {
+		controller.slowStart.indexed[kind] = math.MaxUint64
+	}
+	return controller
 }
 
 // admitUntilRefusal leaves the admitted requests pending, and stops after 1,000.
@@ -50,7 +65,9 @@ func TestLagBoundHoldsAfterAbruptChangesOfTheMix(t *testing.T) {
 				}
 				leader := LeaderState{AppliedWeight: uint64(len(indexedAt))}
 				if step%10 == 0 {
-					controller.Update(now, leader, []Report{newWorkReport(uint64(indexedCount), ComputeWorkWindow(load))}, 1)
+					report := newWorkReport(uint64(indexedCount), Work{})
+					report.WorkWindow, leader.LagBound = ComputeWorkWindow(load), testLagBound
+					controller.Update(now, leader, []Report{report}, 1)
 				}
 				for i := 0; i < 20 && controller.Decide(now, leader, request).Action == Admit; i++ {
 					idleAt = now.Add(max(idleAt.Sub(now), 0) + cost)
@@ -89,7 +106,7 @@ func TestWorkMustFitTheWindowsOfAMajority(t *testing.T) {
 }
 
 func TestWorkIsChargedUntilItIsAppliedAndIndexed(t *testing.T) {
-	var controller Controller
+	controller := newFixedWindowController()
 	leader := LeaderState{ApplyRate: 1e9}
 	countAdmitted := func(indexedWeight uint64) int {
 		controller.Update(testStart, leader, []Report{newWorkReport(indexedWeight, Work{ChangedEntryWork: 128})}, 1)

@@ -182,7 +182,7 @@ func (r *Replica) checkPreconditionsLocked(command statemachine.Command) *apierr
 func (r *Replica) getLeaderStateLocked() admission.LeaderState {
 	return admission.LeaderState{
 		AppliedWeight: r.GetState().Weight, Pending: r.proposer.pendingCost,
-		ApplyRate: r.GetApplyRate(), LastRead: *r.set.lastRead.Load(),
+		ApplyRate: r.GetApplyRate(), LastRead: *r.set.lastRead.Load(), LagBound: r.set.config.LagBound,
 	}
 }
 

@@ -165,7 +165,8 @@ func TestRefusalsAreCountedByReason(t *testing.T) {
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	defer stopWriters()
-	for range 8 {
+	// A leader refuses writes only once more of them wait than it can index in 500 ms.
+	for range 32 {
 		writers.Go(func() {
 			for ctx.Err() == nil {
 				_, _ = c.client.Write(ctx, newRandomWrite()) // It is meant to be refused.

@@ -25,7 +25,8 @@ func TestLeaderRefusesEmbeddingsBeyondTheReportedWorkWindow(t *testing.T) {
 	report := (&peerReport{}).newAdmissionReport(&peerpb.ReplicaReport{
 		Serving: true, WeightWindow: unlimited, KeywordWindow: unlimited, RecordLimit: unlimited,
 		DiskWindow:  new(uint64(1 << 30)),
-		WorkWindows: []uint64{admission.GraphWork: 2 * admission.ComputeGraphWork(dimensions)},
+		// A quarter of it is open at first.
+		WorkWindows: []uint64{admission.GraphWork: 8 * admission.ComputeGraphWork(dimensions)},
 	}, membership.Member{})
 	report.Age = 0
 	f.replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{report}})
