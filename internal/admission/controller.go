@@ -72,6 +72,9 @@ func (c *Controller) GetPolicy() *Policy { return &c.policy }
 // overshoot a limit on work by its own weight, so that large ones are not starved, unless the
 // SharedWindow is full. The limits on memory and disk are exact instead.
 func (c *Controller) Decide(now time.Time, leader LeaderState, request Request) Decision {
+	if request.precedingWeight > 0 && request.Weight > 0 && c.policy.HasServingReplica {
+		return c.applyRules(now, leader, request, false) // It cannot be admitted.
+	}
 	resultingWeight := c.getEffectiveWeight(leader.getAdmittedWeight()+request.Weight, request.Work)
 	needsSharedWindow := c.sharedWindow != nil && resultingWeight > c.policy.Limit
 	if needsSharedWindow {
@@ -130,12 +133,13 @@ func (c *Controller) applyRules(now time.Time, leader LeaderState, request Reque
 func (c *Controller) findObstacle(
 	now time.Time, leader LeaderState, request Request, needsSharedWindow bool,
 ) (Reason, time.Duration) {
+	if request.precedingWeight > 0 {
+		return c.waitReasons[request.getClass()], maxWait
+	}
 	policy, admittedWeight := &c.policy, leader.getAdmittedWeight()
 	effectiveWeight, mustYield := c.getEffectiveWeight(admittedWeight, Work{}), c.mustYield(now, request)
 	unindexedWeight := admittedWeight - min(admittedWeight, policy.IndexedWeight)
 	switch {
-	case request.precedingWeight > 0:
-		return c.waitReasons[request.getClass()], maxWait
 	case leader.exceedsApplyBacklog(maxApplyBacklog):
 		return ApplyBacklog, maxWait
 	case policy.Memory.IsKeywordMemoryPending(unindexedWeight, request.Weight, request.MemoryBytes):

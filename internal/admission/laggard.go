@@ -81,7 +81,7 @@ func (s *laggardSet) update(now time.Time, admittedWeight uint64, reports []Repo
 			}
 			s.members = append(s.members, member)
 		}
-		if !member.wasOutOfService && !report.Learner && report.Age < minorityReportLifetime {
+		if !member.wasOutOfService && !report.IsNodeRecovering && !report.Learner && report.Age < minorityReportLifetime {
 			s.limit = min(s.limit, report.getLimit())
 		}
 	}

@@ -1,6 +1,9 @@
 package admission
 
-import "slices"
+import (
+	"slices"
+	"sort"
+)
 
 // marksPerWindow makes a burst release its work window gradually, so that the index is never idle.
 const marksPerWindow = 32
@@ -25,10 +28,11 @@ type ledgerMark struct {
 
 // findReported returns the number of marks up to indexedWeight, and the charge of the last.
 func (l *ledger) findReported(indexedWeight uint64) (count int, reported Cost) {
-	for reported = l.reported; count < len(l.marks) && l.marks[count].weight <= indexedWeight; count++ {
-		reported = l.marks[count].completed
+	count = sort.Search(len(l.marks), func(i int) bool { return l.marks[i].weight > indexedWeight })
+	if count == 0 {
+		return 0, l.reported
 	}
-	return count, reported
+	return count, l.marks[count-1].completed
 }
 
 func (l *ledger) getUnreported(indexedWeight uint64) Cost {

@@ -36,6 +36,8 @@ type Report struct {
 	IndexFull bool
 	// IsSlowMachine means that the network, disk or processor of its node is much slower than the others'.
 	IsSlowMachine bool
+	// IsNodeRecovering means that some replica of its node does not serve, so that reads avoid the node.
+	IsNodeRecovering bool
 	// ApplyDelay and ScanDelay are how long reads on its node wait for apply and for other
 	// scans, by DelayMeter. Both are 0 if the node serves no reads.
 	ApplyDelay, ScanDelay time.Duration
@@ -63,7 +65,7 @@ type Policy struct {
 	Memory capacity.ShardLimits
 	// DiskWindow bytes fit the disks of a majority. A silent voter counts as full.
 	DiskWindow uint64
-	// ApplyDelay and ScanDelay are the highest of the serving voters, apart from slow machines.
+	// ApplyDelay and ScanDelay are the highest of the serving voters, apart from slow and recovering nodes.
 	ApplyDelay, ScanDelay time.Duration
 
 	// Work must fit the windows of requiredCount of the serving voters.
@@ -116,8 +118,10 @@ func newPolicy(reports []Report, voterCount int) Policy {
 		policy.Memory.KeywordBytes = min(policy.Memory.KeywordBytes, report.Memory.KeywordBytes)
 		if report.Age < minorityReportLifetime && !report.IsSlowMachine {
 			policy.ElasticLimit = min(policy.ElasticLimit, report.getElasticLimit())
-			policy.ApplyDelay = max(policy.ApplyDelay, report.ApplyDelay)
-			policy.ScanDelay = max(policy.ScanDelay, report.ScanDelay)
+			if !report.IsNodeRecovering {
+				policy.ApplyDelay = max(policy.ApplyDelay, report.ApplyDelay)
+				policy.ScanDelay = max(policy.ScanDelay, report.ScanDelay)
+			}
 		}
 	}
 	return policy

@@ -20,3 +20,11 @@ func TestSlowMachineLimitsNothing(t *testing.T) {
 		require.Equal(t, expected, laggards.limit)
 	}
 }
+
+func TestServingReplicaOfARecoveringNodeLimitsNothing(t *testing.T) {
+	healthy := Report{Serving: true, IndexedWeight: 1000, Window: 1000}
+	recovering := Report{Node: 3, Serving: true, Window: 100, ApplyDelay: time.Second, IsNodeRecovering: true}
+	controller := newController(healthy, healthy, recovering)
+	require.EqualValues(t, 2000, controller.laggards.limit)
+	require.Zero(t, controller.GetPolicy().ApplyDelay)
+}

@@ -165,8 +165,8 @@ func TestRefusalsAreCountedByReason(t *testing.T) {
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	defer stopWriters()
-	// A leader refuses writes only once more of them wait than it can index in 500 ms.
-	for range 32 {
+	// The waiting writes exceed the leader's queue or its memory, whichever is smaller on this machine.
+	for range 64 {
 		writers.Go(func() {
 			for ctx.Err() == nil {
 				_, _ = c.client.Write(ctx, newRandomWrite()) // It is meant to be refused.
@@ -176,10 +176,12 @@ func TestRefusalsAreCountedByReason(t *testing.T) {
 	waitUntil(t, func(collector *assert.CollectT) {
 		status, err := c.client.Status(ctx, &lagboundv1.StatusRequest{})
 		require.NoError(collector, err)
-		count := status.GetNodes()[0].GetRefusalCounts()["index_lag"]
-		require.Positive(collector, count)
+		counts := status.GetNodes()[0].GetRefusalCounts()
+		require.Positive(collector, counts["index_lag"]+counts["proposal_memory"])
 		values, _ := c.scrapeMetrics(collector)
-		require.GreaterOrEqual(collector, values[`lagbound_write_refusals_total{reason="index_lag"}`], float64(count))
+		for reason, count := range counts {
+			require.GreaterOrEqual(collector, values[`lagbound_write_refusals_total{reason="`+reason+`"}`], float64(count))
+		}
 	})
 }
 

@@ -24,7 +24,7 @@ func TestLeaderRefusesEmbeddingsBeyondTheReportedWorkWindow(t *testing.T) {
 	put.Embedding[3] = 0x40 // The first component is 2.
 	report := (&peerReport{}).newAdmissionReport(&peerpb.ReplicaReport{
 		Serving: true, WeightWindow: unlimited, KeywordWindow: unlimited, RecordLimit: unlimited,
-		DiskWindow:  new(uint64(1 << 30)),
+		DiskWindow: new(uint64(1 << 30)),
 		// A quarter of it is open at first.
 		WorkWindows: []uint64{admission.GraphWork: 8 * admission.ComputeGraphWork(dimensions)},
 	}, membership.Member{})

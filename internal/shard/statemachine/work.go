@@ -25,7 +25,10 @@ func ComputeFixedCost(command Command) admission.Cost {
 		cost = cost.Add(sumValueCosts(write.operations))
 	}
 	if update, isJob := command.(*Purge); isJob && update.Patch != nil {
-		cost.MemoryBytes = uint64(len(update.Keys)) * sumValueCosts([]record.Operation{*update.Patch})
+		patchCost := sumValueCosts([]record.Operation{*update.Patch})
+		for range update.Keys {
+			cost = cost.Add(patchCost)
+		}
 		cost.DiskBytes += uint64(len(update.Keys) * update.getPatchBytes())
 	}
 	return cost
