@@ -1,4 +1,4 @@
-# B41: one batch of costly embeddings exceeds a short lag bound (open)
+# B41: one batch of costly embeddings exceeds a short lag bound
 
 **Found by** a model tester of the lag fixes.
 
@@ -11,9 +11,11 @@ So the smaller window of [B36](B36-costly-embeddings-exceed-lag-bound.md) could 
 **Attempt.** In ec3a6b21, below a bound of 2 s, a coordinator limited the embeddings of a command in proportion to the bound: 102 KiB at 200 ms.
 The chunks keep the idempotency key and the ordinals of their request. The median lag fell from 365 to 38 ms, and the maximum from 564 to 57 ms.
 
-**Test.** `b41_one_batch_exceeds_short_lag_bound.py`, which is expected to fail.
+**Test.** `b41_one_batch_exceeds_short_lag_bound.py`, which was expected to fail.
 
 **Cost.** In single runs on two shared cores with a bound of 200 ms, a lone batch of 300 took 0.5 to 0.9 s instead of at most 0.1 s, because its chunks wait for reports.
 With one shard, none of 2,400 puts was refused. With four shards, 111 got `OVERLOADED`, against 81 before.
 
-**Why it is open.** The attempt was undone, because it caused [H184](H184-repeated-batch-never-completes.md), which is worse. It also missed B66.
+**Why it stayed open.** The attempt was undone, because it caused [H184](H184-repeated-batch-never-completes.md), which is worse. It also missed B66.
+
+**Final fix.** The leader now divides a write by its index work, and its parts wait in [a queue](../admission-queue.md). `TestWriteIsDividedToFitTheGraphWindow` replaces the script.

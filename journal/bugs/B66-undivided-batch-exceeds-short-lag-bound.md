@@ -1,4 +1,4 @@
-# B66: one batch of short embeddings exceeds a short lag bound (open)
+# B66: one batch of short embeddings exceeds a short lag bound
 
 **Found by** a model tester of finished fixes.
 
@@ -10,3 +10,5 @@ The machine was busy, but the node itself used about 190 ms of CPU time in that 
 An insert has a minimum cost at any dimension, as `ComputeGraphWork` reflects, but 1,000 short embeddings stay in one command.
 
 **Outcome.** That fix was undone, so this is a case of B41, and has its script.
+
+**Final fix.** The final fix of B41 divides by work instead of bytes, and so covers this.

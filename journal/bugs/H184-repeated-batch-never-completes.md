@@ -1,4 +1,4 @@
-# H184: with a short lag bound, a repeated batch never completes (partly open)
+# H184: with a short lag bound, a repeated batch never completes
 
 **Found by** a model tester of finished fixes. The fix of [B41](B41-one-batch-exceeds-short-lag-bound.md) caused it.
 
@@ -13,5 +13,7 @@ An elastic batch with over 1 MiB for one shard already stalled like this at 200 
 
 **Fix.** B41's fix was undone, after which both cases above complete. They have no regular test.
 
-**Open.** An elastic batch of over 1 MiB for one shard still stalls at 200 ms, as it does with 0.4.0. No fix was tried: admission would have to read the saved results.
-`h184_repeated_batch_never_completes.py` shows that, and is expected to fail.
+**Open in 0.5.0.** An elastic batch of over 1 MiB for one shard still stalls at 200 ms, as it does with 0.4.0. No fix was tried: admission would have to read the saved results.
+`h184_repeated_batch_never_completes.py` shows that, and was expected to fail.
+
+**Final fix.** Elastic writes now wait in [a queue](../admission-queue.md) instead of being refused. `TestRepeatedElasticBatchCompletesWithAShortLagBound`, which fails on 0.5.0, replaces the script.

@@ -19,8 +19,10 @@ Single pairs of runs with clustered embeddings, also on two cores:
 Since the fix of [B36](B36-costly-embeddings-exceed-lag-bound.md), `LimitGraphRate` sizes it for the costliest embeddings.
 The wait of [R71](R71-cheap-work-is-refused.md) absorbs one more window, but does not raise that rate.
 
-**Test.** `test/knownbugs/scripts/r85_short_lag_bound_refuses_steady_load.py`, which is expected to fail.
+**Test.** `test/knownbugs/scripts/r85_short_lag_bound_refuses_steady_load.py`, which was expected to fail.
 
 **Attempt.** Below a bound of 2 s, a node that took writes exchanged reports every twentieth of the bound instead of every 100 ms.
 In one pair of runs on a busy machine, the script had 49% of its puts refused instead of 60%, so that was undone. The report interval is thus not the whole cause.
 The pacing over `paceHorizon`, which does not follow the bound either, was not examined. Undoing the fix of B36 would restore a breach of the default lag bound.
+
+**Final fix.** Waiting writes now [ask for reports](../admission-queue.md), and the pacing is gone. `TestWaitingWriteIsReleasedWithoutAPeriodicReport` and `TestSmallWindowKeepsTheIndexBusy` replace the script.

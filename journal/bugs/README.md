@@ -217,13 +217,13 @@
 - [B36: embeddings with an offset exceed the lag bound after cheap embeddings](B36-costly-embeddings-exceed-lag-bound.md)
 - [B37: concurrent calls of `verify` exceeded the memory limit](B37-concurrent-verify-memory.md)
 - [B38: creates directly after a large purge exceed the lag bound](B38-creates-after-a-purge.md)
-- [B41: one batch of costly embeddings exceeds a short lag bound (open)](B41-one-batch-exceeds-short-lag-bound.md)
+- [B41: one batch of costly embeddings exceeds a short lag bound](B41-one-batch-exceeds-short-lag-bound.md)
 - [B48: concurrent counts take a full node with many shards above its memory limit](B48-counts-exceed-memory-limit.md)
 - [B49: after deletes on a full node, one create exceeds the lag bound](B49-deletes-leave-no-spare-slots.md)
 - [B57: a compaction takes the last spare slots during a sweep](B57-compaction-takes-the-spare-slots.md)
 - [B58: a recovering replica takes the spare slots without advancing the sweep](B58-recovery-takes-the-spare-slots.md)
 - [B65: concurrent deeply nested payloads exceed the memory limit](B65-nested-payloads-exceed-memory-limit.md)
-- [B66: one batch of short embeddings exceeds a short lag bound (open)](B66-undivided-batch-exceeds-short-lag-bound.md)
+- [B66: one batch of short embeddings exceeds a short lag bound](B66-undivided-batch-exceeds-short-lag-bound.md)
 - [S1: a revoked token stayed valid](S1-revoked-token-stays-valid.md)
 - [S2: an invalid tokens file made a revoked token valid again](S2-deleted-token-valid-again.md)
 - [H1: a leader's failure during a move left the shard without a leader](H1-demoted-voter-blocks-election.md)
@@ -363,7 +363,7 @@
 - [H164: a disk that was repaired twice separately fences the healthy majority](H164-repaired-fork-fences-majority.md)
 - [H167: `verify` fails at a healthy node if the first voter has broken links](H167-verify-depends-on-first-voter-links.md)
 - [H175: a slow link to one endpoint fails a write of the Python client](H175-python-stays-on-slow-endpoint.md)
-- [H184: with a short lag bound, a repeated batch never completes (partly open)](H184-repeated-batch-never-completes.md)
+- [H184: with a short lag bound, a repeated batch never completes](H184-repeated-batch-never-completes.md)
 - [H185: the Python client restarts an upload on a link that all endpoints share](H185-python-restarts-upload-on-shared-link.md)
 - [R1: a record at the limit of fields made a backup unrestorable](R1-restore-fields-limit.md)
 - [R2: a restore dropped an existing cluster's indexes](R2-restore-drops-indexes.md)

@@ -1,6 +1,7 @@
 package dataservice
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
+	"github.com/lagbound/lagbound/internal/shard/statemachine"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
 )
 
@@ -67,4 +69,37 @@ func TestShardsOfALeaderShareTheExcessOverTheirWindows(t *testing.T) {
 	require.Nil(t, failures[0])
 	require.NotNil(t, failures[1])
 	require.ErrorContains(t, failures[1], string(admission.IndexLag))
+}
+
+// setGraphWindow gives the fixture's shard room for embeddingCount embeddings, and returns a put of one.
+func setGraphWindow(f *splitFixture, embeddingCount uint64) record.Operation {
+	const unlimited = 1 << 30
+	f.replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{{
+		Serving: true, Window: unlimited, DiskWindow: unlimited, DrainRate: unlimited, Memory: capacity.UnlimitedShard,
+		WorkWindow: admission.Work{admission.GraphWork: 4 * embeddingCount * admission.ComputeGraphWork(2)},
+	}}})
+	put := machinetest.NewOperation(record.Put, "a")
+	put.Embedding = encodeEmbedding(1, 2)
+	return put
+}
+
+// TestWriteIsDividedToFitTheGraphWindow covers B41.
+func TestWriteIsDividedToFitTheGraphWindow(t *testing.T) {
+	f := startSplitFixture(t)
+	write := machinetest.NewWrite(t, "", slices.Repeat([]record.Operation{setGraphWindow(f, 40)}, 300)...)
+	require.Equal(t, 10, statemachine.CountOperations(f.replica.TakeFittingOperations(write)))
+}
+
+// TestWaitingWriteIsReleasedWithoutAPeriodicReport covers R85.
+func TestWaitingWriteIsReleasedWithoutAPeriodicReport(t *testing.T) {
+	f := startSplitFixture(t)
+	require.Eventually(t, func() bool { return f.replica.GetIndexStatus().Serving }, waitTimeout, time.Millisecond)
+	f.service.config.GetDiskWindow = func() int64 { return 1 << 30 }
+	f.service.tasks.Start(f.service.exchange.runDemandLoop)
+	defer f.service.Close()
+	put := setGraphWindow(f, 1)
+	for range 2 {
+		_, failure := f.replica.Propose(machinetest.NewWrite(t, "", put), false).Wait(t.Context())
+		require.Nil(t, failure)
+	}
 }

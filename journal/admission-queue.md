@@ -1,0 +1,64 @@
+# One queue for admission, and reports on demand
+
+Hardware: 8 virtual cores of a shared AMD EPYC, unless stated. Other jobs disturbed all runs, so only large differences mean much.
+
+## Problem
+
+The window of graph inserts is sized for the costliest embeddings ([B36](bugs/B36-costly-embeddings-exceed-lag-bound.md)), so it holds only 100 to 250 ms
+of ordinary ones. Only a report released it, reports were polled every 100 ms and used at the following tick, and the window's second half was paced over 300 ms.
+A load at 768 dimensions therefore ran at a lag of about 100 ms with idle processors, while up to half of its writes were refused, decoded again and refused again.
+The same cause refused a light load under a short bound ([R85](bugs/R85-short-lag-bound-refuses-steady-load.md)), and made the fix of
+[B41](bugs/B41-one-batch-exceeds-short-lag-bound.md) cause [H184](bugs/H184-repeated-batch-never-completes.md).
+
+The window was also too large. `TestCostlyWritesAfterCheapOnes` once lagged by 6.8 s on a loaded machine.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Poll every 20 ms, and pace over 60 ms | A prototype gained 25% to 40% in a load. It keeps every special case, and polls when nothing waits. |
+| Push each builder turn's progress | Not built. The memory and disk limits are relative to the reported position, so a push must be a whole report, or add a second position. 0.5.0 would not send it. |
+| Delay the acknowledgment instead of the log entry | Not built. Read barriers cover committed entries, so replicas would stop serving in a costly burst. |
+| Let the leader recognize costly embeddings | Not built. The cost depends on each node's centers, and on the codes that an insert visits. |
+| **A queue, whose waiting writes ask for reports** | Chosen. It needs no new message. |
+
+## The queue
+
+A write that meets any limit waits in order, and only the first of a queue is decided again. That replaced the pacing by the window, the delay between
+admission and proposal, the wait for work windows, the wait of large writes for memory or disk, and the wait for the shared window.
+With waiting instead of refusals, a write can be divided to fit a short bound: its parts no longer lose their progress to a refusal.
+
+Three nodes on two cores each, 80,000 x 768, 32 writers of 250, two alternating pairs of runs:
+
+| | before | queue |
+|---|---|---|
+| Load, changes/s | 6,382; 5,077 | 9,909; 8,286 |
+| refused | 20%; 43% | 4%; 5% |
+| Closed-loop `churn`, changes/s | 14,269; 11,112 | 18,835; 13,438 |
+
+R85's script then had no refusal, B41's had a median lag of 15 ms instead of 390, and H184's batch completed in its first attempt.
+
+The cost is latency in an overload: admitted writes have waited for up to 500 ms, and the queue takes a moment to drain after a burst.
+
+## The lag of 6.8 s
+
+The first guess was a regression of the builder's scheduler. But the lag was at most 2.8 s beside 12 busy processes on 4 cores that ran from the start.
+It took busy processes that start together with the burst. Every rate is measured in wall time, so one from a light load on idle processors is too high
+by the burst's contention, times the cost ratio of its values. The whole window was admitted before the first slow batch had corrected any rate.
+
+So a work window now opens like TCP's: a quarter at first, plus the work of that kind that the indexes have completed lately. Cheap work opens it within
+a few rounds of reports. The graph window also shrank from 45% to 30% of the bound at the costliest rate, like the others.
+
+Highest lag with 16 busy processes on 4 cores from the start of the burst, seeds 1 and 2, run at the same time:
+
+| transition | before | after |
+|---|---|---|
+| Costly embeddings after a light load | 9.3 s, 7.0 s | 1.9 s, 0.8 s |
+| New short keywords | 6.0 s, 4.0 s | 1.5 s, 0.8 s |
+
+The queue alone did not fix it: new short keywords still lagged by 5.9 s.
+
+Links between extended codes now use one float32 kernel. I expected 3x, but decoding dominates: a distance at 768 dimensions went from 470 to 385 ns,
+and from 680 to 400 ns for `dot`, which the sample of distances had understated.
+
+A slowdown of over three times that begins while a full window of the costliest work is waiting still exceeds the bound. Replicas then refuse bounded reads.
