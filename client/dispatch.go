@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"google.golang.org/grpc/metadata"
+
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/admission"
 )
@@ -227,10 +229,14 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, groups []*idGr
 	}
 	var attempt writeOutcome
 	// Receiving a request only to refuse it takes CPU time from the node's reads.
-	if target := remote.target; target.shedder.Admit(time.Now()) {
+	switch target := remote.target; {
+	case w.isElastic:
+		// The node holds it back before reading it, and its refusals must not shed this client's other writes.
+		attempt = remote.sendAttempt(metadata.AppendToOutgoingContext(ctx, lagboundv1.ElasticHeader, "true"))
+	case target.shedder.Admit(time.Now()):
 		attempt = remote.sendAttempt(ctx)
 		target.shedder.Record(time.Now(), computeAcceptedShare(attempt))
-	} else {
+	default:
 		attempt.failure = newError(Overloaded, "endpoint %s is refusing most of this client's writes", target.address)
 		attempt.failure.RetryAfter = admission.ShedRetryDelay
 	}

@@ -62,3 +62,19 @@ Links between extended codes now use one float32 kernel. I expected 3x, but deco
 and from 680 to 400 ns for `dot`, which the sample of distances had understated.
 
 A slowdown of over three times that begins while a full window of the costliest work is waiting still exceeds the bound. Replicas then refuse bounded reads.
+
+## Elastic writes
+
+A large write waits before it is read while other writes hold a quarter of the request memory. Once elastic writes waited in the leader's queue, they held that
+quarter all the time. So they now have a share of their own, and half of the proposal memory. A header names the class before the body is read. Without it,
+the reservation moves after decoding. The Go client's shedding also no longer counts their refusals.
+
+Three nodes of 512 MiB on two cores each took 3,000 puts a second of 768 dimensions, in batches of 100 without retries. Then 8 writers began to send
+elastic batches of 1,000. One run each:
+
+| | other writes refused | their slowest in the first second, and later | elastic puts a second |
+|---|---|---|---|
+| 0.5.0 | 0 | 139 ms, 105 ms | 0 to 2,000 |
+| The queue alone | 56% at first, then 20% | 352 ms, 279 ms | 4,000 to 11,000 |
+| Their own share | 0 | 191 ms, 47 ms | 4,000 to 11,000 |
+| and the header | 0 | 60 ms, 66 ms | 2,000 to 10,000 |

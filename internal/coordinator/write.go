@@ -35,6 +35,11 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 	if err := table.State.CheckWritable(); err != nil {
 		return nil, err
 	}
+	if isElastic {
+		if err := inflight.MarkElastic(ctx); err != nil {
+			return nil, err
+		}
+	}
 	size, err := request.MeasureOperations(messages)
 	if err != nil {
 		return nil, err
@@ -58,7 +63,7 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 		return nil, err
 	}
 	defer stop()
-	memory := reservation{budget: c.budget, class: getMemoryClass(messages)}
+	memory := reservation{budget: c.budget, class: getMemoryClass(messages, isElastic)}
 	defer memory.release()
 	// The charge is capped, so that it fits beside the largest request.
 	charge := encodedCopies*size + operationBytes*len(messages) + shardBytes*min(len(messages), len(table.Shards))
@@ -107,10 +112,13 @@ func (c *Coordinator) setResult(result *lagboundv1.OperationResult, finished *op
 	}
 }
 
-func getMemoryClass(messages []*lagboundv1.Operation) memory.Class {
+func getMemoryClass(messages []*lagboundv1.Operation, isElastic bool) memory.Class {
 	if slices.ContainsFunc(messages, func(message *lagboundv1.Operation) bool {
 		return message.GetOp() != lagboundv1.OperationKind_OPERATION_KIND_DELETE
 	}) {
+		if isElastic {
+			return memory.ElasticWrites
+		}
 		return memory.Writes
 	}
 	return memory.Deletes

@@ -19,3 +19,7 @@ const IdempotencyKeyHeader = "idempotency-key"
 // CallStartHeader is an optional HTTP header and gRPC metadata of a write. It lists when the call began, as
 // "CLOCK:MILLISECONDS" on each clock that an Error's NodeTime has named, so that a node can refuse a delayed attempt.
 const CallStartHeader = "lagbound-call-start"
+
+// ElasticHeader is an optional HTTP header and gRPC metadata of an elastic write, with the value "true". It lets a node
+// hold the request back before reading it, so that it takes no memory or processor time from other writes.
+const ElasticHeader = "lagbound-elastic"

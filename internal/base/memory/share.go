@@ -11,6 +11,8 @@ const (
 	Writes
 	Deletes
 	Control
+	// ElasticWrites has no reserve.
+	ElasticWrites
 	ClassCount
 )
 
@@ -26,7 +28,7 @@ type Share struct {
 
 // CreateReserves gives each class its reserve, and returns b. It must precede any other use of b.
 func (b *Budget) CreateReserves() *Budget {
-	for class, divisor := range [ClassCount]int64{Reads: 8, Writes: 16, Deletes: 64, Control: 64} {
+	for class, divisor := range [...]int64{Reads: 8, Writes: 16, Deletes: 64, Control: 64} {
 		b.shares[class].reserveBytes = b.limit / divisor
 		b.available.TryAcquire(b.limit / divisor)
 	}
@@ -76,6 +78,21 @@ func (s *Share) Release(size int64) {
 		s.budget.available.Release(excess)
 	}
 	s.usedBytes -= size
+}
+
+// TryTransfer moves size reserved bytes from s to target, which has no reserve. It fails if the budget has no room for
+// the part of them that is in the reserve of s.
+func (s *Share) TryTransfer(target *Share, size int64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if inReserve := size - max(min(s.usedBytes-s.reserveBytes, size), 0); !s.budget.available.TryAcquire(inReserve) {
+		return false
+	}
+	s.usedBytes -= size
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	target.usedBytes += size
+	return true
 }
 
 // Used returns the number of bytes that the class has reserved.

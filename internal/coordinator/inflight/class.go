@@ -1,6 +1,8 @@
 package inflight
 
 import (
+	"slices"
+
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/callstart"
 	"github.com/lagbound/lagbound/internal/base/memory"
@@ -18,9 +20,19 @@ const (
 	Delete = Class(memory.Deletes)
 	// Control is a health, status or administrative request. It is refused last.
 	Control = Class(memory.Control)
+	// ElasticWrite is a Write that is bulk work. It does not count toward the backlog for which other writes wait.
+	ElasticWrite = Class(memory.ElasticWrites)
 )
 
-func (c Class) isMutation() bool { return c == Write || c == Delete }
+func (c Class) isMutation() bool { return c == Write || c == Delete || c == ElasticWrite }
+
+// ApplyElasticHeader returns the class of a request of class c that has values in its lagboundv1.ElasticHeader.
+func (c Class) ApplyElasticHeader(values []string) Class {
+	if c == Write && slices.Contains(values, "true") {
+		return ElasticWrite
+	}
+	return c
+}
 
 // GetClass returns the class of an RPC of the public service, such as "Put".
 func GetClass(rpcName string) Class {

@@ -24,7 +24,8 @@ const (
 	writeCeilingShare   = 24
 	readCeilingShare    = 28
 	// A large write waits while other writes hold writeBacklogShare. Each is copied twice
-	// more on its way to the log, and more of them would only lengthen its queue.
+	// more on its way to the log, and more of them would only lengthen its queue. Elastic writes of any size
+	// wait likewise for each other.
 	writeBacklogShare = 8
 	// A secondary read leaves primaryShare free, for the reads of connections that have no other.
 	primaryShare = 1
@@ -207,8 +208,9 @@ func (r *Reservation) getCeiling(total int64) int64 {
 }
 
 func (r *Reservation) tryGrow(total int64) bool {
-	if r.class == Write && total > largeBytes && r.reservedBytes <= largeBytes &&
-		r.share.Used() > r.limiter.getShare(writeBacklogShare) {
+	isQueued := r.class == Write && total > largeBytes && r.reservedBytes <= largeBytes ||
+		r.class == ElasticWrite && r.reservedBytes <= callBytes+initialBytes
+	if isQueued && r.share.Used() > r.limiter.getShare(writeBacklogShare) {
 		return false
 	}
 	growth, ceiling := total-r.reservedBytes, r.getCeiling(total)

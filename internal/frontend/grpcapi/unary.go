@@ -116,6 +116,9 @@ func (m unaryMethod) admitCall(ctx context.Context, isSecondaryRead bool) (*infl
 	if isSecondaryRead {
 		return m.server.limiter.AdmitSecondaryRead(ctx)
 	}
+	if m.class == inflight.Write {
+		return m.server.limiter.Admit(ctx, m.class.ApplyElasticHeader(metadata.ValueFromIncomingContext(ctx, lagboundv1.ElasticHeader)))
+	}
 	return m.server.limiter.Admit(ctx, m.class)
 }
 

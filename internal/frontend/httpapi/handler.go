@@ -121,8 +121,8 @@ func (h *handler) dispatch(e *exchange) error {
 	if err := inflight.CheckRequestSize(e.request.ContentLength); err != nil {
 		return err
 	}
-	e.class = route.class
-	if e.reservation, err = h.limiter.Admit(e.request.Context(), route.class); err != nil {
+	e.class = route.class.ApplyElasticHeader(e.request.Header.Values(lagboundv1.ElasticHeader))
+	if e.reservation, err = h.limiter.Admit(e.request.Context(), e.class); err != nil {
 		return err
 	}
 	defer e.release()

@@ -60,6 +60,7 @@ class Writer:
         self._is_repeatable = bool(idempotency_key)
         self._start = read_clocks()
         self._policy = Policy.BULK if elastic else Policy.IDEMPOTENT
+        self._headers = {"Lagbound-Elastic": "true"} if elastic else {}
         self._prefix = b'{"elastic":true,"operations":[' if elastic else b'{"operations":['
         self._results: list[WriteResult] = []
         self._errors_by_id: dict[str, LagboundError] = {}
@@ -191,7 +192,8 @@ class Writer:
     ) -> LagboundError | None:
         """Record one attempt in `entries`, and return its error if the whole request failed."""
         body = self._prefix + b",".join([entry.encoded for entry in entries]) + b"]}"
-        request_error, timeout, headers = None, call.get_attempt_timeout(), {"Idempotency-Key": key}
+        request_error, timeout = None, call.get_attempt_timeout()
+        headers = {**self._headers, "Idempotency-Key": key}
         try:
             outcomes: list[dict[str, Any]] = self._transport.send_once(
                 call, "POST", "/v1/write", body, timeout, headers, write_start=start
