@@ -18,10 +18,11 @@ PAGE_SIZE = 8
 CATEGORIES = ["sneakers", "boots", "sandals", "loafers"]
 COLORS = ["black", "white", "brown", "red", "blue"]
 COUNTRIES = ["DE", "FR", "IT", "NL", "PL", "US"]
+# Each field is counted without its own selection, so that the buyer sees the other choices.
 FACETS: dict[str, lagbound.Facet] = {
-    "sizes": {"limit": 6},
-    "colors": {"limit": 5},
-    "price": {"boundaries": [2500, 5000, 10000]},
+    "sizes": {"limit": 6, "exclude_own_filter": True},
+    "colors": {"limit": 5, "exclude_own_filter": True},
+    "price": {"boundaries": [2500, 5000, 10000], "exclude_own_filter": True},
 }
 
 
@@ -47,15 +48,11 @@ def write_listings(client: lagbound.Client) -> None:
     client.put_many(ids, embeddings, fields=listings)
 
 
-def print_facets(
-    client: lagbound.Client, scope: lagbound.Filter, selection: lagbound.Filter
-) -> None:
-    """Count each field without its own selection, so that the buyer sees the other choices."""
-    for name, facet in FACETS.items():
-        others = {field: condition for field, condition in selection.items() if field != name}
-        result = client.count_facets({name: facet}, {**scope, **others})
-        counts = result.values.get(name) or {
-            f"from {bucket.gte or 0}": bucket.record_count for bucket in result.ranges.get(name, [])
+def print_facets(facets: lagbound.Facets) -> None:
+    print(facets.count, "listings")
+    for name in FACETS:
+        counts = facets.values.get(name) or {
+            f"from {bucket.gte or 0}": bucket.record_count for bucket in facets.ranges.get(name, [])
         }
         print(f"{name}:", ", ".join(f"{value} ({count})" for value, count in counts.items()))
 
@@ -71,8 +68,11 @@ def print_results(client: lagbound.Client, viewed_id: str, filter: lagbound.Filt
             group_by="seller",
             group_limit=2,
             cursor=cursor,
+            facets=None if cursor else FACETS,
             consistency="strong",  # Only because the listings were just written.
         )
+        if page.facets:
+            print_facets(page.facets)
         print(f"\nPage {page_number}")
         for record in page:
             print(record.id, *(record.fields[name] for name in ("seller", "price", "sizes")))
@@ -93,8 +93,6 @@ def main() -> None:
     selection = {"sizes": {"in": ["41", "42"]}, "price": {"lt": 10000}}
     with lagbound.Client(parser.parse_args().address) as client:
         write_listings(client)
-        print(client.count({**scope, **selection}), "listings")
-        print_facets(client, scope, selection)
         print_results(client, viewed_id, {**scope, **selection})
 
 

@@ -213,6 +213,7 @@ func (c *collector) isNearTie(candidate rank) bool {
 // best current versions.
 func (c *collector) validateCandidates(ctx context.Context, keys []record.Key) error {
 	read := c.read
+	read.ignoresPayload = c.holdsOnlyRanks
 	read.keys, read.assignments = keys, make([]routing.Assignment, len(c.sources))
 	read.startTokens = make([][]byte, len(c.sources))
 	for i := range c.sources {

@@ -163,7 +163,7 @@ func (f *suggestionFinder) findMatches(ctx context.Context, candidates []*sugges
 
 // confirmCandidates reads the records of the candidates' keys, and marks the candidates whose words one of them has.
 func (f *suggestionFinder) confirmCandidates(ctx context.Context, candidates []*suggestionCandidate) error {
-	read, owners := baseRead{assignments: f.assignments}, []*suggestionCandidate(nil)
+	read, owners := baseRead{assignments: f.assignments, ignoresPayload: true}, []*suggestionCandidate(nil)
 	for _, candidate := range candidates {
 		read.keys = append(read.keys, candidate.keys...)
 		owners = append(owners, slices.Repeat([]*suggestionCandidate{candidate}, len(candidate.keys))...)

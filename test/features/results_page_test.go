@@ -2,6 +2,7 @@ package features_test
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +14,9 @@ import (
 )
 
 const pageListingCount = 24_000
+
+// pagePayload is long enough to be stored apart from its record.
+var pagePayload = strings.Repeat("x", 2000)
 
 func TestOneRequestReturnsAResultsPage(t *testing.T) {
 	t.Parallel()
@@ -29,7 +33,7 @@ func TestOneRequestReturnsAResultsPage(t *testing.T) {
 			fields["title"], fields["brand"] = "parkka", "B"
 		}
 		operations = append(operations, newPut(fmt.Sprint("p", i), fields, float64(i), 0))
-		operations[len(operations)-1]["payload"] = object{"n": i}
+		operations[len(operations)-1]["payload"] = pagePayload
 	}
 	c.writeOperations(operations...)
 	c.waitForStatistics("loaded")
@@ -144,7 +148,9 @@ func checkProjection(c *searchCluster) {
 
 	stored := c.postStrong("/v1/query", object{"filter": filter}).Records[0]
 	require.Equal(c.t, object{"title": "parka", "description": "warm", "category": "parkas", "price": 30.0, "seller": "s1"}, stored.Fields)
-	require.JSONEq(c.t, `{"n": 3}`, string(stored.Payload))
+	require.Equal(c.t, `"`+pagePayload+`"`, string(stored.Payload))
+	fused := c.search(object{"text": "parka", "embedding": []int{3, 0}, "filter": filter}).Records[0]
+	require.Equal(c.t, stored.Payload, fused.Payload)
 }
 
 func checkPageRefusals(c *searchCluster) {

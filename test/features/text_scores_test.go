@@ -139,3 +139,24 @@ func TestLanguageAddsStemsAndKeepsSuggestionsUnstemmed(t *testing.T) {
 	requireLetters(t, "abc", c.searchCategory("shoes", "runni", object{"prefix": true}), "runni")
 	require.Equal(t, []string{"running"}, c.searchCategory("shoes", "runnnig", nil).Corrections["runnnig"])
 }
+
+// The words exceed one counter of unstemmed words, and their statistics one chunk of a transfer.
+func TestEveryWordOfALargeVocabularyIsSuggested(t *testing.T) {
+	t.Parallel()
+	c, random := startSearchCluster(t, 2, 2), rand.New(rand.NewPCG(5, 6))
+	c.requireResponse("PUT", "/v1/text", object{"language": "en"})
+	c.putTitles("shoes", "shoes")
+	c.waitUntil("stems match", func() bool { return len(c.searchCategory("shoes", "shoe", nil).Records) == 1 })
+	words := make([]string, 60_000)
+	for i := range words {
+		words[i] = fmt.Sprintf("w%xings", random.Uint64()>>24)
+	}
+	var operations []object
+	for title := range slices.Chunk(words, 50) {
+		operations = append(operations, newPut(title[0], object{"title": strings.Join(title, " ")}))
+	}
+	c.writeOperations(operations...)
+	for i := 0; i < len(words); i += 1999 {
+		c.waitUntil(words[i]+" is suggested", func() bool { return slices.Contains(c.suggest(words[i][:10]), words[i]) })
+	}
+}

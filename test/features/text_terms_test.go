@@ -231,6 +231,13 @@ func checkTextRefusals(c *searchCluster) {
 	c.requireRefusal("/v1/query", object{"filter": object{"$or": []object{{"$text": "a"}}}}, "filter.$or[0] has $text")
 	c.requireRefusal("/v1/purges", object{"filter": object{"$text": "🦄", "price": 1}}, "filter has $text")
 	c.requireRefusal("/v1/purges", object{"filter": object{"$text": "a"}, "dry_run": true}, "filter has $text")
+	var synonyms [][]string
+	for i := range 300 {
+		synonyms = append(synonyms, []string{fmt.Sprint("a", i), fmt.Sprint(i, long[:1000])})
+	}
+	status, response := c.sendJSON("PUT", "/v1/text", object{"synonyms": synonyms})
+	require.Equal(c.t, 400, status)
+	require.Contains(c.t, response, "more than 262144 bytes")
 	cursor := c.search(object{"text": "jacket", "k": 1}).NextCursor
 	c.requireRefusal("/v1/search", object{"text": "blue", "cursor": cursor}, "belongs to another")
 	// The 33rd term is ignored.

@@ -31,6 +31,9 @@ func parseProjection(
 	return projection, nil
 }
 
+// OmitsPayload reports whether ProjectRecord replaces the payload. p may be nil.
+func (p *Projection) OmitsPayload() bool { return p != nil && p.omitsPayload }
+
 // ProjectRecord returns base without the other fields, and with lagboundv1.UnreadPayload if the payload is omitted.
 func (p *Projection) ProjectRecord(base record.Record) record.Record {
 	if p.omitsPayload {

@@ -24,8 +24,8 @@ import (
 const (
 	// scanTimeout bounds one node's count of its terms.
 	scanTimeout = 2 * time.Minute
-	// The statistics, and the parts that are fetched at once, each take at most 1/budgetDivisor of the budget.
-	budgetDivisor = 3
+	// Of budgetDivisor shares of the budget, the statistics take at most one, and the parts of a build partsShare.
+	budgetDivisor, partsShare = 5, 3
 )
 
 // producer builds the statistics from those of a cover of the shards.
@@ -109,33 +109,42 @@ func (p *producer) pollVersion(ctx context.Context, componentID uint32) (version
 	return version | 1, nil
 }
 
-// buildStatistics asks as many nodes at once as the budget allows, and adds their parts to the result.
+// buildStatistics asks as many nodes at once as the budget allows. It merges their parts as late as it can, because
+// each merge drops the rarest terms, which later parts may have too.
 func (p *producer) buildStatistics(
 	ctx context.Context, componentID uint32, maxBytes int,
-) (sum *termstats.Statistics, isExact bool, err error) {
-	isExact = true
-	for group := range slices.Chunk(p.cover, max(1, int(p.config.Budget.Limit())/budgetDivisor/maxBytes)) {
-		parts := make([]*termstats.Statistics, len(group))
+) (_ *termstats.Statistics, isExact bool, err error) {
+	var parts []*termstats.Statistics
+	isExact, maxPartsBytes := true, max(2*maxBytes, int(p.config.Budget.Limit())*partsShare/budgetDivisor)
+	for remaining := p.cover; len(remaining) > 0; {
+		heldBytes := 0
+		for _, part := range parts {
+			heldBytes += len(part.GetEncoding())
+		}
+		group := remaining[:min(len(remaining), (maxPartsBytes-heldBytes)/maxBytes)]
+		if len(group) == 0 {
+			if parts[0], err = p.mergeParts(ctx, parts, maxBytes); err != nil {
+				return nil, false, err
+			}
+			parts = slices.Delete(parts, 1, len(parts))
+			continue
+		}
+		fetched := make([]*termstats.Statistics, len(group))
 		areExact, failures := make([]bool, len(group)), make([]error, len(group))
 		concurrent.RunParallel(len(group), func(i int) {
 			request := newRequest(group[i].Ranges, componentID)
 			request.MaxBytes = uint32(maxBytes)
-			parts[i], areExact[i], failures[i] = p.fetchPart(ctx, group[i].Node, request)
+			fetched[i], areExact[i], failures[i] = p.fetchPart(ctx, group[i].Node, request)
 		})
-		if sum != nil {
-			parts = append(parts, sum)
-		}
-		if err = errors.Join(failures...); err == nil {
-			sum, err = p.mergeParts(ctx, parts, maxBytes)
-		} else {
+		parts, remaining = append(parts, fetched...), remaining[len(group):]
+		if err := errors.Join(failures...); err != nil {
 			p.releaseParts(parts)
-		}
-		if err != nil {
-			return nil, false, fmt.Errorf("build the term statistics: %w", err)
+			return nil, false, fmt.Errorf("count the terms of a node: %w", err)
 		}
 		isExact = isExact && !slices.Contains(areExact, false)
 	}
-	return sum, isExact, nil
+	sum, err := p.mergeParts(ctx, parts, maxBytes)
+	return sum, isExact && err == nil, err
 }
 
 // fetchPart returns statistics that are charged to the budget. It is never hedged, because a scan is expected to be slow.
@@ -159,6 +168,9 @@ func (p *producer) fetchPart(
 	}
 	if len(response.Refusals) > 0 {
 		return nil, false, routing.GetRefusalError(response.Refusals[0])
+	}
+	if len(response.Statistics) > int(request.MaxBytes) {
+		return nil, false, fmt.Errorf("statistics has %d bytes, above max_bytes of %d", len(response.Statistics), request.MaxBytes)
 	}
 	if part, err = termstats.Decode(response.Statistics); err == nil {
 		part, err = p.chargeStatistics(ctx, part)

@@ -73,7 +73,7 @@ type messageMeter struct {
 	packedBytes int64
 	hasMap      bool
 	// elementCounts is indexed like the fields of a request. Those beyond its length share the last count.
-	elementCounts [4]int
+	elementCounts [24]int16
 	depth         int
 }
 
@@ -134,7 +134,7 @@ func (m *messageMeter) countElement(field wireField) error {
 	}
 	count := &m.elementCounts[min(field.descriptor.Index(), len(m.elementCounts)-1)]
 	*count++
-	if *count > limit {
+	if int(*count) > limit {
 		return apierror.New(apierror.InvalidArgument, "%s has more than the limit of %d elements", field.descriptor.Name(), limit)
 	}
 	return nil

@@ -9,6 +9,8 @@ import (
 // The limits of a schema's synonyms.
 const (
 	MaxSynonymPhrases = 20_000
+	// MaxSynonymBytes keeps the phrases within a quarter of the metadata's limit.
+	MaxSynonymBytes = 256 << 10
 	// MaxEquivalents bounds the other phrases in all groups of one phrase.
 	MaxEquivalents = 32
 	MaxPhraseTerms = 8
@@ -23,10 +25,16 @@ type synonymEntry struct {
 type synonymTable map[string][]*synonymEntry
 
 func newSynonymTable(tokenizer *analyzer.Tokenizer, groups [][]string) (synonymTable, error) {
-	table, entries, phraseCount := synonymTable{}, map[string]*synonymEntry{}, 0
+	table, entries, phraseCount, byteCount := synonymTable{}, map[string]*synonymEntry{}, 0, 0
 	for groupIndex, texts := range groups {
 		if phraseCount += len(texts); phraseCount > MaxSynonymPhrases {
 			return nil, fmt.Errorf("synonyms have more than %d phrases", MaxSynonymPhrases)
+		}
+		for _, text := range texts {
+			byteCount += len(text)
+		}
+		if byteCount > MaxSynonymBytes {
+			return nil, fmt.Errorf("the phrases of synonyms have more than %d bytes", MaxSynonymBytes)
 		}
 		phrases, err := parseGroup(tokenizer, texts)
 		if err != nil {

@@ -38,13 +38,14 @@ func (s *Statistics) findWords(prefix string, automaton vellum.Automaton, limit 
 	return selectMostFrequent(iterateFST(open), nil, limit)
 }
 
-func (s *Statistics) iterateTerms() Frequencies {
+// IterateTerms yields the terms and their frequencies.
+func (s *Statistics) IterateTerms() Frequencies {
 	return iterateFST(func() (fstIterator, error) { return s.terms.Iterator(nil, nil) })
 }
 
 // SelectTerms returns the limit most frequent terms that isEligible accepts, the most frequent first.
 func (s *Statistics) SelectTerms(isEligible func(term []byte) bool, limit int) []Word {
-	return selectMostFrequent(s.iterateTerms(), isEligible, limit)
+	return selectMostFrequent(s.IterateTerms(), isEligible, limit)
 }
 
 // selectMostFrequent takes a nil isEligible for all strings.

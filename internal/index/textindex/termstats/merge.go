@@ -20,6 +20,15 @@ func Merge(parts []*Statistics) (*Statistics, error) {
 	return Build(documentCount, sumFrequencies(terms), sumFrequencies(words))
 }
 
+// SumTerms yields the terms of parts, with the sums of their frequencies.
+func SumTerms(parts []*Statistics) Frequencies {
+	var terms []*vellum.FST
+	for _, part := range parts {
+		terms = append(terms, part.terms)
+	}
+	return sumFrequencies(terms)
+}
+
 func sumFrequencies(parts []*vellum.FST) Frequencies {
 	return iterateFST(func() (fstIterator, error) {
 		var iterators []vellum.Iterator

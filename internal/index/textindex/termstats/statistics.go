@@ -60,7 +60,7 @@ func buildWithLimit(documentCount int, terms, words Frequencies, maxEntries int)
 
 // ReplaceWords returns statistics with the same terms, and with the given unstemmed words.
 func (s *Statistics) ReplaceWords(words Frequencies) (*Statistics, error) {
-	return Build(s.documentCount, s.iterateTerms(), words)
+	return Build(s.documentCount, s.IterateTerms(), words)
 }
 
 // GetEmpty returns the statistics of no documents, under which all terms have the same weight.

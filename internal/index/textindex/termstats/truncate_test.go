@@ -1,0 +1,40 @@
+package termstats
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTruncateKeepsTheMostFrequentTermsThatFit(t *testing.T) {
+	frequencies := map[string]int{}
+	for i := range 2000 {
+		frequencies[fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, i)))] = 1 + i
+	}
+	statistics, err := Build(2000, func(yield func([]byte, int) bool) {
+		for _, term := range slices.Sorted(maps.Keys(frequencies)) {
+			if !yield([]byte(term), frequencies[term]) {
+				return
+			}
+		}
+	}, nil)
+	require.NoError(t, err)
+	size := len(statistics.GetEncoding())
+	unchanged, err := statistics.Truncate(size)
+	require.NoError(t, err)
+	require.Same(t, statistics, unchanged)
+
+	truncated, err := statistics.Truncate(size / 4)
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(truncated.GetEncoding()), size/4)
+	require.Equal(t, 2000, truncated.GetDocumentCount())
+	for term, frequency := range frequencies {
+		if frequency > 1600 {
+			require.Equal(t, frequency, truncated.GetFrequency(term))
+		}
+	}
+}
