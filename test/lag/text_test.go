@@ -16,6 +16,7 @@ import (
 const (
 	textPuts      writeKind = "puts of text and typed values"
 	ideographPuts writeKind = "puts of ideographs"
+	compoundPuts  writeKind = "puts of short words with hyphens"
 	titlePatches  writeKind = "patches of the title"
 	textRebuild   writeKind = "a change of the language"
 )
@@ -30,8 +31,10 @@ func (g *generator) generateText(byteCount int) string {
 	for text.Len() < byteCount {
 		if number := g.random.IntN(g.valueCount); g.kind == ideographPuts {
 			text.WriteRune(rune(0x4e00 + number%20_000))
+		} else if word := strings.Map(convertDigitToLetter, strconv.FormatInt(int64(number), 26)); g.kind == compoundPuts {
+			text.WriteString(word + "-")
 		} else {
-			text.WriteString(strings.Map(convertDigitToLetter, strconv.FormatInt(int64(number), 26)) + "ing ")
+			text.WriteString(word + "ing ")
 		}
 	}
 	return text.String()
@@ -53,20 +56,21 @@ func (g *generator) addText(fields client.Fields) {
 	fields["listed_at"] = client.Timestamp(time.UnixMicro(g.random.Int64N(1 << 55)))
 }
 
-// textTransitions each have a memory limit, the size of a description, and phases.
+// textTransitions each have a memory limit, the size of a description, and phases. All but the first two are long tests.
 var textTransitions = []struct {
 	name                 string
 	memoryMiB, textBytes int
 	phases               []phase
 }{
-	{"new words after repeated ones", 512, 2000, []phase{{textPuts, 4, 100, 3}, {textPuts, 16, 999, 100_000_000}}},
+	{"ideographs", 256, 8000, []phase{{textPuts, 2, 100, 3}, {ideographPuts, 16, 100, 20_000}, {deletes, 8, 999, 3}}},
 	{"a burst and a purge on a small node", 128, 300, []phase{
 		{textPuts, 8, 999, 20_000}, {purge, 8, 100, 3}, {titlePatches, 16, 999, 100_000_000},
 	}},
+	{"new words after repeated ones", 512, 2000, []phase{{textPuts, 4, 100, 3}, {textPuts, 16, 999, 100_000_000}}},
 	{"short patches of long texts", 512, 16_000, []phase{
 		{textPuts, 4, 100, 1000}, {pricePatches, 4, 999, 3}, {titlePatches, 16, 999, 3},
 	}},
-	{"ideographs", 256, 8000, []phase{{textPuts, 2, 100, 3}, {ideographPuts, 16, 100, 20_000}, {deletes, 8, 999, 3}}},
+	{"new compounds after common words", 512, 2000, []phase{{textPuts, 4, 100, 500}, {compoundPuts, 16, 999, 400_000}}},
 	{"a rebuild during a burst", 512, 300, []phase{{textPuts, 8, 999, 20_000}, {textRebuild, 16, 999, 20_000}}},
 }
 

@@ -128,7 +128,7 @@ func (g *generator) generateOperation() *lagboundv1.Operation {
 	case fullPuts, putsOfFields, putsOfEmbeddings, repeatedEmbedding,
 		lowRankEmbeddings, offsetEmbeddings, outlierEmbeddings, unrelatedKeywords:
 		g.convertToPut(operation)
-	case textPuts, ideographPuts, textRebuild:
+	case textPuts, ideographPuts, compoundPuts, textRebuild:
 		g.convertToPut(operation)
 		g.addText(operation.Fields)
 	case titlePatches:

@@ -16,9 +16,9 @@ const (
 	// A byte of text pays for this many postings of merges. A posting takes about 8 bytes, and is copied 4 times on its
 	// way to a full segment, and 20 times by the rewrites that reclaim the text which it replaces. The rest is slack.
 	mergedPostingsPerByte = 16
-	// Leaders charge a text by its bytes, but its time follows its postings. So the meter counts a posting as the bytes
-	// of a short word, and long or repeated words cannot raise the rate by much.
-	meteredBytesPerPosting, maxBytesPerMeteredByte = 4, 8
+	// Leaders charge a text by its bytes, but its time follows its postings, of which the densest texts have nearly one
+	// per byte. So the meter counts a posting as a byte, and long or repeated words cannot raise the rate by much.
+	maxBytesPerMeteredByte = 32
 )
 
 // writeState is what an update knows about one component.Write.
@@ -138,7 +138,7 @@ func (u *update) Finish() error {
 	}
 	stepCount := u.textBytes * mergedPostingsPerByte / textindex.PostingsPerMergeStep
 	_, err := u.runMergeSteps(textindex.MaxGarbagePercent, func() bool { stepCount--; return stepCount < 0 })
-	meteredBytes := max(meteredBytesPerPosting*postingCount, u.textBytes/maxBytesPerMeteredByte)
+	meteredBytes := max(postingCount, u.textBytes/maxBytesPerMeteredByte)
 	u.meter.Record(admission.ComputeTextWork(meteredBytes), u.prepareTime+time.Since(start))
 	return ignoreExhaustion(err)
 }
