@@ -70,12 +70,16 @@ func (c *cluster) measure(b *testing.B, run func() (changeCount int)) {
 	b.ReportMetric(count/time.Since(start).Seconds(), "changes/s")
 	b.ReportMetric(float64((process.GetCPUTime()-clientTime).Microseconds())/count, "client-µs/change")
 	b.ReportMetric(1e6*(c.sumCPUSeconds(b)-nodeSeconds)/count, "node-µs/change")
+	b.ReportMetric(0, "ns/op")
+	c.reportPeakMemory(b)
+}
+
+func (c *cluster) reportPeakMemory(b *testing.B) {
 	var peakBytes uint64
 	for _, node := range c.getStatus(b).Nodes {
 		peakBytes = max(peakBytes, node.PeakMemoryBytes)
 	}
 	b.ReportMetric(float64(peakBytes>>20), "peak-MiB")
-	b.ReportMetric(0, "ns/op")
 }
 
 // write sends the operations from newOperation(0) to newOperation(count - 1), and returns count.
