@@ -30,7 +30,7 @@ func BenchmarkHotID(b *testing.B) {
 }
 
 // BenchmarkDeleteMarkers compares two clusters with the same writes, of which one has source versions and millions
-// of delete markers. Every create is of a new id, so it reads all generations of markers. Run it with -benchtime 1x.
+// of delete markers. Every create is of a new id. Run it with -benchtime 1x.
 func BenchmarkDeleteMarkers(b *testing.B) {
 	const markerCount, liveCount, changeCount = 5_000_000, 100_000, 240_000
 	clusters := map[bool]*cluster{false: startCluster(b), true: startCluster(b)}

@@ -178,7 +178,7 @@ func BenchmarkStore(b *testing.B) {
 	}
 }
 
-// BenchmarkDeleteMarkers deletes absent ids with a source version, each of which reads and writes a marker.
+// BenchmarkDeleteMarkers deletes absent ids with a source version, each of which writes a marker.
 // Every period adds b.N markers, so it needs -benchtime 1000000x or more to exceed the block cache.
 func BenchmarkDeleteMarkers(b *testing.B) {
 	shard := newChurnShard(b, 0)
@@ -188,7 +188,7 @@ func BenchmarkDeleteMarkers(b *testing.B) {
 			for range b.N / benchmarkBatchSize {
 				for i := range operations {
 					shard.nextID++
-					operations[i] = withSourceVersion(newDelete(fmt.Sprint("listing-", shard.nextID)), 1<<40)
+					operations[i] = withSourceVersion(newDelete(fmt.Sprint("listing-", shard.nextID)), 1<<40+uint64(shard.nextID))
 				}
 				shard.entryCount++
 				write := machinetest.NewWrite(b, fmt.Sprint("request-", shard.entryCount), operations...)

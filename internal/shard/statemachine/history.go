@@ -67,8 +67,10 @@ func (t *transaction) loadHistory(write *Write) (*history, error) {
 
 // loadValue adds the results under key to saved. The value is valid until the next call.
 func (h *history) loadValue(t *transaction, key resultKey) (value []byte, err error) {
-	if value, err = t.readResults(key); err != nil {
-		return nil, err
+	if value = t.results[key]; value == nil {
+		if value, err = t.getView().GetResults(key.generation, key.key); err != nil {
+			return nil, err
+		}
 	}
 	decodeValue := (*savedResults).decodeValue
 	if getSeed(key.generation) != 0 {
@@ -226,12 +228,4 @@ func (t *transaction) bufferResults(key resultKey, value []byte) {
 		t.resultBytes += entryBytes
 	}
 	t.results[key] = value
-}
-
-// readResults returns the buffered or stored value of key, or nil. It is valid until the next call.
-func (t *transaction) readResults(key resultKey) ([]byte, error) {
-	if value := t.results[key]; value != nil {
-		return value, nil
-	}
-	return t.getView().GetResults(key.generation, key.key)
 }

@@ -35,7 +35,7 @@ func (t *transaction) prepareOperation(operation *record.Operation) error {
 	if err := t.accessRow(operation.Key); err != nil {
 		return err
 	}
-	if err := t.loadSourceVersion(operation.Key); err != nil {
+	if err := t.loadSourceVersion(operation); err != nil {
 		return err
 	}
 	return t.loadPatchedText(operation)

@@ -12,15 +12,26 @@ import (
 // DefaultSourceVersionRetention applies until a leader has logged another.
 const DefaultSourceVersionRetention = 24 * time.Hour
 
-// readSourceVersion returns the source version of target's record or unexpired delete marker, or 0.
-func (t *transaction) readSourceVersion(target *row) (uint64, error) {
-	if target.exists {
-		return target.record.SourceVersion, nil
+// loadSourceVersion sets the sourceVersion of the row of operation. A marker may expire between
+// two entries of a transaction, so it must precede each operation.
+func (t *transaction) loadSourceVersion(operation *record.Operation) (err error) {
+	target := t.getRow(operation.Key)
+	if target.sourceVersion = target.record.SourceVersion; !target.exists && len(t.state.Markers.Generations) > 0 {
+		target.sourceVersion, err = t.readMarker(operation.Key, operation.SourceVersion)
 	}
+	return err
+}
+
+// readMarker returns the source version of the unexpired delete marker of key, or 0. Whether it finds one below
+// minSourceVersion differs among replicas, so that must not matter to the caller.
+func (t *transaction) readMarker(key record.Key, minSourceVersion uint64) (_ uint64, err error) {
+	mayBeStored := t.config.Store.MayHaveMarker(key, minSourceVersion)
 	for _, generation := range slices.Backward(t.state.Markers.Generations) {
-		value, err := t.readResults(resultKey{generation.Generation, target.key})
-		if err != nil {
-			return 0, err
+		value := t.results[resultKey{generation.Generation, key}]
+		if value == nil && mayBeStored {
+			if value, err = t.getView().GetResults(generation.Generation, key); err != nil {
+				return 0, err
+			}
 		}
 		if value == nil {
 			continue
@@ -32,14 +43,6 @@ func (t *transaction) readSourceVersion(target *row) (uint64, error) {
 		return marker.SourceVersion, nil
 	}
 	return 0, nil
-}
-
-// loadSourceVersion sets the sourceVersion of the row of key. A marker may expire between
-// two entries of a transaction, so it must precede each operation.
-func (t *transaction) loadSourceVersion(key record.Key) (err error) {
-	target := t.getRow(key)
-	target.sourceVersion, err = t.readSourceVersion(target)
-	return err
 }
 
 // enableSourceVersions must precede the storing of a source version.
@@ -56,8 +59,8 @@ func (t *transaction) writeMarker(key record.Key, id []byte, sourceVersion uint6
 		return
 	}
 	t.enableSourceVersions()
-	encoded := store.DeleteMarker{ID: id, SourceVersion: sourceVersion, DeletedAtMillis: t.state.ClockMillis}.Encode()
-	t.bufferResults(resultKey{t.state.RecordMarker(encoded), key}, encoded)
+	generation, encoded := t.state.RecordMarker(id, sourceVersion)
+	t.bufferResults(resultKey{generation, key}, encoded)
 }
 
 // expireMarkers adopts the entry's retention, and drops the generations that are past it.

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -172,6 +174,29 @@ func TestMarkersSurviveSplitsAndSnapshots(t *testing.T) {
 		require.Len(t, replica.state.Markers.Generations, 2, "a split closes the shared generation")
 	}
 	require.Equal(t, idCount, markerCount)
+}
+
+func TestOldMarkersApplyAfterManyNewerOnesAndARestart(t *testing.T) {
+	const markerCount = 70_000
+	fs := vfs.NewMem()
+	s := openTestShard(t, machinetest.OpenStore(t, fs), store.NewShardState(1, record.FullRange))
+	deletes := make([]record.Operation, markerCount)
+	for i := range deletes {
+		deletes[i] = withSourceVersion(newDelete(fmt.Sprint("m", i)), uint64(1+i))
+	}
+	for batch := range slices.Chunk(deletes, record.MaxBatchSize) {
+		s.write("", batch...)
+	}
+	require.False(t, s.store.MayHaveMarker(record.NewKey("new"), markerCount-1000), "a slightly late create needs no read")
+	for range 2 {
+		for i := markerCount - 1; i >= 0; i -= 997 {
+			require.False(t, s.isApplied(newEvent(fmt.Sprint("m", i), uint64(1+i))), i)
+		}
+		require.NoError(t, s.store.Flush())
+		require.NoError(t, s.store.Close())
+		s = openTestShard(t, machinetest.OpenStore(t, fs), s.state)
+	}
+	require.NoError(t, s.store.Close())
 }
 
 func TestRestoreReplacesMarkers(t *testing.T) {

@@ -22,6 +22,7 @@ type row struct {
 	// text is the current record.TextPart, or nil if it was neither loaded nor set.
 	text record.Fields
 	// sourceVersion is that of the id before the current operation, also if the record is absent.
+	// It may be 0 instead of one that is below the operation's.
 	sourceVersion uint64
 
 	recordChanged, embeddingChanged, payloadChanged bool

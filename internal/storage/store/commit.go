@@ -56,6 +56,7 @@ func (s *Store) commit(b *Batch, replaced *replacement) error {
 		return err
 	}
 	failpoint.Reach("store/after-append")
+	s.recentMarkers.addMarkers(b.edit.results)
 	for _, result := range b.edit.results {
 		s.results.Add(result.key, result.value)
 	}

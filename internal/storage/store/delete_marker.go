@@ -29,13 +29,13 @@ type DeleteMarker struct {
 	DeletedAtMillis uint64
 }
 
-// Encode returns the value that is stored under the marker's record.Key in a generation.
-func (m DeleteMarker) Encode() []byte {
+// encode returns the value that is stored under the marker's record.Key in a generation.
+func (m DeleteMarker) encode() []byte {
 	buffer := make([]byte, 0, len(m.ID)+2*binary.MaxVarintLen64)
 	return append(wire.AppendUvarints(buffer, m.SourceVersion, m.DeletedAtMillis), m.ID...)
 }
 
-// DecodeDeleteMarker is the inverse of Encode. The result aliases value.
+// DecodeDeleteMarker is the inverse of encode. The result aliases value.
 func DecodeDeleteMarker(value []byte) (DeleteMarker, error) {
 	decoder := wire.NewDecoder(value)
 	marker := DeleteMarker{SourceVersion: decoder.ReadUvarint(), DeletedAtMillis: decoder.ReadUvarint()}
@@ -51,7 +51,8 @@ type MarkerGeneration struct {
 	// LastHash ended the shard's range when the generation opened. A split therefore closes it, and both halves read it.
 	LastHash uint64
 	// WrittenAtMillis is the latest DeletedAtMillis of its markers.
-	WrittenAtMillis uint64
+	WrittenAtMillis  uint64
+	MaxSourceVersion uint64
 	// Checksum sums the hashes of all markers that were written to it, and is part of the replica's digest.
 	Checksum uint64
 }
@@ -73,9 +74,9 @@ func (s *ShardState) HasExpired(deletedAtMillis uint64) bool {
 	return s.ClockMillis-deletedAtMillis >= s.Markers.RetentionMillis
 }
 
-// RecordMarker returns the generation in which to store encoded, a marker from the current ClockMillis.
+// RecordMarker returns a marker from the current ClockMillis, and the generation in which to store it.
 // A generation stays open for one retention, so a lookup reads two of them, and one more for each recent split.
-func (s *ShardState) RecordMarker(encoded []byte) Generation {
+func (s *ShardState) RecordMarker(id []byte, sourceVersion uint64) (_ Generation, encoded []byte) {
 	table := &s.Markers
 	if last := len(table.Generations) - 1; last < 0 || table.Generations[last].ShardID != s.ID ||
 		table.Generations[last].LastHash != s.Range.Last || s.HasExpired(table.Generations[last].OpenedAtMillis) {
@@ -85,8 +86,10 @@ func (s *ShardState) RecordMarker(encoded []byte) Generation {
 		})
 	}
 	open := &table.Generations[len(table.Generations)-1]
+	open.MaxSourceVersion = max(open.MaxSourceVersion, sourceVersion)
+	encoded = DeleteMarker{ID: id, SourceVersion: sourceVersion, DeletedAtMillis: s.ClockMillis}.encode()
 	open.WrittenAtMillis, open.Checksum = s.ClockMillis, open.Checksum+xxhash.Sum64(encoded)
-	return open.Generation
+	return open.Generation, encoded
 }
 
 // DropExpiredMarkers removes the generations in which every marker has expired.
@@ -103,7 +106,8 @@ func (t *MarkerTable) Append(buffer []byte) []byte {
 	}
 	buffer = wire.AppendUvarints(append(buffer, markerTableTag), t.RetentionMillis, t.OpenedCount)
 	return appendList(buffer, t.Generations, func(buffer []byte, g MarkerGeneration) []byte {
-		return wire.AppendUvarints(buffer, g.ShardID, g.Number, g.OpenedAtMillis, g.LastHash, g.WrittenAtMillis, g.Checksum)
+		return wire.AppendUvarints(buffer, g.ShardID, g.Number, g.OpenedAtMillis, g.LastHash, g.WrittenAtMillis,
+			g.MaxSourceVersion, g.Checksum)
 	})
 }
 
@@ -114,7 +118,7 @@ func readMarkerTable(d *wire.Decoder) MarkerTable {
 	table := MarkerTable{HasSourceVersions: true, RetentionMillis: d.ReadUvarint(), OpenedCount: d.ReadUvarint()}
 	table.Generations = readList(d, nil, func() MarkerGeneration {
 		generation := Generation{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()}
-		return MarkerGeneration{generation, d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()}
+		return MarkerGeneration{generation, d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()}
 	})
 	return table
 }

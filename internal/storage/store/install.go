@@ -256,6 +256,7 @@ func (s *StagedSnapshot) Install() error {
 	batch.edit = edit{replacedRanges: replaced.ranges, install: installed, blobBytes: maps.Clone(s.blobBytes), chunks: s.listChunks()}
 	batch.edit.blobSamples, replaced.blobSamples = s.blobSamples, s.blobSamples
 	batch.SetState(s.State)
+	store.recentMarkers.addOlderMarkers(s.State)
 	batch.digest.delta = s.digestSum
 	failpoint.Reach("snapshot/before-ingest")
 	err := store.replaceRanges(replaced, func() error {

@@ -58,7 +58,9 @@ func (s *Store) recoverState() error {
 	if count := s.directory.GetCount(); count > s.GetRecordCapacity() {
 		s.config.Logger.Warn("the store has more records than its memory budget allows", "record_count", count, "record_capacity", s.GetRecordCapacity())
 	}
-	return errors.Join(s.log.RemoveUnlisted(), s.removeUnusedTables())
+	states, err := s.current.listStates()
+	s.recentMarkers.addOlderMarkers(states...)
+	return errors.Join(err, s.log.RemoveUnlisted(), s.removeUnusedTables())
 }
 
 func (s *Store) checkRecordCount(recordCount int) error {

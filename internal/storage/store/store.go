@@ -95,6 +95,7 @@ type Store struct {
 	directory      *keydir.Directory
 	current        version
 	pins           pinSet
+	recentMarkers  recentMarkers
 
 	maintenance maintenance
 	// tableCount gives the table IDs. It starts at a random value, so that a table from
