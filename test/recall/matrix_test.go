@@ -23,12 +23,13 @@ import (
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/vectorindex"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const (
 	matrixPath   = "testdata/matrix.tsv"
-	matrixHeader = "case\trecall\tcodes\tbit codes"
+	matrixHeader = "case\trecall\trecall at the lowest effort\tcodes\tbit codes"
 	// A coordinator asks for candidateCount candidates to return resultCount records.
 	resultCount, candidateCount = 10, 14
 	minRecall                   = 0.95
@@ -63,8 +64,8 @@ type searchClass struct {
 
 // measurement is the mean over the searches of a case.
 type measurement struct {
-	recall                  float64
-	codeCount, bitCodeCount int
+	recall, lowestEffortRecall float64
+	codeCount, bitCodeCount    int
 }
 
 func (m measurement) computeCost() float64 {
@@ -78,7 +79,7 @@ func readMatrix(t *testing.T) map[string]measurement {
 	for _, line := range strings.Split(strings.TrimSpace(string(content)), "\n")[1:] {
 		name, values, _ := strings.Cut(line, "\t")
 		var m measurement
-		_, err := fmt.Sscan(values, &m.recall, &m.codeCount, &m.bitCodeCount)
+		_, err := fmt.Sscan(values, &m.recall, &m.lowestEffortRecall, &m.codeCount, &m.bitCodeCount)
 		require.NoError(t, err, line)
 		matrix[name] = m
 	}
@@ -89,7 +90,7 @@ func writeMatrix(t *testing.T, matrix map[string]measurement) {
 	content := fmt.Appendln(nil, matrixHeader)
 	for _, name := range slices.Sorted(maps.Keys(matrix)) {
 		m := matrix[name]
-		content = fmt.Appendf(content, "%s\t%.3f\t%d\t%d\n", name, m.recall, m.codeCount, m.bitCodeCount)
+		content = fmt.Appendf(content, "%s\t%.3f\t%.3f\t%d\t%d\n", name, m.recall, m.lowestEffortRecall, m.codeCount, m.bitCodeCount)
 	}
 	require.NoError(t, os.WriteFile(matrixPath, content, 0o600))
 }
@@ -151,7 +152,7 @@ func convertFilter(filter workload.Filter) index.Scope {
 // themselves lose, and the coordinator recovers.
 func measureClass(t *testing.T, x *index.Index, class searchClass) measurement {
 	var work vectorindex.Work
-	foundCount, expectedCount := 0, 0
+	foundCount, lowestEffortFoundCount, expectedCount := 0, 0, 0
 	for _, search := range class.searches {
 		request := index.SearchRequest{
 			Scope: convertFilter(search.Filter), Embedding: search.Embedding, Limit: resultCount, IsExhaustive: true,
@@ -159,18 +160,23 @@ func measureClass(t *testing.T, x *index.Index, class searchClass) measurement {
 		expected, err := x.Search(t.Context(), request)
 		require.NoError(t, err)
 		request.Limit, request.IsExhaustive, request.Work = candidateCount, false, &work
-		found, err := x.Search(t.Context(), request)
-		require.NoError(t, err)
-		require.GreaterOrEqual(t, len(found), len(expected))
-		for i := range expected {
-			if found[i].Distance <= expected[len(expected)-1].Distance {
-				foundCount++
-			}
-		}
+		foundCount += countFound(t, x, request, expected)
+		request.Efforts, request.Work = planner.Efforts{Graph: planner.MinEffort, Cells: planner.MinEffort}, nil
+		lowestEffortFoundCount += countFound(t, x, request, expected)
 		expectedCount += len(expected)
 	}
 	count := len(class.searches)
-	return measurement{float64(foundCount) / float64(expectedCount), work.CodeCount / count, work.BitCodeCount / count}
+	return measurement{
+		recall: float64(foundCount) / float64(expectedCount), lowestEffortRecall: float64(lowestEffortFoundCount) / float64(expectedCount),
+		codeCount: work.CodeCount / count, bitCodeCount: work.BitCodeCount / count,
+	}
+}
+
+func countFound(t *testing.T, x *index.Index, request index.SearchRequest, expected []index.Candidate) int {
+	found, err := x.Search(t.Context(), request)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, len(found), len(expected))
+	return vectorindex.CountFound(found, expected)
 }
 
 func TestMatrix(t *testing.T) {
@@ -181,6 +187,7 @@ func TestMatrix(t *testing.T) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		assert.GreaterOrEqual(t, measured.recall, minRecall, "recall of %s", name)
+		assert.GreaterOrEqual(t, measured.lowestEffortRecall, minRecall, "recall of %s at the lowest effort", name)
 		if *shouldSave {
 			matrix[name] = measured
 		}

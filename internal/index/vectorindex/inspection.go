@@ -81,7 +81,7 @@ func (s SteppedSearch) SearchApproximately() (isComplete bool, err error) {
 
 // SearchCells scans the nearest cells, starting with those of neighbors, and reports false if they cannot answer.
 func (s SteppedSearch) SearchCells(searcher *hnsw.Searcher, neighbors []hnsw.Neighbor) (isComplete bool, err error) {
-	return s.search.searchCells(searcher, neighbors)
+	return s.search.searchCells(searcher, neighbors, false)
 }
 
 // GetResults returns the candidates so far, in order.

@@ -5,14 +5,11 @@ import (
 	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
 )
 
-// negligibleShare of a query's largest magnitude is about two steps of its code.
-const negligibleShare = 1.0 / 64
-
 // countQueryComponents returns planner.Search.NonzeroCount. It omits negligible components, unless most rows have
 // extended codes: among rows that share the query's large components, such as a year, the small ones decide the order.
 func (s *search) countQueryComponents() int {
 	query, nonzeroCount, largeCount := s.request.Embedding, 0, 0
-	threshold := negligibleShare * vector.FindLargestMagnitude(query)
+	threshold := planner.NegligibleShare * vector.FindLargestMagnitude(query)
 	for _, value := range query {
 		if value != 0 {
 			nonzeroCount++

@@ -1,5 +1,7 @@
 package vectorindex
 
+import "github.com/lagbound/lagbound/internal/index/vectorindex/planner"
+
 // Work counts what a search has read. Unlike its duration, it does not depend on the machine.
 type Work struct {
 	// CodeCount distances were computed from whole codes, those of the graph's traversals and of centroids included.
@@ -8,6 +10,8 @@ type Work struct {
 	BitCodeCount int
 	// CellCount cells were scanned.
 	CellCount int
+	// LastMethod has answered the last search. It is Traverse, ScanCells or Collect.
+	LastMethod planner.Method
 }
 
 // Add includes other in w.

@@ -19,14 +19,6 @@ func (c *Cursor) ScaleMissRate(factor float64) {
 	c.errorCount = float32(math.Sqrt(float64(c.errorCount*c.errorCount) - 2*math.Log(factor)))
 }
 
-// joinedPositions numbers the records that boundRecords joins at a time.
-var joinedPositions = func() (positions [64]uint32) {
-	for i := range positions {
-		positions[i] = uint32(i)
-	}
-	return positions
-}()
-
 // selectCandidates sets the candidates to those of the step's positions whose score may be at most maxScore.
 func (c *Cursor) selectCandidates(maxScore float32) {
 	if c.partition.records.tailBytes == 0 {
@@ -81,25 +73,21 @@ func (c *Cursor) boundHeads(scored entry, start, end int) {
 		weight, squaredLength, squareWeight = 2, scored.getScore(), lengthPerScale*lengthPerScale*length
 	}
 	difference.quantize()
-	extrapolation := length / float32(len(difference.values))
-	deviation := weight * computeRoot(squaredLength*(extrapolation-lengthPerScale*lengthPerScale))
-	weight *= extrapolation * difference.step
-	estimateScores(difference.components, p.records.heads.Items, c.positions[start:], c.bounds[start:end], estimator{
-		base: scored.getScore(), sumWeight: 2 * weight, squareWeight: squareWeight,
-		scaleWeight: -weight*float32(difference.sumComponents()) - c.errorCount*deviation,
-	})
+	e := estimator{base: scored.getScore(), squareWeight: squareWeight}
+	e.sumWeight, e.scaleWeight = computeHeadWeights(difference.components, len(c.query.values), weight*difference.step,
+		c.errorCount*weight*computeRoot(squaredLength))
+	estimateScores(difference.components, p.records.heads.Items, c.positions[start:], c.bounds[start:end], e)
 }
 
-// boundRecords joins each tail with its head.
+// computeHeadWeights returns the coefficients that extrapolate from head to all length components of a vector.
+// A unit of head has the weight step in the score. errorLength is the vector's weighted length times the error count.
+func computeHeadWeights(head []byte, length int, step, errorLength float32) (sumWeight, scaleWeight float32) {
+	extrapolation := float32(length) / float32(len(head))
+	step *= extrapolation
+	return 2 * step, -step*float32(sumComponents(head)) - errorLength*computeRoot(extrapolation-lengthPerScale*lengthPerScale)
+}
+
 func (c *Cursor) boundRecords(scored entry, start, end int) {
-	records := &c.partition.records
 	estimator := c.ranking.newEstimator(scored.getScore(), c.errorCount)
-	for ; start < end; start += len(joinedPositions) {
-		count, joined := min(len(joinedPositions), end-start), c.joined[:0]
-		for _, position := range c.positions[start:][:count] {
-			joined = append(append(joined, records.getTail(position)...), records.getHead(position)...)
-		}
-		estimateScores(c.joinedQuery, joined, joinedPositions[:count], c.bounds[start:][:count], estimator)
-		c.joined = joined
-	}
+	c.joiner.estimateScores(&c.partition.records, c.positions[start:end], c.bounds[start:end], estimator)
 }

@@ -42,8 +42,9 @@ type Cursor struct {
 	// isSkipped is the argument of SkipCodes, or nil.
 	isSkipped func(codeID uint32) bool
 
-	// preferred holds the cells that precede the ranking.
+	// preferred holds the cells that precede the ranking, and deferred those of DeferPreferred.
 	preferred   entryHeap
+	deferred    entryHeap
 	visited     []uint64
 	progress    Progress
 	lowestScore float32
@@ -58,11 +59,9 @@ type Cursor struct {
 	ends    []int
 	bounds  []float32
 	indexes []uint32
-	// difference and joined are the scratch memory of boundHeads and boundRecords.
+	// difference and joiner are the scratch memory of boundHeads and boundRecords.
 	difference *point
-	joined     []byte
-	// joinedQuery has the query's components in the order of a joined record.
-	joinedQuery []byte
+	joiner     recordJoiner
 	// candidates holds positions by the lower bound of their score.
 	candidates entryHeap
 }
@@ -71,8 +70,8 @@ var cursors = sync.Pool{New: func() any { return new(Cursor) }}
 
 // EstimateCursorBytes returns an upper estimate of the Go heap that a Cursor holds.
 func (c *Config) EstimateCursorBytes(rowCount int) int {
-	const bytesPerCell, bytesPerPosition = 48, 32
-	return len(joinedPositions)*getRecordBytes(c.Dimensions) + bytesPerCell*computeMaxCells(rowCount) +
+	const bytesPerCell, bytesPerPosition = 64, 32
+	return 2*len(joinedPositions)*getRecordBytes(c.Dimensions) + bytesPerCell*computeMaxCells(rowCount) +
 		bytesPerPosition*(stepBlocks*blockRows/4+computeSplitRows(rowCount))
 }
 
@@ -92,7 +91,7 @@ func (p *Partition) NewCursor(query []float32, conditions []tags.Condition) *Cur
 		return nil
 	}
 	c.query.roundValues()
-	c.joinedQuery = p.records.appendTailFirst(c.joinedQuery[:0], c.query.components)
+	c.joiner.setQuery(&p.records, c.query.components)
 	c.ranking.begin(p, c.query, conditions, nil)
 	return c
 }
@@ -171,9 +170,25 @@ func (c *Cursor) Prefer(rows []uint32) {
 	c.ranking.measureCells(p, slices.Compact(ids), c.preferred.Push)
 }
 
+// DeferPreferred excludes the cells of Prefer from the scan, until ResumePreferred.
+func (c *Cursor) DeferPreferred() {
+	c.deferred, c.preferred = c.preferred, c.deferred[:0]
+	for _, scored := range c.deferred {
+		c.markVisited(scored.getNumber())
+	}
+}
+
+// ResumePreferred makes the deferred cells the next to be scanned.
+func (c *Cursor) ResumePreferred() {
+	for _, scored := range c.deferred {
+		c.visited[scored.getNumber()/cellsPerWord] &^= 1 << (scored.getNumber() % cellsPerWord)
+	}
+	c.deferred, c.preferred = c.preferred[:0], c.deferred
+}
+
 // GetProgress returns what the cursor has read so far.
 func (c *Cursor) GetProgress() Progress {
-	c.progress.RankedCellCount, c.progress.MeasuredCellCount = len(c.ranking.ids), c.ranking.measuredCount
+	c.progress.RankedCellCount, c.progress.MeasuredCellCount = len(c.ranking.ids)+c.ranking.refinedCount, c.ranking.measuredCount
 	return c.progress
 }
 
@@ -233,7 +248,7 @@ func (c *Cursor) selectStep() {
 // examineScore sets IsUnresolved from the score by which a cell was ranked, and returns the score of its centroid.
 func (c *Cursor) examineScore(selected *cell, score float32) float32 {
 	if !c.ranking.isProduct {
-		score = max(0, score-c.ranking.computePenalty(selected))
+		score = max(0, score-c.ranking.computePenalty(selected, len(c.query.values)))
 		c.lowestScore = min(c.lowestScore, score)
 		c.progress.IsUnresolved = score < 4*c.getSquaredRoundingError() || c.ranking.productWeight > 0 &&
 			float64(score-c.lowestScore) < 2*c.estimateScoreError(float64(score))
@@ -244,7 +259,7 @@ func (c *Cursor) examineScore(selected *cell, score float32) float32 {
 	c.lowestScore = min(c.lowestScore, score)
 	c.progress.IsUnresolved = score < c.lowestScore+3*margin
 	// A large penalty has absorbed the score of the centroid in its rounding error.
-	return score - (1-1e-6)*c.ranking.computePenalty(selected) - margin
+	return score - (1-1e-6)*c.ranking.computePenalty(selected, len(c.query.values)) - margin
 }
 
 // listPositions converts the step's masks.

@@ -181,6 +181,7 @@ func (p *Partition) restoreCodes(directory itemlog.Directory, ages []itemlog.Age
 		for i := range c.rowCount {
 			c.scales.addScale(p.records.getScale(c.getPosition(i)), 1)
 		}
+		p.summarizeScales(uint32(id))
 	}
 	return err
 }

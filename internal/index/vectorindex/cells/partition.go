@@ -88,7 +88,11 @@ type Partition struct {
 	cells     []cell
 	freeCells []uint32
 	// centroidComponents holds each cell's centroid, and centroidRecords its code relative to the origin.
-	centroidComponents, centroidRecords *memory.Array[byte]
+	// The offset in that code is that of ranking.computeOffset.
+	centroidComponents *memory.Array[byte]
+	centroidRecords    recordTable
+	// meanScales holds the geometric mean of each cell's scales, and scaleRatios their maximum divided by it.
+	meanScales, scaleRatios []float32
 
 	// positions holds each row's position plus one, or 0. Its accessible length is rowLimit.
 	positions memory.PackedArray
@@ -128,11 +132,11 @@ func (c *Config) getMaxPositions() int {
 // EstimateBytes returns about what a partition with this config charges for rowCount rows. cellLimit is
 // its GetCellLimit, which never decreases.
 func (c *Config) EstimateBytes(rowCount, cellLimit int, columns []tags.Column) int64 {
-	cellCount, recordBytes := computeMaxCells(rowCount), getRecordBytes(c.Dimensions)
+	cellCount := computeMaxCells(rowCount)
 	positionCount := rowCount + cellCount*blockRows/3
 	cellCount = max(cellCount, cellLimit)
 	size := memory.EstimateArrayBytes(int64(cellCount*vector.GetPaddedLength(c.Dimensions))) +
-		memory.EstimateArrayBytes(int64(cellCount*recordBytes)) +
+		estimateRecordTableBytes(c.Dimensions, cellCount) +
 		memory.EstimatePackedBytes(rowCount, uint32(c.getMaxPositions())) + itemlog.EstimateChangeSetBytes(rowCount) +
 		memory.EstimatePackedBytes(positionCount, uint32(c.MaxRows)) +
 		estimateRecordTableBytes(c.Dimensions, positionCount) +
@@ -153,7 +157,7 @@ func newInSpace(config Config, space *space) (*Partition, error) {
 	budget, maxCells, maxPositions := config.Budget, computeMaxCells(config.MaxRows), config.getMaxPositions()
 	var errs [7]error
 	p.centroidComponents, errs[0] = memory.NewArray[byte](budget, maxCells*space.getLength())
-	p.centroidRecords, errs[1] = memory.NewArray[byte](budget, maxCells*p.recordBytes)
+	errs[1] = p.centroidRecords.initialize(budget, config.Dimensions, maxCells)
 	p.positions, errs[2] = memory.NewPackedArray(budget, config.MaxRows, uint32(maxPositions))
 	p.rows, errs[3] = memory.NewPackedArray(budget, maxPositions, uint32(config.MaxRows))
 	errs[4] = p.records.initialize(budget, config.Dimensions, maxPositions)
@@ -173,7 +177,7 @@ func (p *Partition) Close() {
 		return
 	}
 	p.centroidComponents.Close()
-	p.centroidRecords.Close()
+	p.centroidRecords.close()
 	p.positions.Close()
 	p.rows.Close()
 	p.records.close()
@@ -230,12 +234,13 @@ func (p *Partition) listRows(id uint32) []uint32 {
 
 // growCells makes the first cellCount cells accessible. The new ones are unused.
 func (p *Partition) growCells(cellCount int) error {
-	err := errors.Join(p.centroidComponents.Grow(cellCount*p.space.getLength()), p.centroidRecords.Grow(cellCount*p.recordBytes))
+	err := errors.Join(p.centroidComponents.Grow(cellCount*p.space.getLength()), p.centroidRecords.grow(cellCount))
 	for _, c := range p.columns {
 		err = errors.Join(err, c.grow(0, cellCount))
 	}
 	for err == nil && len(p.cells) < cellCount {
 		p.freeCells, p.cells = append(p.freeCells, uint32(len(p.cells))), append(p.cells, cell{})
+		p.meanScales, p.scaleRatios = append(p.meanScales, 0), append(p.scaleRatios, 0)
 	}
 	return err
 }
@@ -260,7 +265,10 @@ func (p *Partition) openCell(id uint32, center *point) {
 	p.cells[id] = cell{centroid: centroid{center.step, center.squaredNorm, center.sumComponents()}, isOpen: true}
 	p.cells[id].label = computeLabel(id, center)
 	copy(p.getCentroidComponents(id), center.components)
-	center.encode(p.centroidRecords.Items[int(id)*p.recordBytes:][:p.recordBytes], centroid{}, center.components)
+	record := make([]byte, p.recordBytes)
+	center.encode(record, centroid{}, center.components)
+	p.centroidRecords.setRecord(id, record)
+	p.summarizeScales(id)
 	p.summarizeTags(id)
 	p.enqueue(id)
 }
@@ -315,6 +323,7 @@ func (p *Partition) moveRow(row, id uint32, record []byte) error {
 	position := p.addPosition(c, row)
 	p.records.setRecord(position, record)
 	c.scales.addScale(p.records.getScale(position), 1)
+	p.summarizeScales(id)
 	p.setRow(position, row)
 	p.changedRows.Add(row)
 	return nil
@@ -344,6 +353,7 @@ func (p *Partition) Remove(row uint32) bool {
 	c := &p.cells[id]
 	c.rowCount, p.rowCount = c.rowCount-1, p.rowCount-1
 	c.scales.addScale(p.records.getScale(position), -1)
+	p.summarizeScales(id)
 	last := c.getPosition(c.rowCount)
 	if position = p.removeFromPrefix(c, position); last != position {
 		p.copyPosition(last, position)

@@ -118,10 +118,13 @@ func (p *point) measureComponents() {
 
 var unitComponents = bytes.Repeat([]byte{1}, vector.MaxDimensions)
 
-func (p *point) sumComponents() int32 {
-	vector.MultiplyComponents(p.components, unitComponents, p.zero[:], p.sum[:])
-	return p.sum[0]
+func sumComponents(components []byte) int32 {
+	var sum [1]int32
+	vector.MultiplyComponents(components, unitComponents, joinedPositions[:1], sum[:])
+	return sum[0]
 }
+
+func (p *point) sumComponents() int32 { return sumComponents(p.components) }
 
 // centroid describes the int8 components of a cell's center.
 type centroid struct {

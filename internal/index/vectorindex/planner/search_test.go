@@ -50,7 +50,7 @@ func TestStepAfterTraversal(t *testing.T) {
 		"outside the data":      {func(b *Beam) { *b = newBeam(200) }, ScanCells},
 		"equal distances":       {func(b *Beam) { b.EighthDistance = 1 }, ScanCells},
 		"no neighborhood":       {func(b *Beam) { b.FarDistance = 1.2 }, ScanCells},
-		"few edges in the core": {func(b *Beam) { b.CoreSingleShare = 0.25 }, ScanCells},
+		"few edges in the core": {func(b *Beam) { b.CoreSingleShare = 0.25 }, CheckCells},
 		"excluded neighborhood": {func(b *Beam) { b.MatchCount, b.ResultEnd = 0, 0 }, ScanCells},
 	} {
 		beam := newBeam(14)
