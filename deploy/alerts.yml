@@ -104,6 +104,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} reclaims deleted graph slots too slowly. Check its CPU."
+      - alert: LagboundSearchRecallLow
+        expr: lagbound_search_recall < 0.95
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Vector searches on {{ $labels.instance }} miss over 5% of the nearest records. Pass a larger `ef`, or `exact`."
       - alert: LagboundDiskFull
         expr: lagbound_disk_full == 1
         labels: {severity: critical}

@@ -97,3 +97,14 @@ tests:
       - {expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 65m, exp_samples: []}
       - {expr: *firing, eval_time: 75m, exp_samples: [{labels: '{alertname="LagboundUpgradePending"}', value: 1}]}
       - {expr: *firing, eval_time: 95m, exp_samples: []}
+  # The recall on n1 stays low, and n2 has raised its effort.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="lagbound", instance="n1"}', values: 1x40}
+      - {series: 'lagbound_search_recall{job="lagbound", instance="n1"}', values: 0.9x40}
+      - {series: 'lagbound_search_recall{job="lagbound", instance="n2"}', values: 0.9x10 0.98x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="LagboundSearchRecallLow", instance="n1"}', value: 1}

@@ -33,6 +33,9 @@ func formatStatus(status *lagboundv1.StatusResponse) string {
 	indexLag := qualifyTotal(fmt.Sprintf("%d ms", status.GetMaxIndexLagMs()), status.GetShards(), hasIndexLag)
 	summary.addRow("Index lag", fmt.Sprintf("%s (bound %d ms)", indexLag, status.GetLagBoundMs()))
 	summary.addRow("Tombstones", formatTombstoneCount(status))
+	if status.SearchRecall != nil {
+		summary.addRow("Search recall", fmt.Sprintf("%.3f", status.GetSearchRecall()))
+	}
 	summary.addRow("Schema", formatSchema(status.GetSchema()))
 	addVersionRow(&summary, status)
 	for _, purge := range status.GetPurges() {

@@ -90,6 +90,7 @@ func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequ
 	slices.SortFunc(response.Shards, func(a, b *lagboundv1.ShardStatus) int { return cmp.Compare(a.Id, b.Id) })
 	addRecordTotal(response, lacksMajority)
 	addIndexLag(response)
+	addSearchRecall(response)
 	return response, nil
 }
 
@@ -112,6 +113,9 @@ func describeNode(member metadata.Node, report *peerpb.NodeReport) *lagboundv1.N
 		RecordCapacity: report.EstimateCapacity(report), TombstoneCount: report.GetTombstoneCount(), DiskBytes: report.GetDiskBytes(),
 		RefusalCounts: report.GetRefusalCounts(), WrittenBytes: report.GetWrittenBytes(),
 		DiskCapacityBytes: report.GetDiskCapacityBytes(),
+	}
+	if report != nil {
+		node.SearchRecall = report.SearchRecall
 	}
 	if report == nil {
 		node.State = lagboundv1.NodeState_NODE_STATE_DOWN

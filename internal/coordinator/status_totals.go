@@ -94,3 +94,15 @@ func addIndexLag(response *lagboundv1.StatusResponse) {
 			"replicas that exceed the lag bound: %d, with up to %d ms on %s", len(lateReplicas), worst.IndexLagMs, worst.Node))
 	}
 }
+
+func addSearchRecall(response *lagboundv1.StatusResponse) {
+	sum, count := 0.0, 0.0
+	for _, node := range response.Nodes {
+		if node.SearchRecall != nil {
+			sum, count = sum+node.GetSearchRecall(), count+1
+		}
+	}
+	if count > 0 {
+		response.SearchRecall = new(sum / count)
+	}
+}

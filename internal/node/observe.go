@@ -53,7 +53,7 @@ func (n *node) getMetricsState() (metrics.NodeState, error) {
 	}
 	if data := n.data.Load(); data != nil {
 		result.LastDivergenceTime = data.Replicas.GetLastDivergenceTime()
-		result.IndexedVectors = data.Builder.CountVectors()
+		result.IndexedVectors, result.RecallStats = data.Builder.CountVectors(), data.Builder.ListRecallStats()
 	}
 	return result, err
 }

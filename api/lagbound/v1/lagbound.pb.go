@@ -4995,7 +4995,10 @@ type NodeStatus struct {
 	// CAPACITY_EXCEEDED since the process started, by reason.
 	RefusalCounts map[string]uint64 `protobuf:"bytes,15,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Bytes written to disk since the process started. 0 except on Linux.
-	WrittenBytes  uint64 `protobuf:"varint,30,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	WrittenBytes uint64 `protobuf:"varint,30,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	// The recall of a sample of the node's recent vector searches without ef, for the
+	// embedding where it is lowest. Unset until the node has audited 20 searches.
+	SearchRecall  *float64 `protobuf:"fixed64,22,opt,name=search_recall,json=searchRecall,proto3,oneof" json:"search_recall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5145,6 +5148,13 @@ func (x *NodeStatus) GetRefusalCounts() map[string]uint64 {
 func (x *NodeStatus) GetWrittenBytes() uint64 {
 	if x != nil {
 		return x.WrittenBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSearchRecall() float64 {
+	if x != nil && x.SearchRecall != nil {
+		return *x.SearchRecall
 	}
 	return 0
 }
@@ -5764,7 +5774,9 @@ type StatusResponse struct {
 	// A write with a source_version has applied in the cluster.
 	HasSourceVersions bool `protobuf:"varint,80,opt,name=has_source_versions,json=hasSourceVersions,proto3" json:"has_source_versions,omitempty"`
 	// The running updates and the five newest finished ones, newest first.
-	Updates       []*UpdateStatus `protobuf:"bytes,81,rep,name=updates,proto3" json:"updates,omitempty"`
+	Updates []*UpdateStatus `protobuf:"bytes,81,rep,name=updates,proto3" json:"updates,omitempty"`
+	// The mean of the nodes' search_recall. Unset if none has one.
+	SearchRecall  *float64 `protobuf:"fixed64,22,opt,name=search_recall,json=searchRecall,proto3,oneof" json:"search_recall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5923,6 +5935,13 @@ func (x *StatusResponse) GetUpdates() []*UpdateStatus {
 		return x.Updates
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetSearchRecall() float64 {
+	if x != nil && x.SearchRecall != nil {
+		return *x.SearchRecall
+	}
+	return 0
 }
 
 type GetRoutesRequest struct {
@@ -9161,7 +9180,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"staleCount\x12'\n" +
 	"\x0fduplicate_count\x18\x05 \x01(\x04R\x0eduplicateCount\x12+\n" +
 	"\x11unreachable_count\x18\x06 \x01(\x04R\x10unreachableCount\x124\n" +
-	"\x16diverged_replica_count\x18\a \x01(\x04R\x14divergedReplicaCount\"\xe9\x05\n" +
+	"\x16diverged_replica_count\x18\a \x01(\x04R\x14divergedReplicaCount\"\xa5\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
@@ -9183,10 +9202,12 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\fgrpc_address\x18\r \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x0e \x01(\tR\vhttpAddress\x12Q\n" +
 	"\x0erefusal_counts\x18\x0f \x03(\v2*.lagbound.v1.NodeStatus.RefusalCountsEntryR\rrefusalCounts\x12#\n" +
-	"\rwritten_bytes\x18\x1e \x01(\x04R\fwrittenBytes\x1a@\n" +
+	"\rwritten_bytes\x18\x1e \x01(\x04R\fwrittenBytes\x12(\n" +
+	"\rsearch_recall\x18\x16 \x01(\x01H\x00R\fsearchRecall\x88\x01\x01\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
+	"\x0e_search_recall\"\xa7\x01\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12/\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x19.lagbound.v1.ReplicaStateR\x05state\x12 \n" +
@@ -9245,7 +9266,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\x05 \x01(\tR\tcreatedAt\"3\n" +
 	"\rStatusRequest\x12\"\n" +
-	"\flinearizable\x18\x01 \x01(\bR\flinearizable\"\xb3\x06\n" +
+	"\flinearizable\x18\x01 \x01(\bR\flinearizable\"\xef\x06\n" +
 	"\x0eStatusResponse\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12'\n" +
 	"\x10max_index_lag_ms\x18\x02 \x01(\x04R\rmaxIndexLagMs\x12'\n" +
@@ -9266,7 +9287,9 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x0fcluster_version\x18( \x01(\tR\x0eclusterVersion\x12D\n" +
 	"\x0fpending_upgrade\x18) \x01(\v2\x1b.lagbound.v1.PendingUpgradeR\x0ependingUpgrade\x12.\n" +
 	"\x13has_source_versions\x18P \x01(\bR\x11hasSourceVersions\x123\n" +
-	"\aupdates\x18Q \x03(\v2\x19.lagbound.v1.UpdateStatusR\aupdates\"\x12\n" +
+	"\aupdates\x18Q \x03(\v2\x19.lagbound.v1.UpdateStatusR\aupdates\x12(\n" +
+	"\rsearch_recall\x18\x16 \x01(\x01H\x00R\fsearchRecall\x88\x01\x01B\x10\n" +
+	"\x0e_search_recall\"\x12\n" +
 	"\x10GetRoutesRequest\"I\n" +
 	"\x05Route\x12\x1d\n" +
 	"\n" +
@@ -10011,7 +10034,9 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[40].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[42].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[48].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[57].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[62].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[67].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[82].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[86].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[100].OneofWrappers = []any{}

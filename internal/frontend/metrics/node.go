@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lagbound/lagbound/internal/index/vectorindex"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -23,6 +24,8 @@ type NodeState struct {
 	RunningPurges map[uint64]uint64
 	// IndexedVectors maps the name of each embedding to the number of distinct values in its index.
 	IndexedVectors map[string]int
+	// RecallStats maps the name of each embedding to the result of its audits.
+	RecallStats map[string]vectorindex.RecallStats
 	// LastDivergenceTime is in Unix seconds, or 0.
 	LastDivergenceTime int64
 }
@@ -54,6 +57,9 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	for name, count := range state.IndexedVectors {
 		e.withLabel("embedding", name).emitGauge("indexed_vectors", "Distinct values in the index of an embedding.", float64(count))
+	}
+	for name, stats := range state.RecallStats {
+		e.emitRecall(name, stats)
 	}
 	for id, deletedCount := range state.RunningPurges {
 		e.withLabel("purge_id", strconv.FormatUint(id, 10)).emitGauge("purge_deleted_records", "Records that a running purge has deleted in the whole cluster.", float64(deletedCount))
@@ -115,6 +121,17 @@ func (e emitter) emitNode(state NodeState) {
 		e.emitGauge("shards", "Shards in the cluster.", float64(state.ShardCount))
 		e.emitFlag("upgrade_pending", "1 until the upgrade to this node's release is finalized.", state.IsUpgradePending)
 		e.emitGauge("running_purges", "Purges that are running in the cluster.", float64(len(state.RunningPurges)))
+	}
+}
+
+func (e emitter) emitRecall(embedding string, stats vectorindex.RecallStats) {
+	if stats.HasRecall {
+		e.withLabel("embedding", embedding).emitGauge("search_recall",
+			"Recall of a sample of the recent vector searches without ef.", stats.Recall)
+	}
+	for method, effort := range map[string]float64{"graph": stats.Efforts.Graph, "cells": stats.Efforts.Cells} {
+		emitter{e.output, prometheus.Labels{"embedding": embedding, "method": method}}.emitGauge("search_effort",
+			"The effort of vector searches without ef. 1 equals an ef of 64.", effort)
 	}
 }
 

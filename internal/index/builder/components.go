@@ -6,6 +6,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/builder/scheduler"
 	"github.com/lagbound/lagbound/internal/index/component"
+	"github.com/lagbound/lagbound/internal/index/vectorindex"
 )
 
 func listIDs(definitions []component.Definition) (ids []component.ID) {
@@ -67,4 +68,18 @@ func (b *Builder) CountVectors() map[string]int {
 		}
 	}
 	return counts
+}
+
+// ListRecallStats returns the result of the audits of each embedding whose index is complete, by name.
+func (b *Builder) ListRecallStats() map[string]vectorindex.RecallStats {
+	stats := map[string]vectorindex.RecallStats{}
+	for embedding := range b.GetSchema().AllEmbeddings {
+		if current, err := b.GetIndex(); err == nil {
+			_ = current.UseVectors(record.ComponentID(embedding.PartID), func(vectors *vectorindex.Index) error {
+				stats[embedding.Name] = vectors.GetRecallStats()
+				return nil
+			})
+		}
+	}
+	return stats
 }

@@ -41,6 +41,8 @@ type Index struct {
 	// cellManifest is set from ReadCheckpoint until FinishLoad.
 	cellManifest []byte
 
+	recall recallMonitor
+
 	update update
 	meters *admission.WorkMeters
 	// graphSampleCount is the number of inserts and searches that were metered as graph work.

@@ -17,7 +17,7 @@ const (
 // searches, and they wait for memory, so they divide well.
 func (s *search) scanInParallel() error {
 	requestedCount := s.plan.MatchCount*len(s.request.Embedding)/ScanBytesPerGoroutine - 1
-	if requestedCount <= 0 || s.request.Limit > MaxParallelLimit {
+	if requestedCount <= 0 || s.request.Limit > MaxParallelLimit || s.request.IsExhaustive {
 		return s.ScanRows(s.offerRows)
 	}
 	var (

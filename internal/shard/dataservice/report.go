@@ -72,7 +72,7 @@ func (s *Service) newReport() *peerpb.NodeReport {
 	// Fewer writes would not shorten a stall that has another cause than busy processors, such as a disk flush.
 	report.ApplyDelayUs = min(data.Replicas.GetApplyDelay(), s.schedulerDelay.GetP99()).Microseconds()
 	report.ScanDelayUs = s.scans.delay.GetDelay(time.Now()).Microseconds()
-	report.LacksCells = stats.LacksCells
+	report.LacksCells, report.SearchRecall = stats.LacksCells, findLowestRecall(data.Builder.ListRecallStats())
 	report.BackfillBlockedReason = fieldStatus.BlockedReason
 	if stats.RecordCapacity > 0 {
 		report.CompleteFields = new(uint64(fieldStatus.Complete))

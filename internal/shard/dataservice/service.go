@@ -65,6 +65,7 @@ type Service struct {
 	// verification admits one Verify at a time.
 	verification *semaphore.Weighted
 	listingSizes listingSizes
+	audits       auditBudget
 }
 
 // New returns a service that refuses all data requests until Start.

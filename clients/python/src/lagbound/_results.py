@@ -256,6 +256,7 @@ class NodeStatus(TypedDict):
     record_count: int
     record_capacity: int
     tombstone_count: int
+    search_recall: float | None
     disk_bytes: int
     disk_capacity_bytes: int
     written_bytes: int
@@ -330,6 +331,7 @@ class Status(TypedDict):
     record_count: int
     max_index_lag_ms: int
     tombstone_count: int
+    search_recall: float | None
     nodes: list[NodeStatus]
     shards: list[ShardStatus]
     schema: Schema

@@ -52,6 +52,7 @@ function showSummary(status) {
     ["Index lag", ...qualifyTotal(shards, hasIndexLag, formatDuration(status.max_index_lag_ms), `bound ${formatDuration(status.lag_bound_ms)}`)],
     ["Memory", formatBytes(fullest.memory_bytes), `of ${formatBytes(fullest.memory_limit_bytes)} on ${fullest.name}, the fullest`],
     ["Tombstones", formatCount(status.tombstone_count), "over all live nodes"],
+    ["Search recall", status.search_recall?.toFixed(3) ?? "unknown", "in a sample of vector searches"],
     ["Disk", formatBytes(fullestDisk.disk_bytes), `of ${formatDiskCapacity(fullestDisk)} on ${fullestDisk.name}, the fullest`],
     ["Nodes", `${liveNodes.length} of ${status.nodes.length}`, "live"],
   ];
