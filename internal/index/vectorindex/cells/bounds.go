@@ -14,6 +14,9 @@ const candidateErrors = 2.3
 // in one direction.
 const sharedErrors = 4
 
+// Preparing the query for the heads of a cell takes as long as reading minHeadCount whole records.
+const minHeadCount = 8
+
 // ScaleMissRate multiplies the share of the rows within the limit that the bounds exclude by factor, which is in (0, 1].
 func (c *Cursor) ScaleMissRate(factor float64) {
 	c.errorCount = float32(math.Sqrt(float64(c.errorCount*c.errorCount) - 2*math.Log(factor)))
@@ -25,7 +28,6 @@ func (c *Cursor) selectCandidates(maxScore float32) {
 		c.keepPositions(maxScore, c.boundWholeHeads)
 	} else {
 		c.keepPositions(maxScore, c.boundHeads)
-		c.partition.records.prefetchTails(c.positions)
 		c.keepPositions(maxScore, c.boundRecords)
 	}
 	c.candidates = c.candidates[:0]
@@ -64,6 +66,12 @@ func (c *Cursor) boundWholeHeads(scored entry, start, end int) {
 // boundHeads extrapolates from the bits in the heads. A stored offset applies to all bits, so for distances it
 // subtracts the centroid from the query, and derives the residual's length from its scale.
 func (c *Cursor) boundHeads(scored entry, start, end int) {
+	if end-start < minHeadCount {
+		for i := start; i < end; i++ {
+			c.bounds[i] = float32(math.Inf(-1))
+		}
+		return
+	}
 	p, id, difference := c.partition, scored.getNumber(), c.difference
 	length, first := float32(len(c.query.values)), 8*p.records.headStart
 	copy(difference.values, c.query.values[first:])
@@ -89,5 +97,5 @@ func computeHeadWeights(head []byte, length int, step, errorLength float32) (sum
 
 func (c *Cursor) boundRecords(scored entry, start, end int) {
 	estimator := c.ranking.newEstimator(scored.getScore(), c.errorCount)
-	c.joiner.estimateScores(&c.partition.records, c.positions[start:end], c.bounds[start:end], estimator)
+	c.partition.records.estimateScores(c.ranking.splitQuery, c.positions[start:], c.bounds[start:end], estimator)
 }

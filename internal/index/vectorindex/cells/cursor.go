@@ -59,9 +59,8 @@ type Cursor struct {
 	ends    []int
 	bounds  []float32
 	indexes []uint32
-	// difference and joiner are the scratch memory of boundHeads and boundRecords.
+	// difference is the scratch memory of boundHeads.
 	difference *point
-	joiner     recordJoiner
 	// candidates holds positions by the lower bound of their score.
 	candidates entryHeap
 }
@@ -71,7 +70,7 @@ var cursors = sync.Pool{New: func() any { return new(Cursor) }}
 // EstimateCursorBytes returns an upper estimate of the Go heap that a Cursor holds.
 func (c *Config) EstimateCursorBytes(rowCount int) int {
 	const bytesPerCell, bytesPerPosition = 64, 32
-	return 2*len(joinedPositions)*getRecordBytes(c.Dimensions) + bytesPerCell*computeMaxCells(rowCount) +
+	return len(firstPositions)*getRecordBytes(c.Dimensions) + bytesPerCell*computeMaxCells(rowCount) +
 		bytesPerPosition*(stepBlocks*blockRows/4+computeSplitRows(rowCount))
 }
 
@@ -91,7 +90,6 @@ func (p *Partition) NewCursor(query []float32, conditions []tags.Condition) *Cur
 		return nil
 	}
 	c.query.roundValues()
-	c.joiner.setQuery(&p.records, c.query.components)
 	c.ranking.begin(p, c.query, conditions, nil)
 	return c
 }
@@ -218,7 +216,7 @@ func (c *Cursor) selectStep() {
 		}
 		selected := &c.partition.cells[scored.getNumber()]
 		c.step = append(c.step, newEntry(c.examineScore(selected, scored.getScore()), scored.getNumber()))
-		vector.PrefetchRows(selected.blocks, len(selected.blocks), joinedPositions[:1])
+		vector.PrefetchRows(selected.blocks, len(selected.blocks), firstPositions[:1])
 		skippedCount := c.countSkippedRows(selected)
 		blockCount += max(1, len(selected.blocks)-skippedCount/blockRows)
 		// The skipped rows say nothing about the rows that remain to be found.

@@ -9,13 +9,19 @@ DATA interleavedRows<>+8(SB)/8, $0x0f070e060d050c04
 GLOBL interleavedRows<>(SB), RODATA|NOPTR, $16
 
 // LOCATE_RECORD sets record to the address of the record at CX+index, or of the last one, whose index is R14.
-#define LOCATE_RECORD(index, record) \
+#define LOCATE_RECORD(index, record, table, stride) \
 	LEAQ    index(CX), record \
 	CMPQ    record, R14 \
 	CMOVQGT R14, record \
 	MOVL    (R10)(record*4), record \
-	IMULQ   R9, record \
-	ADDQ    DI, record
+	IMULQ   stride, record \
+	ADDQ    table, record
+
+#define LOCATE_RECORDS(table, stride) \
+	LOCATE_RECORD(0, AX, table, stride) \
+	LOCATE_RECORD(1, BX, table, stride) \
+	LOCATE_RECORD(2, DX, table, stride) \
+	LOCATE_RECORD(3, R13, table, stride)
 
 // MULTIPLY_BIT leaves in sums the 16-bit sums of the components that one bit of each nibble selects, times that
 // bit's value in mask. Y1 holds the low nibbles and Y2 the high ones. The query's word is at SI+8*R15.
@@ -28,12 +34,41 @@ GLOBL interleavedRows<>(SB), RODATA|NOPTR, $16
 	VPMADDUBSW   Y4, Y5, Y5 \
 	VPADDW       Y5, sums, sums
 
-// estimateScoresAVX2 takes four records at a time, one in each 64-bit lane. It first transposes each 8x8 block of the
+// SUM_WORDS adds to Y0 eight times the components that the R8 bytes at AX, BX, DX and R13 select. The 16-bit sums are
+// at most 8*16*127.
+#define SUM_WORDS(loop) \
+	XORQ         R15, R15 \
+loop: \
+	VPBROADCASTQ (AX)(R15*1), Y1 \
+	VPBROADCASTQ (BX)(R15*1), Y2 \
+	VPBROADCASTQ (DX)(R15*1), Y3 \
+	VPBROADCASTQ (R13)(R15*1), Y4 \
+	VPBLENDD     $0x0c, Y2, Y1, Y1 \
+	VPBLENDD     $0xc0, Y4, Y3, Y3 \
+	VPBLENDD     $0xf0, Y3, Y1, Y1 \
+	VPSRLW       $4, Y1, Y2 \
+	MULTIPLY_BIT(0, Y12, Y6) \
+	MULTIPLY_BIT(1, Y13, Y7) \
+	MULTIPLY_BIT(2, Y14, Y8) \
+	MULTIPLY_BIT(3, Y15, Y9) \
+	VPADDW       Y6, Y6, Y6 \
+	VPADDW       Y8, Y8, Y8 \
+	VPADDW       Y7, Y6, Y6 \
+	VPADDW       Y9, Y8, Y8 \
+	VPSLLW       $2, Y6, Y6 \
+	VPADDW       Y8, Y6, Y6 \
+	VPMADDWD     Y11, Y6, Y6 \
+	VPADDD       Y6, Y0, Y0 \
+	ADDQ         $8, R15 \
+	CMPQ         R15, R8 \
+	JB           loop
+
+// estimateSplitScoresAVX2 takes four records at a time, one in each 64-bit lane. It first transposes each 8x8 block of the
 // query onto the stack, so that the components for one bit of all bytes are adjacent, and no bit must be expanded.
 //
-// Registers: SI transposed query, R8 code bytes, R9 record bytes, DI records, R10 positions, R11 the next position to
+// Registers: SI transposed query, R8 code bytes in a part, R9 head bytes, DI heads, R10 positions, R11 the next position to
 // prefetch, R14 the last score's index, CX index, AX BX DX R13 four records, R15 offset in their codes.
-TEXT ·estimateScoresAVX2(SB), 0, $4112-116
+TEXT ·estimateSplitScoresAVX2(SB), 0, $4112-148
 	MOVQ    query_base+0(FP), DX
 	MOVQ    query_len+8(FP), R8
 	LEAQ    16(SP), SI
@@ -67,9 +102,10 @@ transpose:
 
 	SHRQ     $3, R8
 	LEAQ     4(R8), R9
-	MOVQ     records_base+24(FP), DI
-	MOVQ     positions_base+48(FP), R10
-	MOVQ     scores_len+80(FP), R14
+	SUBQ     tailBytes+72(FP), R9
+	MOVQ     heads_base+24(FP), DI
+	MOVQ     positions_base+80(FP), R10
+	MOVQ     scores_len+112(FP), R14
 	DECQ     R14
 	VPCMPEQB Y11, Y11, Y11
 	VPABSB   Y11, Y12
@@ -84,15 +120,22 @@ transpose:
 
 next:
 	LEAQ    (LOOKAHEAD+4)(CX), DX
-	CMPQ    DX, positions_len+56(FP)
-	CMOVQGT positions_len+56(FP), DX
+	CMPQ    DX, positions_len+88(FP)
+	CMOVQGT positions_len+88(FP), DX
+
+	// The heads of records with tails were read just before.
+	MOVQ    tailBytes+72(FP), R8
+	MOVQ    tails_base+48(FP), R12
+	TESTQ   R8, R8
+	CMOVQEQ R9, R8
+	CMOVQEQ DI, R12
 	JMP     testPrefetch
 
 prefetchRecord:
 	MOVL       (R10)(R11*4), AX
-	IMULQ      R9, AX
-	ADDQ       DI, AX
-	LEAQ       -1(AX)(R9*1), BX
+	IMULQ      R8, AX
+	ADDQ       R12, AX
+	LEAQ       -1(AX)(R8*1), BX
 	PREFETCHT0 (BX)
 	INCQ       R11
 
@@ -105,38 +148,20 @@ prefetchLine:
 testPrefetch:
 	CMPQ  R11, DX
 	JL    prefetchRecord
-	LOCATE_RECORD(0, AX)
-	LOCATE_RECORD(1, BX)
-	LOCATE_RECORD(2, DX)
-	LOCATE_RECORD(3, R13)
 	VPXOR Y0, Y0, Y0
-	XORQ  R15, R15
+	LEAQ  16(SP), SI
+	MOVQ  tailBytes+72(FP), R8
+	TESTQ R8, R8
+	JZ    heads
+	MOVQ  tails_base+48(FP), R12
+	LOCATE_RECORDS(R12, R8)
+	SUM_WORDS(tailWord)
+	LEAQ  (SI)(R8*8), SI
 
-	// The 16-bit sums are eight times those of the selected components, and so at most 8*16*127.
-word:
-	VPBROADCASTQ (AX)(R15*1), Y1
-	VPBROADCASTQ (BX)(R15*1), Y2
-	VPBROADCASTQ (DX)(R15*1), Y3
-	VPBROADCASTQ (R13)(R15*1), Y4
-	VPBLENDD     $0x0c, Y2, Y1, Y1
-	VPBLENDD     $0xc0, Y4, Y3, Y3
-	VPBLENDD     $0xf0, Y3, Y1, Y1
-	VPSRLW       $4, Y1, Y2
-	MULTIPLY_BIT(0, Y12, Y6)
-	MULTIPLY_BIT(1, Y13, Y7)
-	MULTIPLY_BIT(2, Y14, Y8)
-	MULTIPLY_BIT(3, Y15, Y9)
-	VPADDW       Y6, Y6, Y6
-	VPADDW       Y8, Y8, Y8
-	VPADDW       Y7, Y6, Y6
-	VPADDW       Y9, Y8, Y8
-	VPSLLW       $2, Y6, Y6
-	VPADDW       Y8, Y6, Y6
-	VPMADDWD     Y11, Y6, Y6
-	VPADDD       Y6, Y0, Y0
-	ADDQ         $8, R15
-	CMPQ         R15, R8
-	JB           word
+heads:
+	LEAQ -4(R9), R8
+	LOCATE_RECORDS(DI, R9)
+	SUM_WORDS(headWord)
 
 	VEXTRACTI128 $1, Y0, X1
 	VSHUFPS      $0x88, X1, X0, X2
@@ -150,16 +175,16 @@ word:
 	VPINSRD      $3, (R13)(R8*1), X1, X1
 	VPSLLD       $16, X1, X2
 	VPBLENDW     $0x55, X2, X1, X1
-	VBROADCASTSS e_base+96(FP), X3
-	VBROADCASTSS e_offsetWeight+100(FP), X4
-	VBROADCASTSS e_sumWeight+104(FP), X5
-	VBROADCASTSS e_scaleWeight+108(FP), X6
-	VBROADCASTSS e_squareWeight+112(FP), X7
+	VBROADCASTSS e_base+128(FP), X3
+	VBROADCASTSS e_offsetWeight+132(FP), X4
+	VBROADCASTSS e_sumWeight+136(FP), X5
+	VBROADCASTSS e_scaleWeight+140(FP), X6
+	VBROADCASTSS e_squareWeight+144(FP), X7
 	VFMADD213PS  X6, X5, X0
 	VFMADD231PS  X7, X2, X0
 	VFMADD213PS  X3, X4, X1
 	VFMADD213PS  X1, X2, X0
-	MOVQ         scores_base+72(FP), R12
+	MOVQ         scores_base+104(FP), R12
 	LEAQ         3(CX), AX
 	CMPQ         AX, R14
 	JG           storeRest

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index/tags"
 )
 
@@ -18,6 +19,8 @@ var (
 	transformHadamard = transformHadamardPortable
 	encodeResidual    = encodeResidualPortable
 	subtractOffsets   = subtractOffsetsPortable
+
+	estimateSplitScores = estimateSplitScoresPortable
 )
 
 // estimateScoresPortable applies e to the record at each of positions, with the sum of the int8 components of query
@@ -37,6 +40,24 @@ func estimateScoresPortable(query, records []byte, positions []uint32, scores []
 		scores[i] = e.base + e.offsetWeight*offset + scale*(e.sumWeight*float32(sum)+e.scaleWeight+e.squareWeight*scale)
 	}
 }
+
+// estimateSplitScoresPortable is estimateScores for records that are each a tail followed by a head.
+func estimateSplitScoresPortable(query, heads, tails []byte, tailBytes int, positions []uint32, scores []float32, e estimator) {
+	headBytes := len(query)/8 + factorBytes - tailBytes
+	vector.PrefetchRows(tails, tailBytes, positions[:len(scores)])
+	joined := make([]byte, 0, min(len(scores), len(firstPositions))*(tailBytes+headBytes))
+	for start := 0; start < len(scores); start += len(firstPositions) {
+		count := min(len(firstPositions), len(scores)-start)
+		joined = joined[:0]
+		for _, position := range positions[start:][:count] {
+			joined = append(joined, tails[int(position)*tailBytes:][:tailBytes]...)
+			joined = append(joined, heads[int(position)*headBytes:][:headBytes]...)
+		}
+		estimateScores(query, joined, firstPositions[:count], scores[start:][:count], e)
+	}
+}
+
+var firstPositions = [...]uint32{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
 
 // estimator holds the coefficients of estimateScores.
 type estimator struct{ base, offsetWeight, sumWeight, scaleWeight, squareWeight float32 }

@@ -26,6 +26,7 @@ func init() {
 	}
 	if hasAVX2 {
 		estimateScores, matchTags, selectRange = estimateScoresAVX2, matchTagsAVX2, selectRangeAVX2
+		estimateSplitScores = estimateSplitScoresAVX2
 		matchTagSet, expandMasks = matchTagSetAVX2, expandMasksAVX2
 		transformHadamard, encodeResidual, subtractOffsets = transformHadamardAVX2, encodeResidualAVX2, subtractOffsetsAVX2
 	}
@@ -36,7 +37,12 @@ func init() {
 
 func estimateScoresVNNI(query, records []byte, positions []uint32, scores []float32, e estimator)
 
-func estimateScoresAVX2(query, records []byte, positions []uint32, scores []float32, e estimator)
+func estimateScoresAVX2(query, records []byte, positions []uint32, scores []float32, e estimator) {
+	estimateSplitScoresAVX2(query, records, nil, 0, positions, scores, e)
+}
+
+//go:noescape
+func estimateSplitScoresAVX2(query, heads, tails []byte, tailBytes int, positions []uint32, scores []float32, e estimator)
 
 func selectRangeAVX2(scores []float32, low, high float32, indexes []uint32) (count int)
 

@@ -60,6 +60,28 @@ func TestEstimateKernelsAgree(t *testing.T) {
 	}
 }
 
+func TestSplitEstimateKernelsAgree(t *testing.T) {
+	random := requireAVX2(t)
+	for _, length := range []int{384, 768, 4096} {
+		const recordCount = 40
+		headBytes, tailBytes := computeRecordParts(length)
+		generateByte := func() byte { return byte(random.Uint32()) }
+		query := generateSlice(length, func() byte { return byte(random.IntN(255) - 127) })
+		heads, tails := generateSlice(recordCount*headBytes, generateByte), generateSlice(recordCount*tailBytes, generateByte)
+		for i := range recordCount {
+			writeFactors(heads[(i+1)*headBytes-factorBytes:], float32(i-20), float32(i%5+1))
+		}
+		positions := generateSlice(70, func() uint32 { return random.Uint32N(recordCount) })
+		for _, count := range []int{0, 1, 30, len(positions)} {
+			e := estimator{base: 3, offsetWeight: 2, sumWeight: 0.5, scaleWeight: -7, squareWeight: 4}
+			expected, scores := make([]float32, len(positions)), make([]float32, len(positions))
+			estimateSplitScoresPortable(query, heads, tails, tailBytes, positions, expected[:count], e)
+			estimateSplitScoresAVX2(query, heads, tails, tailBytes, positions, scores[:count], e)
+			require.Equal(t, expected, scores, "length %d", length)
+		}
+	}
+}
+
 func TestMaskKernelsAgree(t *testing.T) {
 	random := requireAVX2(t)
 	masks := append(generateSlice(50, random.Uint32), 0, 1, 1<<31, math.MaxUint32)

@@ -43,7 +43,8 @@ type ranking struct {
 	measuring, masks []uint32
 	refinedBounds    []float32
 	sums             []int32
-	joiner           recordJoiner
+	// splitQuery is the query for recordTable.estimateScores.
+	splitQuery []byte
 }
 
 // begin ranks the cells for which isEligible reports true and whose summaries admit conditions.
@@ -58,7 +59,7 @@ func (r *ranking) begin(p *Partition, query *point, conditions []tags.Condition,
 		estimateScores(query.components, centroids.heads.Items, r.ids, r.bounds, r.newCentroidEstimator(p))
 	} else {
 		r.boundCentroidHeads(p)
-		r.joiner.setQuery(centroids, query.components)
+		r.splitQuery = centroids.appendTailFirst(r.splitQuery[:0], query.components)
 	}
 	r.addOffsets(p, r.ids, r.bounds)
 	r.cutoffs = r.cutoffs[:0]
@@ -170,8 +171,7 @@ func (r *ranking) raiseCutoff(p *Partition) {
 	}
 	r.refinedCount += len(ids)
 	r.refinedBounds = slices.Grow(r.refinedBounds[:0], len(ids))[:len(ids)]
-	p.centroidRecords.prefetchTails(ids)
-	r.joiner.estimateScores(&p.centroidRecords, ids, r.refinedBounds, r.newCentroidEstimator(p))
+	p.centroidRecords.estimateScores(r.splitQuery, ids, r.refinedBounds, r.newCentroidEstimator(p))
 	r.addOffsets(p, ids, r.refinedBounds)
 	for i, id := range ids {
 		r.refined.Push(newEntry(r.refinedBounds[i], id))

@@ -106,41 +106,18 @@ func (t *recordTable) copyRecord(from, to uint32) {
 
 func (t *recordTable) prefetchRecords(positions []uint32) {
 	vector.PrefetchRows(t.heads.Items, t.headBytes, positions)
-	t.prefetchTails(positions)
-}
-
-func (t *recordTable) prefetchTails(positions []uint32) {
 	if t.tailBytes > 0 {
 		vector.PrefetchRows(t.tails.Items, t.tailBytes, positions)
 	}
 }
 
-// joinedPositions numbers the records that a recordJoiner joins at a time.
-var joinedPositions = func() (positions [64]uint32) {
-	for i := range positions {
-		positions[i] = uint32(i)
-	}
-	return positions
-}()
-
-// recordJoiner estimates scores from whole records. It copies each as its tail, and then its head.
-type recordJoiner struct {
-	// query has its components in that order.
-	query, joined []byte
-}
-
-func (j *recordJoiner) setQuery(t *recordTable, components []byte) {
+// appendTailFirst appends the components that correspond to the bits of a tail, and then those of a head.
+func (t *recordTable) appendTailFirst(buffer, components []byte) []byte {
 	start, end := 8*t.headStart, 8*t.headStart+t.getHeadBits()
-	j.query = append(append(append(j.query[:0], components[:start]...), components[end:]...), components[start:end]...)
+	return append(append(append(buffer, components[:start]...), components[end:]...), components[start:end]...)
 }
 
-func (j *recordJoiner) estimateScores(t *recordTable, positions []uint32, scores []float32, e estimator) {
-	for start := 0; start < len(positions); start += len(joinedPositions) {
-		count, joined := min(len(joinedPositions), len(positions)-start), j.joined[:0]
-		for _, position := range positions[start:][:count] {
-			joined = append(append(joined, t.getTail(position)...), t.getHead(position)...)
-		}
-		estimateScores(j.query, joined, joinedPositions[:count], scores[start:][:count], e)
-		j.joined = joined
-	}
+// estimateScores reads whole records. query is a result of appendTailFirst.
+func (t *recordTable) estimateScores(query []byte, positions []uint32, scores []float32, e estimator) {
+	estimateSplitScores(query, t.heads.Items, t.tails.Items, t.tailBytes, positions, scores, e)
 }

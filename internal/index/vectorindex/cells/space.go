@@ -120,7 +120,7 @@ var unitComponents = bytes.Repeat([]byte{1}, vector.MaxDimensions)
 
 func sumComponents(components []byte) int32 {
 	var sum [1]int32
-	vector.MultiplyComponents(components, unitComponents, joinedPositions[:1], sum[:])
+	vector.MultiplyComponents(components, unitComponents, firstPositions[:1], sum[:])
 	return sum[0]
 }
 
