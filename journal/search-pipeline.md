@@ -49,3 +49,19 @@ replica for 3 s. A request that has run for 50 ms therefore watches the schema, 
 
 `examples/relevance/measure_ndcg.py` on three nodes that each hold one shard gave 0.730 for WANDS and 0.700 for SciFact, the same as
 the index alone. The first suggestions for `red r` were `red red`, which any red listing confirms, so a completion no longer repeats an earlier word.
+
+## Cost
+
+One node held 2,500,000 listings recombined from WANDS, with English stems. One Go client sent its queries of up to four words, with k = 20.
+These are ms of the node's CPU time in three runs, on an AMD EPYC with a load average of about 70:
+
+| request | ms |
+|---|---|
+| Text | 1.5-1.8 |
+| The same with a filter, a count and three facets | 3.5-3.7 |
+| The same with a `sample_size` of 1,000 | 2.8-3.3 |
+| Hybrid, over 250,000 embeddings of 4 dimensions | 5.0-5.3 |
+| Text and a prefix of one letter | 12-13 |
+| Suggestions for one letter; for a word and two letters | 4.0-4.4; 5.5-6.2 |
+
+Suggestions spend most of that in the nodes, which rank the matches of each candidate although any one would confirm it.

@@ -101,8 +101,9 @@ Ours keeps five cells of the edit matrix for each state that the search reaches.
 | 10 letters | 930 µs, 910 kB | 710 µs, 180 kB |
 | 64 letters | 3,800 µs, 5,300 kB | 520 µs, 120 kB |
 
-Completions read every word with the prefix: 0.5 ms for `car`, and 6.3 ms for `s`. vellum cannot search by weight. If suggestions
-for one letter become frequent, cache them with the statistics.
+Completions read every word with the prefix: 0.5 ms for `car`, and 6.3 ms for `s`. vellum cannot search by weight, so the statistics
+cache the results of prefixes with 8,192 words or more. With 200,000 model numbers that begin with `x`, that took a node's CPU time for suggesting `x`
+from 23-24 ms to 2.2-2.7, in three alternating runs.
 
 ## The size of the executable
 

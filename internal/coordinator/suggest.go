@@ -12,12 +12,13 @@ import (
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/index/textindex/bm25"
 	"github.com/lagbound/lagbound/internal/index/textindex/expansion"
+	"github.com/lagbound/lagbound/internal/index/textindex/termstats"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
 const (
-	// maxSuggestionCandidates bounds the completions that one request tries, and suggestionBatchSize those of one call.
-	maxSuggestionCandidates, suggestionBatchSize = 1024, 256
+	// suggestionBatchSize bounds the completions that one call tries.
+	suggestionBatchSize = peerpb.MaxTextQueryCount
 	// The best match of a candidate may be stale, or have other words with the same stems. For up to maxRetriedCandidates
 	// candidates, a request then reads retryMatchCount matches.
 	maxRetriedCandidates, retryMatchCount = 16, 64
@@ -73,7 +74,7 @@ type suggestionFinder struct {
 }
 
 func (f *suggestionFinder) findSuggestions(ctx context.Context, prefix string, limit int) (texts []string, _ error) {
-	suggestions, err := f.text.parser.IterateSuggestions(f.text.statistics, prefix, maxSuggestionCandidates)
+	suggestions, err := f.text.parser.IterateSuggestions(f.text.statistics, prefix, termstats.MaxCompletions)
 	if err != nil {
 		return nil, apierror.From(err, apierror.InvalidArgument)
 	}

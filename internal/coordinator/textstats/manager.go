@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -117,12 +118,24 @@ func (m *Manager) runUpdates(ctx context.Context) {
 	}
 }
 
+// listProducerCandidates alternates between zones, so that the loss of one leaves an early candidate.
+func listProducerCandidates(members []metadata.Node) []metadata.Node {
+	zoneSizes, indexesInZone := map[string]int{}, map[transport.NodeID]int{}
+	for _, node := range members {
+		indexesInZone[node.ID] = zoneSizes[node.Zone]
+		zoneSizes[node.Zone]++
+	}
+	candidates := slices.Clone(members)
+	slices.SortStableFunc(candidates, func(a, b metadata.Node) int { return indexesInZone[a.ID] - indexesInZone[b.ID] })
+	return candidates[:min(len(candidates), maxProducerCandidates)]
+}
+
 // updateStatistics takes the statistics from the first member that has or can build some. All nodes try the members in
 // the same order, and so choose alike. If this node fails to build them, it copies them from a later member, but still
 // returns the failure: two nodes that copy from each other would never be updated.
 func (m *Manager) updateStatistics(ctx context.Context, state *metadata.State) (err error) {
 	var buildError error
-	for _, node := range state.Nodes[:min(len(state.Nodes), maxProducerCandidates)] {
+	for _, node := range listProducerCandidates(state.Nodes) {
 		var next *termstats.Statistics
 		if node.ID == m.config.Self {
 			next, err = m.producer.buildIfDue(ctx, state)

@@ -30,7 +30,8 @@ func countAllowedEdits(word string) int {
 func (s *Statistics) FindCorrections(word string, limit int) (corrections []Word) {
 	_, firstLetterBytes := utf8.DecodeRuneInString(word)
 	for editCount := 1; editCount <= countAllowedEdits(word) && len(corrections) < limit; editCount++ {
-		for _, found := range s.findWords(word[:firstLetterBytes], newEditAutomaton(word, editCount), limit+1) {
+		words := s.iterateWords(word[:firstLetterBytes], newEditAutomaton(word, editCount))
+		for _, found := range selectMostFrequent(words, nil, limit+1) {
 			if found.Text != word && len(corrections) < limit && !slices.Contains(corrections, found) {
 				corrections = append(corrections, found)
 			}

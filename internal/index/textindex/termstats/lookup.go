@@ -31,11 +31,11 @@ func iterateFST(open func() (fstIterator, error)) Frequencies {
 	}
 }
 
-// findWords returns the limit most frequent words that have prefix, and that automaton accepts unless it is nil.
-func (s *Statistics) findWords(prefix string, automaton vellum.Automaton, limit int) []Word {
+// iterateWords yields the words that have prefix, and that automaton accepts unless it is nil.
+func (s *Statistics) iterateWords(prefix string, automaton vellum.Automaton) Frequencies {
 	// The byte 0xff does not occur in UTF-8.
 	open := func() (fstIterator, error) { return s.words.Search(automaton, []byte(prefix), []byte(prefix+"\xff")) }
-	return selectMostFrequent(iterateFST(open), nil, limit)
+	return iterateFST(open)
 }
 
 // IterateTerms yields the terms and their frequencies.
@@ -66,9 +66,4 @@ func selectMostFrequent(frequencies Frequencies, isEligible func([]byte) bool, l
 	}
 	truncateWords()
 	return words
-}
-
-// FindCompletions returns up to limit words that begin with prefix, the most frequent first.
-func (s *Statistics) FindCompletions(prefix string, limit int) []Word {
-	return s.findWords(prefix, nil, limit)
 }

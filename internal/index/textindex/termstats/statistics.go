@@ -37,6 +37,7 @@ type Statistics struct {
 	encoding      []byte
 	documentCount int
 	terms, words  *vellum.FST
+	completions   completionCache
 }
 
 // Build keeps the MaxEntries most frequent terms and words. words is nil if the analyzer does not stem.
