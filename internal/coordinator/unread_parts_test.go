@@ -20,6 +20,7 @@ func TestFeedMarksAnUnreadPayload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1)
 		reader := changeReader{coordinator: f.Coordinator, request: &lagboundv1.ReadChangesRequest{}, limit: 1}
+		reader.convertRecord = request.NewRecordMessage
 		page := &peerpb.ScanChangesResponse{Changes: []*peerpb.LoggedChange{{Id: []byte("a")}}}
 		require.NoError(t, reader.addPage(&request.ChangePosition{}, page))
 		require.Equal(t, lagboundv1.UnreadPayload, reader.changes[0].Record.Payload)

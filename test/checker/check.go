@@ -159,7 +159,8 @@ func (a *analysis) checkCodes() {
 		if write.requiresRecord() {
 			allowed = append(allowed, NotFound)
 		}
-		if write.Kind != Delete {
+		// On a full disk, a delete of an absent id has no space for its source version.
+		if write.Kind != Delete || write.SourceVersion != 0 {
 			allowed = append(allowed, CapacityExceeded)
 		}
 		if write.IfVersion != nil {

@@ -33,13 +33,13 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 			{"internal/shard/dataservice/read.go", "shard.PassBarriers(ctx, owners, request)", "make([]shard.BarrierResult, len(owners))"},
 		}},
 		{checker.P1, "retry-applied-twice", findFault(t, "kill-minority"), []patch{
-			{"internal/shard/statemachine/history.go", "if result.version != 0 {", "if false {"},
+			{"internal/shard/statemachine/history.go", "if result.hasSucceeded() {", "if false {"},
 		}},
 		{checker.P1, "patch-creates-a-record", findFault(t, "kill-minority"), []patch{
 			{"internal/shard/statemachine/operation.go", "!operation.Upsert && !target.exists:", "false:"},
 		}},
 		{checker.P1, "purge-keeps-a-match", findFault(t, "kill-minority"), []patch{
-			{"internal/shard/statemachine/purge.go", "target.exists && filter", "target.exists && key[1]%8 != 0 && filter"},
+			{"internal/shard/statemachine/purge.go", "!target.exists || !filter", "!target.exists || key[1]%8 == 0 || !filter"},
 		}},
 		{checker.P2, "bounded-query-ignores-lag", pauseAllBuilders, []patch{
 			{"internal/shard/freshness.go", "minSequence uint64) (uint64, error) {\n", "minSequence uint64) (uint64, error) {\nif !strong { return minSequence, nil }\n"},
