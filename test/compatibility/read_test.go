@@ -74,7 +74,13 @@ func (n *testNode) checkSavedResults(expected expectations) {
 	require.NoError(n.t, proto.Unmarshal(expected.IdempotentRequest, request))
 	response, err := n.client.Write(n.t.Context(), request)
 	require.NoError(n.t, err)
-	requireEqualMessage(n.t, expected.IdempotentResponse, response)
+	original := &lagboundv1.WriteResponse{}
+	require.NoError(n.t, proto.Unmarshal(expected.IdempotentResponse, original))
+	// Releases before 0.6.0 did not set Applied.
+	for _, result := range original.Results {
+		result.Applied = true
+	}
+	require.True(n.t, proto.Equal(original, response), "expected %v, got %v", original, response)
 }
 
 // checkContents checks every record by key and through the indexes, and then replaces some.

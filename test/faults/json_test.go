@@ -121,7 +121,9 @@ func decodeField(text json.RawMessage, message protoreflect.Message, name string
 	case field.IsMap():
 		entries := message.Mutable(field).Map()
 		return visitMembers(text, func(key string, entry json.RawMessage) error {
-			return decodeMessage(entry, entries.Mutable(protoreflect.ValueOfString(key).MapKey()).Message())
+			return decodeValue(entry, field.MapValue(), entries.NewValue(), func(value protoreflect.Value) {
+				entries.Set(protoreflect.ValueOfString(key).MapKey(), value)
+			})
 		})
 	case field.IsList():
 		var elements []json.RawMessage

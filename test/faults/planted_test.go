@@ -61,7 +61,7 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 			{"internal/coordinator/request/search_cursor.go", "cursor.groupCounts[record.Group(decoder.ReadUint64())]++", "decoder.ReadUint64()"},
 		}},
 		{checker.P3, "like-id-returns-its-record", findFault(t, "kill-minority"), []patch{
-			{"internal/coordinator/search.go", "key != r.likeKey", "key != r.likeKey || key[0]%4 == 0"},
+			{"internal/coordinator/search.go", "!r.IsExample(key)", "(!r.IsExample(key) || key[0]%4 == 0)"},
 		}},
 		// A node that hears from no peer soon refuses searches, which would hide this bug.
 		{checker.P3, "stale-replica-validates-candidates", findFault(t, "partition-partial"), []patch{
