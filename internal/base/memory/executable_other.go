@@ -1,0 +1,6 @@
+//go:build !linux
+
+package memory
+
+// ReleaseExecutablePages does nothing on this operating system.
+func ReleaseExecutablePages() {}
