@@ -76,6 +76,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Facets](facets.md)
 - [Search pages](search-pages.md)
 - [Groups](groups.md)
+- [The slow log, traces, and the resident size of the executable](tracing.md)
 - [Terms, scores and the expansion of a query](text-analysis.md)
 - [The text index](text-index.md)
 - [Reads and checkpoints of a changing text index](text-concurrency.md)

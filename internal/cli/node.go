@@ -40,6 +40,8 @@ type nodeCommand struct {
 	TLSKey               string        `group:"Security" name:"tls-key" placeholder:"FILE" help:"The key of --tls-cert."`
 	TokensFile           string        `group:"Security" placeholder:"FILE" help:"Clients' tokens, with one \"ROLE TOKEN\" pair on each line."`
 	Insecure             bool          `group:"Security" help:"Allow addresses other than loopback, without encryption or authentication."`
+	SlowQueryThreshold   time.Duration `default:"1s" help:"Log the profile of each query or search that takes longer. 0 logs none."`
+	OTLPEndpoint         string        `name:"otlp-endpoint" placeholder:"URL" help:"An OTLP/HTTP collector, such as http://collector:4318, for the spans of requests with a traceparent."`
 	ExitOnStdinClose     bool          `hidden:"" help:"Shut down when the parent process closes standard input."`
 	logFlags
 
@@ -55,6 +57,9 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 	}
 	if c.ShutdownDelay < 0 {
 		return newInvalidArgument("--shutdown-delay is %s, expected a duration that is not negative", c.ShutdownDelay)
+	}
+	if c.SlowQueryThreshold < 0 {
+		return newInvalidArgument("--slow-query-threshold is %s, expected a duration that is not negative", c.SlowQueryThreshold)
 	}
 	if c.ChangeRetention < 0 {
 		return newInvalidArgument("--change-retention is %s, expected a duration that is not negative", c.ChangeRetention)
@@ -79,6 +84,7 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 	}
 	err := node.Run(ctx, node.Config{
 		Name: c.Name, Zone: c.Zone, IsSpare: c.Spare, DataDirectory: c.DataDir, MemoryLimit: int64(c.MemoryLimit),
+		SlowQueryThreshold: c.SlowQueryThreshold, OTLPEndpoint: c.OTLPEndpoint,
 		RunDirectory: c.RunDir, TrustsDisk: c.TrustDisk, SourceVersionRetention: c.SourceVersionRetention,
 		ChangeRetention: c.ChangeRetention, ChangeRetentionBytes: int64(c.ChangeRetentionSize),
 		SnapshotBytesPerSecond: int64(c.SnapshotRate),

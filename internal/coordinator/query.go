@@ -80,7 +80,8 @@ func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryReques
 	// Otherwise a record edited just before paging began could move behind the
 	// cursor when the index catches up.
 	query.Strong = query.Strong || query.Order.HasField && query.Cursor == nil
-	session.projection, session.profiler = query.Projection, newProfiler(message.Profile)
+	session.projection = query.Projection
+	session.startProfiler(ctx, message.Profile)
 	var page *collector
 	var summary *lagboundv1.FacetsResponse
 	resolved, response := *query, &lagboundv1.QueryResponse{}
@@ -107,7 +108,9 @@ func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryReques
 	if response.Records, err = session.convertHits(ctx, page.hits); err != nil {
 		return nil, err
 	}
-	response.Profile = session.profiler.finishProfile(c.router.GetTable().State)
+	if message.Profile {
+		response.Profile = session.profiler.BuildProfile()
+	}
 	return response, nil
 }
 

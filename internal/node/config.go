@@ -52,6 +52,9 @@ type Config struct {
 	SourceVersionRetention time.Duration
 	// ShutdownDelay is how long a node that is shutting down serves while it is not ready.
 	ShutdownDelay time.Duration
+	// SlowQueryThreshold and OTLPEndpoint are those of tracing.Config.
+	SlowQueryThreshold time.Duration
+	OTLPEndpoint       string
 	// Version is the program's, for logs and metrics.
 	Version string
 	Logger  *slog.Logger

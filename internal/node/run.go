@@ -23,6 +23,7 @@ import (
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/control/cluster/discovery"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/frontend/tracing"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 )
 
@@ -54,6 +55,7 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 		config.FS, config.DialPeer, config.SkipsCloseOnRestart = vfs.Default, dialPeer, true
+		memory.ReleaseExecutablePages()
 		config.LookupHost = net.DefaultResolver.LookupHost
 		if runtime.GOMAXPROCS(0) > plan.MaxProcessors {
 			runtime.GOMAXPROCS(plan.MaxProcessors)
@@ -63,6 +65,14 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	tracer, err := tracing.NewTracer(tracing.Config{
+		SlowQueryThreshold: config.SlowQueryThreshold, Endpoint: config.OTLPEndpoint,
+		NodeName: config.Name, Version: config.Version, Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer tracer.Close()
 	sockets, err := config.listen()
 	if err != nil {
 		return err
@@ -83,6 +93,7 @@ func Run(ctx context.Context, config Config) error {
 	directory.fs = config.FS
 
 	n := newNode(config, plan, directory, disk, loaded)
+	n.tracer = tracer
 	if ownsProcess {
 		governorContext, stopGovernor := context.WithCancel(context.Background())
 		defer stopGovernor()

@@ -25,6 +25,7 @@ import (
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/frontend/auth"
 	"github.com/lagbound/lagbound/internal/frontend/metrics"
+	"github.com/lagbound/lagbound/internal/frontend/tracing"
 )
 
 const (
@@ -63,6 +64,8 @@ type Config struct {
 	GetCluster func() auth.Cluster
 	// Metrics, if not nil, records the unary calls of Service.
 	Metrics *metrics.Metrics
+	// Tracer, if not nil, observes the unary calls of Service.
+	Tracer *tracing.Tracer
 	// Tokens authorizes calls. If it is nil, every call is allowed.
 	Tokens *auth.Tokens
 	// TLS, if not nil, is required on every connection.

@@ -17,6 +17,7 @@ import (
 	"github.com/lagbound/lagbound/internal/frontend/auth"
 	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 	"github.com/lagbound/lagbound/internal/frontend/metrics"
+	"github.com/lagbound/lagbound/internal/frontend/tracing"
 )
 
 // unaryMethod wraps a generated handler. An interceptor would run too late: after
@@ -45,11 +46,12 @@ type call struct {
 func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
 	m.server.startQueue.removeCall(stream.Context())
 	start := time.Now()
+	ctx, trace := m.startTrace(stream)
 	var failure *apierror.Error
 	expectedClusterID := strings.Join(metadata.ValueFromIncomingContext(stream.Context(), lagboundv1.ClusterHeader), ",")
 	err := m.server.getCluster().CheckRequest(m.rpcName, expectedClusterID)
 	if err == nil {
-		err = m.dispatch(service, stream)
+		err = m.dispatch(ctx, service, stream)
 	}
 	if err != nil {
 		failure = m.class.ConvertError(err)
@@ -64,11 +66,29 @@ func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
 		stream.SetTrailer(metadata.MD{name: {value}})
 	})
 	m.requests.Record(start, failure)
+	trace.Finish(failure)
 	return err
 }
 
-func (m unaryMethod) dispatch(service any, stream grpc.ServerStream) error {
-	ctx, start := stream.Context(), time.Now()
+// startTrace also echoes the call's request ID.
+func (m unaryMethod) startTrace(stream grpc.ServerStream) (context.Context, *tracing.Request) {
+	ctx := stream.Context()
+	requestID := strings.Join(metadata.ValueFromIncomingContext(ctx, tracing.RequestIDHeader), ",")
+	if requestID != "" {
+		echo := metadata.MD{tracing.RequestIDHeader: {requestID}}
+		if stream.SetHeader(echo) == nil { // It refuses a value that is not printable ASCII.
+			stream.SetTrailer(echo)
+		}
+	}
+	if m.rpcName == "" {
+		return ctx, nil
+	}
+	traceparent := strings.Join(metadata.ValueFromIncomingContext(ctx, tracing.ParentHeader), ",")
+	return m.server.config.Tracer.StartRequest(ctx, m.rpcName, requestID, traceparent)
+}
+
+func (m unaryMethod) dispatch(ctx context.Context, service any, stream grpc.ServerStream) error {
+	start := time.Now()
 	if err := m.server.authorize(ctx, m.role); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/lagbound/lagbound/internal/coordinator/spill"
 	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 	"github.com/lagbound/lagbound/internal/frontend/metrics"
+	"github.com/lagbound/lagbound/internal/frontend/tracing"
 )
 
 // exchange is one request and its response.
@@ -24,6 +25,9 @@ type exchange struct {
 	request       *http.Request
 	pathParameter string
 	query         url.Values
+	// ctx is the request's context with its trace, which may be nil.
+	ctx   context.Context
+	trace *tracing.Request
 
 	limiter     *inflight.Limiter
 	class       inflight.Class
@@ -52,7 +56,7 @@ func (e *exchange) protectConnection() {
 
 // newCallContext returns the context of the service's call, in which a read may spill.
 func (e *exchange) newCallContext() context.Context {
-	ctx := inflight.WithReservation(e.request.Context(), e.reservation)
+	ctx := inflight.WithReservation(e.ctx, e.reservation)
 	ctx = callstart.WithHeader(ctx, e.request.Header.Values(lagboundv1.CallStartHeader))
 	if e.class == inflight.Control {
 		ctx = request.WithAdminKeys(ctx, e.request.Header.Values(lagboundv1.IdempotencyKeyHeader))

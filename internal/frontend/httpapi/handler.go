@@ -2,10 +2,12 @@ package httpapi
 
 import (
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -14,6 +16,12 @@ import (
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/frontend/auth"
 	"github.com/lagbound/lagbound/internal/frontend/metrics"
+	"github.com/lagbound/lagbound/internal/frontend/tracing"
+)
+
+var (
+	requestIDHeader = http.CanonicalHeaderKey(tracing.RequestIDHeader)
+	parentHeader    = http.CanonicalHeaderKey(tracing.ParentHeader)
 )
 
 // route is one method on one path.
@@ -73,7 +81,12 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set(lagboundv1.SlowHeader, cause)
 		}
 	}
-	e := &exchange{writer: writer, request: request, limiter: h.limiter, spillArea: h.config.Spill}
+	requestID := request.Header.Get(requestIDHeader)
+	if requestID == "" {
+		requestID = strconv.FormatUint(rand.Uint64(), 16)
+	}
+	writer.Header().Set(requestIDHeader, requestID)
+	e := &exchange{writer: writer, request: request, ctx: request.Context(), limiter: h.limiter, spillArea: h.config.Spill}
 	start := time.Now()
 	var failure *apierror.Error
 	if err := h.dispatch(e); err != nil {
@@ -85,6 +98,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		e.writeError(failure)
 	}
 	e.requests.Record(start, failure)
+	e.trace.Finish(failure)
 }
 
 func (h *handler) dispatch(e *exchange) error {
@@ -98,6 +112,10 @@ func (h *handler) dispatch(e *exchange) error {
 		return err
 	}
 	e.requests = route.requests
+	if route.rpcName != "" {
+		requestID, traceparent := e.writer.Header().Get(requestIDHeader), e.request.Header.Get(parentHeader)
+		e.ctx, e.trace = h.config.Tracer.StartRequest(e.ctx, route.rpcName, requestID, traceparent)
+	}
 	start := time.Now()
 	authorizationError := h.config.Tokens.Authorize(e.request.Header.Get("Authorization"), route.role)
 	inflight.RecordWait(e.request.Context(), start)

@@ -18,6 +18,7 @@ import (
 	"github.com/lagbound/lagbound/internal/coordinator/spill"
 	"github.com/lagbound/lagbound/internal/frontend/auth"
 	"github.com/lagbound/lagbound/internal/frontend/metrics"
+	"github.com/lagbound/lagbound/internal/frontend/tracing"
 )
 
 const (
@@ -50,6 +51,8 @@ type Config struct {
 	GetCluster func() auth.Cluster
 	// Metrics, if not nil, records the requests to Service, and is served at /metrics.
 	Metrics *metrics.Metrics
+	// Tracer, if not nil, observes the requests to Service.
+	Tracer *tracing.Tracer
 	// Dashboard serves "/" and the paths under /assets/, without a token.
 	Dashboard http.Handler
 	// Tokens authorizes requests. If it is nil, every request is allowed except

@@ -6,34 +6,31 @@ import (
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/requesttrace"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
 )
 
-// scanProfile has the plans and times of one call of scanIndex. It is nil unless the scope has with_profile.
+// scanProfile has the plans and times of one call of scanIndex.
 type scanProfile struct {
 	rowtable.Profile
 	start, scanStart time.Time
+	// isRequested is the scope's with_profile. Without it, only a slow call returns its profile.
+	isRequested bool
 }
 
-func newScanProfile(isEnabled bool) *scanProfile {
-	if !isEnabled {
-		return nil
-	}
-	return &scanProfile{start: time.Now()}
+func newScanProfile(isRequested bool) *scanProfile {
+	return &scanProfile{start: time.Now(), isRequested: isRequested}
 }
 
 // beginScan ends the wait for the index, and returns the Profile of the scan's scope.
 func (p *scanProfile) beginScan() *rowtable.Profile {
-	if p == nil {
-		return nil
-	}
 	p.scanStart = time.Now()
 	return &p.Profile
 }
 
 // finishProfile returns the profile of a response. stage names the scan, which has returned resultCount rows or counted them.
 func (p *scanProfile) finishProfile(stage string, resultCount int) *lagboundv1.NodeProfile {
-	if p == nil {
+	if p == nil || !p.isRequested && time.Since(p.start) < requesttrace.VolunteeredDuration {
 		return nil
 	}
 	p.AddWork(stage+"_results", resultCount)
