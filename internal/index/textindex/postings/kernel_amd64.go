@@ -62,11 +62,13 @@ var setBitIndexes = func() (table [256][8]uint8) {
 	return table
 }()
 
-// lookUpEliasFanoAVX512 decodes the list and searches it for 32 candidates at once, unless they are so sparse that most
-// registers of documents would hold none of them.
+// maxDecodedPerCandidate is the most postings for each candidate at which an Elias-Fano list is decoded and then searched
+// like an array. With sparser candidates, most registers of documents would hold none of them.
+const maxDecodedPerCandidate = 16
+
 func lookUpEliasFanoAVX512(candidates []int32, source list, output []uint16, buffer *[]uint16) {
-	if 16*len(candidates) < len(source.impacts) {
-		lookUpEliasFanoAVX2(candidates, source, output, buffer)
+	if len(source.impacts) > maxDecodedPerCandidate*len(candidates) {
+		searchEliasFanoAVX2(candidates, source.lowBytes, source.highBits, source.impacts, output)
 		return
 	}
 	expandBitmapAVX512(resizeBuffer(buffer, len(source.impacts)), source.highBits)
@@ -74,8 +76,14 @@ func lookUpEliasFanoAVX512(candidates []int32, source list, output []uint16, buf
 	lookUpArrayAVX512(candidates, *buffer, source.impacts, output)
 }
 
-func lookUpEliasFanoAVX2(candidates []int32, source list, output []uint16, _ *[]uint16) {
-	searchEliasFanoAVX2(candidates, source.lowBytes, source.highBits, source.impacts, output)
+func lookUpEliasFanoAVX2(candidates []int32, source list, output []uint16, buffer *[]uint16) {
+	if len(source.impacts) > maxDecodedPerCandidate*len(candidates) {
+		searchEliasFanoAVX2(candidates, source.lowBytes, source.highBits, source.impacts, output)
+		return
+	}
+	expandBitmapAVX2(resizeBuffer(buffer, len(source.impacts)), source.highBits)
+	joinLowBytesAVX2(*buffer, source.lowBytes)
+	lookUpArrayAVX2(candidates, *buffer, source.impacts, output)
 }
 
 //go:noescape
