@@ -18,6 +18,8 @@ const (
 	messageHeapBytes = 48
 	fieldHeapBytes   = 16
 	mapHeapBytes     = 272
+	// A oneof is an interface value and the wrapper of one member.
+	maxOneofHeapBytes = 48
 )
 
 // maxMessageDepth bounds the recursion. Each level of "$or" is a map entry, a Condition and a Filter.
@@ -172,7 +174,7 @@ func (m *messageMeter) measureMessage(message protoreflect.MessageDescriptor, da
 	}
 	nested := messageMeter{heapBytes: m.heapBytes + messageHeapBytes, depth: m.depth + 1}
 	if !message.IsMapEntry() {
-		nested.heapBytes += int64(fieldHeapBytes * countStructFields(message))
+		nested.heapBytes += estimateFieldsBytes(message)
 	}
 	for len(data) > 0 {
 		field, length, err := consumeField(message, data)
@@ -191,11 +193,11 @@ func (m *messageMeter) measureMessage(message protoreflect.MessageDescriptor, da
 	return nil
 }
 
-// countStructFields returns the number of fields of message's Go struct, in which the members of a oneof share one.
-func countStructFields(message protoreflect.MessageDescriptor) int {
-	count, oneofs := message.Fields().Len(), message.Oneofs()
+// estimateFieldsBytes returns the size of message's fields, in which the members of a oneof share theirs.
+func estimateFieldsBytes(message protoreflect.MessageDescriptor) int64 {
+	size, oneofs := fieldHeapBytes*message.Fields().Len(), message.Oneofs()
 	for i := range oneofs.Len() {
-		count -= oneofs.Get(i).Fields().Len() - 1
+		size -= max(0, fieldHeapBytes*oneofs.Get(i).Fields().Len()-maxOneofHeapBytes)
 	}
-	return count
+	return int64(size)
 }
