@@ -25,6 +25,9 @@ func (c *Coordinator) CreatePurge(ctx context.Context, message *lagboundv1.Creat
 	if err != nil {
 		return nil, err
 	}
+	if err := checkFilterIsActive(table.State, filter); err != nil {
+		return nil, err
+	}
 	job := purge.JobRequest{Filter: filter, MaxCount: message.MaxCount}
 	response := &lagboundv1.CreatePurgeResponse{}
 	if message.DryRun {

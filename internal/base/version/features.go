@@ -41,4 +41,7 @@ var (
 
 	// NamedEmbeddings adds and drops embeddings, and stores them as float16.
 	NamedEmbeddings = Feature{"named embeddings", Current}
+
+	// EmbeddingConditions lets a filter test whether a record has an embedding.
+	EmbeddingConditions = Feature{"$embedding in a filter", Current}
 )
