@@ -40,6 +40,8 @@ func (*stubNode) GetConnection(transport.NodeID) grpc.ClientConnInterface { retu
 
 func (*stubNode) GetSilence() time.Duration { return 0 }
 
+func (*stubNode) IgnoreForSilence(map[transport.NodeID]bool) {}
+
 func (*stubNode) GetAddress(transport.NodeID) string                                  { return "" }
 func (*stubNode) GetRelayedConnection(_, _ transport.NodeID) grpc.ClientConnInterface { return nil }
 

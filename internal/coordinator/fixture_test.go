@@ -171,6 +171,8 @@ type connectedTransport struct{ *transport.Transport }
 
 func (connectedTransport) GetSilence() time.Duration { return 0 }
 
+func (connectedTransport) IgnoreForSilence(map[transport.NodeID]bool) {}
+
 func (f *fixture) startCoordinator(node transport.NodeID) *Coordinator {
 	return f.startCoordinatorWithBudget(node, 32<<20)
 }

@@ -184,6 +184,27 @@ func TestNodeThatIsCutOffBecomesUnready(t *testing.T) {
 	c.Converge()
 }
 
+func TestZoneThatIsCutOffRefusesRequestsAtOnce(t *testing.T) {
+	c, nodes := startScenario(t, clusterConfig{seed: 5508, nodeCount: 6, hasZones: true})
+	c.StartWorkload()
+	zone := []*testNode{nodes[0], nodes[3]}
+	others := c.getNodes(zone...)
+	cutLinks(zone, others, faultinject.Stall)
+	cutLinks(others, zone, faultinject.Stall)
+	c.RequireProgress(others)
+	for _, node := range zone {
+		c.WaitUntil(node.Name+" knows that its zone is cut off", func(ctx context.Context) error {
+			_, err := node.client.Service.GetRoutes(ctx, &lagboundv1.GetRoutesRequest{})
+			if err == nil || !strings.Contains(err.Error(), "no node outside its zone") {
+				return fmt.Errorf("the error of GetRoutes is %v", err)
+			}
+			return nil
+		})
+	}
+	forEach(nodes, (*testNode).heal)
+	c.Converge()
+}
+
 // TestRecoveryScenarios runs short forms of scripts/recovery-scenarios, and checks the targets that do not depend on speed.
 func TestRecoveryScenarios(t *testing.T) {
 	t.Parallel()

@@ -160,7 +160,9 @@ func (m *monitor) sampleStatus(ctx context.Context) (*ClusterSample, error) {
 		return nil, fmt.Errorf("get status: %w", err)
 	}
 	m.runner.recorder.Load().recordServerLag(status.GetMaxIndexLagMs())
-	m.runner.windows.Load().recordHealth(status.GetMaxIndexLagMs(), 0)
+	if len(status.GetMissingShards()) == 0 { // Otherwise a node that is cut off has answered.
+		m.runner.windows.Load().recordHealth(status.GetMaxIndexLagMs(), 0)
+	}
 	sample := &ClusterSample{MaxIndexLagMs: status.GetMaxIndexLagMs(), RecordCount: status.GetRecordCount(), TombstoneCount: status.GetTombstoneCount()}
 	for _, node := range status.GetNodes() {
 		if node.GetState() == lagboundv1.NodeState_NODE_STATE_DOWN || node.GetCpuSeconds() == 0 {

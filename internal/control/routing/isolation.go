@@ -9,10 +9,11 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 const (
-	// A node is isolated if it has received no frame from any peer for
+	// A node is isolated if it has received no frame from any peer outside its minority zone for
 	// isolationTimeout, although it has probed them for isolationProbeCount intervals.
 	isolationTimeout       = 600 * time.Millisecond
 	isolationProbeCount    = 3
@@ -61,6 +62,28 @@ func (r *Router) waitForIsolation(ctx context.Context) bool {
 	return false
 }
 
+// findMinorityZone returns the nodes of self's zone, or nil if that is undeclared or has a majority of some shard.
+// A node that hears only from those can answer no more than one that hears from nobody.
+func (t *Table) findMinorityZone(self transport.NodeID) (isInZone map[transport.NodeID]bool) {
+	own := t.State.FindNode(self)
+	if own == nil || own.Zone == "" {
+		return nil
+	}
+	isInZone = map[transport.NodeID]bool{}
+	for _, node := range t.State.Nodes {
+		if node.Zone == own.Zone {
+			isInZone[node.ID] = true
+		}
+	}
+	for _, shard := range t.Shards {
+		outside := slices.DeleteFunc(slices.Clone(shard.Voters), func(node transport.NodeID) bool { return isInZone[node] })
+		if 2*len(outside) < len(shard.Voters) {
+			return nil
+		}
+	}
+	return isInZone
+}
+
 // isSoleVoter reports whether this node serves a shard without any peer, as after a recovery.
 func (r *Router) isSoleVoter() bool {
 	return slices.ContainsFunc(r.GetTable().Shards, func(shard Shard) bool {
@@ -86,5 +109,9 @@ func AddIsolationCause(ctx context.Context, failure *apierror.Error) *apierror.E
 }
 
 func (r *Router) newIsolationError() error {
-	return apierror.New(apierror.Unavailable, "this node has heard from no other node for %s", r.transport.GetSilence().Round(time.Millisecond))
+	peers := "other node"
+	if len(r.GetTable().findMinorityZone(r.self)) > 1 {
+		peers = "node outside its zone"
+	}
+	return apierror.New(apierror.Unavailable, "this node has heard from no %s for %s", peers, r.transport.GetSilence().Round(time.Millisecond))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -70,4 +71,14 @@ func TestSoleVoterIsNeverIsolated(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.NoError(t, context.Cause(ctx))
 	})
+}
+
+func TestOnlyAZoneWithoutAMajorityIsIgnored(t *testing.T) {
+	for zones, expected := range map[string]map[transport.NodeID]bool{"abcabc": {1: true, 4: true}, "ababab": nil, "aaaaaa": nil} {
+		state := newRingState(6)
+		for i, zone := range zones {
+			state.Nodes = append(state.Nodes, metadata.Node{ID: transport.NodeID(i + 1), Zone: string(zone)})
+		}
+		require.Equal(t, expected, newTestRouter(t, state).GetTable().findMinorityZone(1), zones)
+	}
 }

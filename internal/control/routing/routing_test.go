@@ -31,6 +31,8 @@ func (firstNode) TryStartCall(context.Context, transport.NodeID, string, any, tr
 
 func (firstNode) GetSilence() time.Duration { return 0 }
 
+func (firstNode) IgnoreForSilence(map[transport.NodeID]bool) {}
+
 func (firstNode) GetAddress(transport.NodeID) string                                  { return "" }
 func (firstNode) GetRelayedConnection(_, _ transport.NodeID) grpc.ClientConnInterface { return nil }
 

@@ -297,7 +297,7 @@ func (c *callClient) run(ctx context.Context, t *Transport, recipient NodeID) {
 		close(c.dialed)
 		return
 	}
-	c.stream.budgets = t.backlogs
+	c.stream.budgets, c.stream.peer = t.backlogs, recipient
 	close(c.dialed)
 	context.AfterFunc(ctx, c.stream.Close)
 	for err == nil {

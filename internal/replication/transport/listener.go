@@ -150,6 +150,7 @@ func (t *Transport) serveStream(base *socket, timeout *time.Timer) error {
 		defer context.AfterFunc(own.ctx, stream.Close)()
 	}
 	timeout.Stop()
+	stream.peer = sender
 	if err := stream.Send(nil, nil); err != nil {
 		return err
 	}

@@ -66,11 +66,19 @@ type frameClock struct {
 	origin time.Time
 	// lastFrame is in nanoseconds since origin.
 	lastFrame atomic.Int64
+	isIgnored atomic.Pointer[map[NodeID]bool]
 }
 
-func (c *frameClock) recordFrame() { c.lastFrame.Store(int64(time.Since(c.origin))) }
+func (c *frameClock) recordFrame(sender NodeID) {
+	if isIgnored := c.isIgnored.Load(); isIgnored == nil || !(*isIgnored)[sender] {
+		c.lastFrame.Store(int64(time.Since(c.origin)))
+	}
+}
 
-// GetSilence returns the time since a frame last arrived from any peer, or since New.
+// IgnoreForSilence replaces the set of peers whose frames do not count for GetSilence. It retains isIgnored.
+func (t *Transport) IgnoreForSilence(isIgnored map[NodeID]bool) { t.frames.isIgnored.Store(&isIgnored) }
+
+// GetSilence returns the time since a frame last arrived from any peer that is not ignored, or since New.
 func (t *Transport) GetSilence() time.Duration {
 	return time.Since(t.frames.origin) - time.Duration(t.frames.lastFrame.Load())
 }

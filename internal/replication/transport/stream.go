@@ -56,6 +56,8 @@ type Stream struct {
 	// stream is shared.
 	budgets *backlogBudgets
 	frames  *frameClock
+	// peer is 0 until the end of the handshake. It is set before the stream is shared.
+	peer NodeID
 	// stopWatching, if not nil, unregisters the stream from its incarnation. It is set before the stream is shared.
 	stopWatching func() bool
 }
@@ -155,7 +157,7 @@ func (s *Stream) readLength(limit int) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	s.frames.recordFrame()
+	s.frames.recordFrame(s.peer)
 	size := int(binary.LittleEndian.Uint32(header))
 	if size > limit {
 		return 0, fmt.Errorf("a frame has %d bytes, expected at most %d", size, limit)
@@ -187,6 +189,7 @@ func (t *Transport) OpenStream(ctx context.Context, node NodeID, name string) (*
 	own := t.incarnation.Load()
 	stream, err := t.dialStream(ctx, address, t.encodeIdentity(node), name)
 	if err == nil {
+		stream.peer = node
 		stream.stopWatching = context.AfterFunc(own.ctx, stream.closeSocket)
 	}
 	return stream, err
