@@ -54,7 +54,7 @@ func BenchmarkDeleteMarkers(b *testing.B) {
 		})
 		write(b, hasSourceVersions, liveCount, func(i int) *lagboundv1.Operation { return addEmbedding(newListing(i)) })
 	}
-	for round := range 3 {
+	for round := range 6 {
 		// Each period has one create, one delete and embeddingEditCount, or for 0 half of one. Its other writes edit a price.
 		for _, mix := range []struct {
 			name                       string

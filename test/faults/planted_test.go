@@ -107,7 +107,7 @@ func listPlantedFeatureBugs(t *testing.T) []plantedBug {
 		{checker.Backup, "reads-later-writes", findFault(t, "kill-minority"), []patch{
 			{"internal/shard/dataservice/backup.go", "var errLeaseEnded", "var liveStore *store.Store\nvar errLeaseEnded"},
 			{"internal/shard/dataservice/backup.go", "id := rand.Uint64()", "id := rand.Uint64()\nliveStore = b.service.config.Store"},
-			{"internal/shard/dataservice/backup.go", "l.snapshot.WithView(", "liveStore.WithView("},
+			{"internal/shard/dataservice/backup_page.go", "snapshot.WithView(", "liveStore.WithView("},
 		}},
 	}
 }
