@@ -62,6 +62,6 @@ These are ms of the node's CPU time in three runs, on an AMD EPYC with a load av
 | The same with a `sample_size` of 1,000 | 2.8-3.3 |
 | Hybrid, over 250,000 embeddings of 4 dimensions | 5.0-5.3 |
 | Text and a prefix of one letter | 12-13 |
-| Suggestions for one letter; for a word and two letters | 4.0-4.4; 5.5-6.2 |
+| Suggestions for one letter; for a word and two letters | 3.6-3.8; 4.1-4.2 |
 
-Suggestions spend most of that in the nodes, which rank the matches of each candidate although any one would confirm it.
+Nodes first ranked the matches of each suggestion, although any one confirms it. That took 4.9-5.0 and 5.6-6.4 ms, in runs that alternated with the above.

@@ -19,7 +19,7 @@ import (
 const (
 	// suggestionBatchSize bounds the completions that one call tries.
 	suggestionBatchSize = peerpb.MaxTextQueryCount
-	// The best match of a candidate may be stale, or have other words with the same stems. For up to maxRetriedCandidates
+	// The first match of a candidate may be stale, or have other words with the same stems. For up to maxRetriedCandidates
 	// candidates, a request then reads retryMatchCount matches.
 	maxRetriedCandidates, retryMatchCount = 16, 64
 )
