@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -176,7 +177,7 @@ func TestNodeThatIsCutOffBecomesUnready(t *testing.T) {
 	isolateNode(nodes[0])
 	c.WaitUntil("the node is not ready", func(ctx context.Context) error {
 		if err := nodes[0].Node.CheckReady(ctx); err == nil || !strings.Contains(err.Error(), "no node that this one reaches") {
-			return fmt.Errorf("the result of /readyz is %v", err)
+			return errors.Join(errors.New("/readyz has another result"), err)
 		}
 		return nil
 	})
@@ -196,7 +197,7 @@ func TestZoneThatIsCutOffRefusesRequestsAtOnce(t *testing.T) {
 		c.WaitUntil(node.Name+" knows that its zone is cut off", func(ctx context.Context) error {
 			_, err := node.client.Service.GetRoutes(ctx, &lagboundv1.GetRoutesRequest{})
 			if err == nil || !strings.Contains(err.Error(), "no node outside its zone") {
-				return fmt.Errorf("the error of GetRoutes is %v", err)
+				return errors.Join(errors.New("GetRoutes has another result"), err)
 			}
 			return nil
 		})

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func (s *simulation) setZoneDowntime(zone string, downtime time.Duration) {
+func (s *simulation) setDowntimeOfZoneC(downtime time.Duration) {
 	for i := range s.Nodes {
-		if s.Nodes[i].Zone == zone {
+		if s.Nodes[i].Zone == "c" {
 			s.Nodes[i].Downtime = downtime
 		}
 	}
@@ -31,11 +31,11 @@ func TestLostZoneIsAwaited(t *testing.T) {
 	for _, layout := range []struct{ nodeCount, replicaCount int }{{3, 3}, {4, 3}, {6, 3}, {60, 3}, {9, 5}} {
 		s := newSimulation(t, 1, threeZones, layout.nodeCount, layout.replicaCount).initialize(layout.nodeCount, 1000)
 		metadata := s.PlaceMetadata(nil)
-		s.setZoneDowntime("c", time.Hour)
+		s.setDowntimeOfZoneC(time.Hour)
 		require.Zero(t, s.converge(), "%+v", layout)
 		require.Equal(t, metadata, s.PlaceMetadata(metadata))
 		require.Contains(t, s.joinWarnings(), "repairs wait for zone c")
-		s.setZoneDowntime("c", 0)
+		s.setDowntimeOfZoneC(0)
 		require.Zero(t, s.converge(), "%+v", layout)
 		require.Empty(t, s.GetWarnings())
 	}
@@ -43,7 +43,7 @@ func TestLostZoneIsAwaited(t *testing.T) {
 
 func TestZoneThatReturnsGraduallyCausesNoMove(t *testing.T) {
 	s := newSimulation(t, 1, threeZones, 18, 3).initialize(18, 1000)
-	s.setZoneDowntime("c", time.Hour)
+	s.setDowntimeOfZoneC(time.Hour)
 	for i := range s.Nodes {
 		if !s.Nodes[i].isLive() {
 			s.step()
@@ -55,7 +55,7 @@ func TestZoneThatReturnsGraduallyCausesNoMove(t *testing.T) {
 
 func TestLostZoneOfFourIsRepaired(t *testing.T) {
 	s := newSimulation(t, 1, []string{"a", "b", "c", "d"}, 12, 3).initialize(12, 1000)
-	s.setZoneDowntime("c", time.Hour)
+	s.setDowntimeOfZoneC(time.Hour)
 	require.Positive(t, s.converge())
 	require.NotContains(t, s.joinWarnings(), "under-replicated")
 	require.NotContains(t, s.joinWarnings(), "zone")
@@ -63,7 +63,7 @@ func TestLostZoneOfFourIsRepaired(t *testing.T) {
 
 func TestDecommissionGivesUpALostZone(t *testing.T) {
 	s := newSimulation(t, 1, threeZones, 6, 3).initialize(6, 1000)
-	s.setZoneDowntime("c", time.Hour)
+	s.setDowntimeOfZoneC(time.Hour)
 	for i := range s.Nodes {
 		if node := &s.Nodes[i]; !node.isLive() {
 			require.NoError(t, s.CheckDecommission(node.ID))
@@ -99,7 +99,7 @@ func TestNodesAddedDuringAnOutageGetReplicasAtOnce(t *testing.T) {
 	for _, zones := range [][]string{{"c"}, {"d"}, {"a", "b"}, threeZones} {
 		s := newSimulation(t, 1, threeZones, 6, 3).initialize(12, 1000)
 		s.ReplaceAfter = time.Hour
-		s.setZoneDowntime("c", time.Minute)
+		s.setDowntimeOfZoneC(time.Minute)
 		s.addNodes(2*len(zones), zones)
 		s.converge()
 		for _, added := range s.Nodes[6:] {
