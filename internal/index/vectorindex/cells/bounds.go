@@ -39,7 +39,7 @@ func (c *Cursor) selectCandidates(maxScore float32) {
 // keepPositions calls bound for the positions of each cell, and keeps those whose bound is at most maxScore.
 // It leaves their indexes in bounds in c.indexes.
 func (c *Cursor) keepPositions(maxScore float32, bound func(scored entry, start, end int)) {
-	c.bounds = slices.Grow(c.bounds[:0], len(c.positions)+8)[:len(c.positions)]
+	c.bounds = slices.Grow(c.bounds[:0], len(c.positions)+selectionUnit)[:len(c.positions)]
 	start := 0
 	for i, end := range c.ends {
 		if end > start {

@@ -24,15 +24,25 @@ GLOBL interleavedRows<>(SB), RODATA|NOPTR, $16
 	LOCATE_RECORD(3, R13, table, stride)
 
 // MULTIPLY_BIT leaves in sums the 16-bit sums of the components that one bit of each nibble selects, times that
-// bit's value in mask. Y1 holds the low nibbles and Y2 the high ones. The query's word is at SI+8*R15.
+// bit's value in mask. Y1 holds the low nibbles and Y2 the high ones. The query's word is at SI.
 #define MULTIPLY_BIT(bit, mask, sums) \
-	VPBROADCASTQ (8*bit)(SI)(R15*8), Y3 \
-	VPBROADCASTQ (8*bit+32)(SI)(R15*8), Y4 \
-	VPAND        mask, Y1, sums \
-	VPAND        mask, Y2, Y5 \
-	VPMADDUBSW   Y3, sums, sums \
-	VPMADDUBSW   Y4, Y5, Y5 \
-	VPADDW       Y5, sums, sums
+	VPAND      mask, Y1, sums \
+	VPAND      mask, Y2, Y5 \
+	VPMADDUBSW (32*bit)(SI), sums, sums \
+	VPMADDUBSW (32*bit+128)(SI), Y5, Y5 \
+	VPADDW     Y5, sums, sums
+
+// STORE_BITS stores the components for two bits, which are the halves of source, each in all lanes.
+#define STORE_BITS(source, offset) \
+	VPERMQ  $0x00, source, Y4 \
+	VPERMQ  $0x55, source, Y5 \
+	VMOVDQA Y4, offset(SI)(AX*4) \
+	VMOVDQA Y5, (offset+32)(SI)(AX*4)
+
+// LOCATE_QUERY aligns the transposed query.
+#define LOCATE_QUERY \
+	LEAQ 32(SP), SI \
+	ANDQ $-32, SI
 
 // SUM_WORDS adds to Y0 eight times the components that the R8 bytes at AX, BX, DX and R13 select. The 16-bit sums are
 // at most 8*16*127.
@@ -59,6 +69,7 @@ loop: \
 	VPADDW       Y8, Y6, Y6 \
 	VPMADDWD     Y11, Y6, Y6 \
 	VPADDD       Y6, Y0, Y0 \
+	ADDQ         $256, SI \
 	ADDQ         $8, R15 \
 	CMPQ         R15, R8 \
 	JB           loop
@@ -68,10 +79,10 @@ loop: \
 //
 // Registers: SI transposed query, R8 code bytes in a part, R9 head bytes, DI heads, R10 positions, R11 the next position to
 // prefetch, R14 the last score's index, CX index, AX BX DX R13 four records, R15 offset in their codes.
-TEXT ·estimateSplitScoresAVX2(SB), 0, $4112-148
+TEXT ·estimateSplitScoresAVX2(SB), 0, $16416-148
 	MOVQ    query_base+0(FP), DX
 	MOVQ    query_len+8(FP), R8
-	LEAQ    16(SP), SI
+	LOCATE_QUERY
 	VMOVDQU interleavedRows<>(SB), X8
 	XORQ    AX, AX
 
@@ -92,10 +103,10 @@ transpose:
 	VPUNPCKHDQ X6, X4, X1
 	VPUNPCKLDQ X7, X5, X2
 	VPUNPCKHDQ X7, X5, X3
-	VMOVDQU    X0, (SI)(AX*1)
-	VMOVDQU    X1, 16(SI)(AX*1)
-	VMOVDQU    X2, 32(SI)(AX*1)
-	VMOVDQU    X3, 48(SI)(AX*1)
+	STORE_BITS(Y0, 0)
+	STORE_BITS(Y1, 64)
+	STORE_BITS(Y2, 128)
+	STORE_BITS(Y3, 192)
 	ADDQ       $64, AX
 	CMPQ       AX, R8
 	JB         transpose
@@ -131,32 +142,36 @@ next:
 	CMOVQEQ DI, R12
 	JMP     testPrefetch
 
+prefetchMiddle:
+	ADDQ       $64, AX
+	PREFETCHT0 (AX)
+	SUBQ       $64, BX
+	CMPQ       BX, $64
+	JG         prefetchMiddle
+	JMP        testPrefetch
+
 prefetchRecord:
 	MOVL       (R10)(R11*4), AX
 	IMULQ      R8, AX
 	ADDQ       R12, AX
-	LEAQ       -1(AX)(R8*1), BX
-	PREFETCHT0 (BX)
-	INCQ       R11
-
-prefetchLine:
 	PREFETCHT0 (AX)
-	ADDQ       $64, AX
-	CMPQ       AX, BX
-	JB         prefetchLine
+	PREFETCHT0 -1(AX)(R8*1)
+	INCQ       R11
+	MOVQ       R8, BX
+	CMPQ       BX, $64
+	JG         prefetchMiddle
 
 testPrefetch:
 	CMPQ  R11, DX
 	JL    prefetchRecord
 	VPXOR Y0, Y0, Y0
-	LEAQ  16(SP), SI
+	LOCATE_QUERY
 	MOVQ  tailBytes+72(FP), R8
 	TESTQ R8, R8
 	JZ    heads
 	MOVQ  tails_base+48(FP), R12
 	LOCATE_RECORDS(R12, R8)
 	SUM_WORDS(tailWord)
-	LEAQ  (SI)(R8*8), SI
 
 heads:
 	LEAQ -4(R9), R8

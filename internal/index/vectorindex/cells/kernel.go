@@ -62,8 +62,10 @@ var firstPositions = [...]uint32{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 1
 // estimator holds the coefficients of estimateScores.
 type estimator struct{ base, offsetWeight, sumWeight, scaleWeight, squareWeight float32 }
 
+const selectionUnit = 32
+
 // selectRangePortable stores the indexes of the scores that are neither at most low nor above high, and returns
-// their number. The length of scores is a multiple of 8.
+// their number. The length of scores is a multiple of selectionUnit.
 func selectRangePortable(scores []float32, low, high float32, indexes []uint32) (count int) {
 	for i, score := range scores {
 		if !(score <= low) && !(score > high) {
@@ -77,7 +79,7 @@ func selectRangePortable(scores []float32, low, high float32, indexes []uint32) 
 // listIndexesInRange overwrites indexes with the result of selectRange for any length of scores, which it pads.
 func listIndexesInRange(indexes []uint32, scores []float32, low, high float32) []uint32 {
 	length := len(scores)
-	scores = append(scores, make([]float32, -length&7)...)
+	scores = append(scores, make([]float32, -length&(selectionUnit-1))...)
 	indexes = slices.Grow(indexes[:0], len(scores))[:len(scores)]
 	count := selectRange(scores, low, high, indexes)
 	for count > 0 && int(indexes[count-1]) >= length {

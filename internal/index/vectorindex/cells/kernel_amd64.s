@@ -122,6 +122,16 @@ done:
 	VZEROUPPER
 	RET
 
+// SELECT_8 shifts AX up by 8 bits, and adds those of the 8 scores at offset that are neither at most Y2 nor above Y3.
+#define SELECT_8(offset) \
+	VMOVUPS   offset(SI)(CX*4), Y0; \
+	VCMPPS    $0x16, Y2, Y0, Y1; \
+	VCMPPS    $0x1a, Y3, Y0, Y0; \
+	VANDPS    Y1, Y0, Y0; \
+	VMOVMSKPS Y0, BX; \
+	SHLL      $8, AX; \
+	ORL       BX, AX
+
 TEXT ·selectRangeAVX2(SB), NOSPLIT, $0-64
 	MOVQ         scores_base+0(FP), SI
 	MOVQ         scores_len+8(FP), R8
@@ -129,28 +139,28 @@ TEXT ·selectRangeAVX2(SB), NOSPLIT, $0-64
 	VBROADCASTSS high+28(FP), Y3
 	MOVQ         indexes_base+32(FP), DI
 	XORQ         DX, DX
-	MOVQ         $-8, CX
+	MOVQ         $-32, CX
 
 next:
-	ADDQ      $8, CX
-	CMPQ      CX, R8
-	JGE       done
-	VMOVUPS   (SI)(CX*4), Y0
-	VCMPPS    $0x16, Y2, Y0, Y1 // not less or equal
-	VCMPPS    $0x1a, Y3, Y0, Y0 // not greater
-	VANDPS    Y1, Y0, Y0
-	VMOVMSKPS Y0, AX
+	ADDQ $32, CX
+	CMPQ CX, R8
+	JGE  done
+	XORL AX, AX
+	SELECT_8(96)
+	SELECT_8(64)
+	SELECT_8(32)
+	SELECT_8(0)
 
 bit:
-	TESTL AX, AX
-	JZ   next
+	TESTL  AX, AX
+	JZ     next
 	TZCNTL AX, BX
-	ADDL CX, BX
-	MOVL BX, (DI)(DX*4)
-	INCQ DX
-	LEAL -1(AX), BX
-	ANDL BX, AX
-	JMP  bit
+	ADDL   CX, BX
+	MOVL   BX, (DI)(DX*4)
+	INCQ   DX
+	LEAL   -1(AX), BX
+	ANDL   BX, AX
+	JMP    bit
 
 done:
 	VZEROUPPER

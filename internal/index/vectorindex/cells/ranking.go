@@ -54,7 +54,7 @@ func (r *ranking) begin(p *Partition, query *point, conditions []tags.Condition,
 	if isEligible != nil {
 		r.ids = slices.DeleteFunc(r.ids, func(id uint32) bool { return !isEligible(&p.cells[id]) })
 	}
-	r.bounds, r.refined = slices.Grow(r.bounds[:0], len(r.ids)+8)[:len(r.ids)], r.refined[:0]
+	r.bounds, r.refined = slices.Grow(r.bounds[:0], len(r.ids)+selectionUnit)[:len(r.ids)], r.refined[:0]
 	if centroids := &p.centroidRecords; centroids.tailBytes == 0 {
 		estimateScores(query.components, centroids.heads.Items, r.ids, r.bounds, r.newCentroidEstimator(p))
 	} else {

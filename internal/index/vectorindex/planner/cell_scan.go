@@ -10,20 +10,17 @@ const toleratedShare, minCellWork = 0.06, 130_000
 const findingsPerResult, minFindings = 4, 32
 
 // CheckedCellCount is the number of cells that CheckCells scans.
-const CheckedCellCount = 8
+const CheckedCellCount = 4
 
 // A scan ends with the cells that have a row whose residual is over OutlierRatio times the typical one. At a lower
 // ratio, the maximum of a large cell exceeds it by chance. See journal/bugs/W51-dot-search-misses-long-embeddings.md.
 const OutlierRatio = 2
 
-// In a gap, it also visits the cells whose typical residual is over wideCellRatio times that of the scanned rows.
-// See journal/bugs/W118-cells-miss-early-small-clusters.md.
-const wideCellRatio = 1.5
-
-// GetWideCellRatio takes the result of IsInGap for the last beam.
+// GetWideCellRatio takes the result of IsInGap for the last beam. In a gap, a scan also visits the cells whose typical
+// residual is that of an outlier among the scanned rows. See journal/bugs/W118-cells-miss-early-small-clusters.md.
 func GetWideCellRatio(isInGap bool) float32 {
 	if isInGap {
-		return wideCellRatio
+		return OutlierRatio
 	}
 	return float32(math.Inf(1))
 }
