@@ -36,8 +36,7 @@ func estimateScoresPortable(query, records []byte, positions []uint32, scores []
 				sum += int32(int8(components[bits.TrailingZeros8(selected)%8]))
 			}
 		}
-		offset, scale := readFactors(record[codeBytes:])
-		scores[i] = e.base + e.offsetWeight*offset + scale*(e.sumWeight*float32(sum)+e.scaleWeight+e.squareWeight*scale)
+		scores[i] = e.computeScore(sum, record[codeBytes:])
 	}
 }
 
@@ -61,6 +60,11 @@ var firstPositions = [...]uint32{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 1
 
 // estimator holds the coefficients of estimateScores.
 type estimator struct{ base, offsetWeight, sumWeight, scaleWeight, squareWeight float32 }
+
+func (e *estimator) computeScore(sum int32, factors []byte) float32 {
+	offset, scale := readFactors(factors)
+	return e.base + e.offsetWeight*offset + scale*(e.sumWeight*float32(sum)+e.scaleWeight+e.squareWeight*scale)
+}
 
 const selectionUnit = 32
 
