@@ -69,6 +69,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Lists and disjunctions in the index](keyword-lists.md)
 - [Filter planner](filter-planner.md)
 - [Cells and the search planner](cells.md)
+- [The cost of a vector search](search-cost.md)
+- [Recall in production](live-recall.md)
 - [Vector codes and kernels](vector-kernels.md)
 - [Shorter codes at 768 dimensions](short-codes.md)
 - [Codes for embeddings with unequal dimensions](extended-codes.md)

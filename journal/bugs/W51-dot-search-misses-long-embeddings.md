@@ -17,3 +17,4 @@ so older indexes gain too.
 
 **Cost.** Under `dot`, one long embedding makes searches scan cells, or every match on a node without cells, until the index is loaded again without it.
 [W53](W53-query-between-clusters.md) has the cost for ordinary searches.
+On a full node, half of all cells exceeded the ratio of 1.5, so it is [now 2](../search-cost.md#changes).

@@ -43,3 +43,5 @@ to the other queries (3 and 5 scans). It also requires under 25 scans in all, an
 | 400,000 x 64 | 0.10-0.12 | 0.22-0.24 | 0.21-0.27 | 0.38-0.45 | 0.998 | 0.9995 |
 | 3,000,000 x 64 | 0.16-0.21 | 0.72-0.88 | 0.34-0.44 | 0.74-0.99 | 0.992 | 0.9995 |
 | 1,000,000 x 768 | 0.38-0.43 | 0.71-0.82 | 0.66-0.68 | 0.82-1.00 | 0.993 | 1.000 |
+
+[A check of four cells](../search-cost.md#changes) has since replaced that scan.

@@ -1,0 +1,78 @@
+# The cost of a vector search
+
+## Problem
+
+At the target's rates, searches need 430 to 1,040 cores, and writes 48. On a full node, two recall fixes of 0.5.0 caused about 70% of that, and no test had shown it.
+The outlier pass of [W51](bugs/W51-dot-search-misses-long-embeddings.md) flagged 23% of the cells among 3,000,000 rows, and 50% among 20,000,000.
+[W82](bugs/W82-query-between-wide-clusters.md) sent most unfiltered searches to a whole scan of cells.
+
+Unless stated, figures are for the search mix at 768 dimensions, with the limit of 5 that one of 20 nodes gets, on 8 cores of a busy AMD EPYC with AVX2.
+Equal runs differed by up to 1.5x in time, so changes were judged by the codes that they read. "Shifted" queries lie apart from the listings.
+
+## The matrix
+
+`test/recall` came first. It has every data set behind a recall bug, the generated listings, Fashion-MNIST and LSA vectors of Go's comments, at two sizes. It records the
+codes that each case reads, and fails at a quarter more. It compares with a search that measures every code, since the conformance tests cover the coordinator's part.
+
+Each rule was then disabled alone, on 483 cases. The work is the geometric mean of the 1-bit codes plus ten times the whole codes. With all rules it was 37,500.
+
+| disabled | work | lowest recall that it caused | in |
+|---|---|---|---|
+| the outlier pass | 36,700 | 0.42; 0.67 | W118; W51 |
+| its wide cells | 37,200 | 0.42 | W118 |
+| the gap ratio | 35,800 | 0.42 | W118 |
+| the longest embedding, under `dot` | 37,100 | 0.69 | W81 |
+| the share of single links in the core | 37,200 | 0.90 | W82 |
+| the coarse codes near a center | 37,500 | 0.90 | groups with offsets |
+| the beam's growth with the dimension | 34,700 | 0.92 | isotropic listings |
+| sparse queries measure every match | 35,600 | 0.92 | 5 of 1,024 components |
+| the share of single links | 37,100 | 0.945 | Gaussian, 24 dimensions |
+| the beam's cells first | | 0.945 | half of the dimensions are 150 times larger |
+| cells in the order of rounding errors | 37,200 | 0.968, from 1 | W50 |
+| the test of the findings | 36,800 | 0.973, from 0.99 | half of the dimensions are 300 times larger |
+| the far distance | 37,200 | 0.975, from 0.992 | LSA |
+| negligible components of a query | 36,900 | 0.98, from 1 | an unused dimension |
+| the widening of a beam | 38,700 | none | It stays, because it saves work. |
+| the test of the results | 36,600 | none | It stays for k = 100, which the matrix lacks: see [cells.md](cells.md). |
+| **unequal lengths within a beam, under `dot`** | 37,500 | none | **Deleted.** The rule of the longest embedding covers it. |
+
+**Wrong guess:** that many rules would turn out idle. One did.
+
+## Changes
+
+| change | its own gain | kept |
+|---|---|---|
+| After a sufficient beam at the edge of a cluster, check the 4 nearest cells outside it, and scan only if they have a result. An outlier has twice the typical residual, not 1.5 times. | 4,000,000 clustered rows: 2,590 to 1,670 whole codes and 19,600 to 6,600 1-bit codes; shifted, 48,600 to 29,100 | yes |
+| That check from 10% of single links on, not 15% | W82's lowest recall went from 0.949 to 0.969. It was 0.965 with the whole scan. | yes |
+| 8 cells in the check; a check after every beam | 0.004 of recall; 0.0002 | no |
+| A cell is wide at that ratio of 2 too | 20,000,000 rows, shifted: 85,200 to 55,500 1-bit codes. W118 keeps a recall of 1. | yes |
+| The AVX2 kernel transposes the query, and takes four records at a time | 9.9 to 6.0 ns for 256 bits, 23.2 to 13.0 for 768, and 4.4 to 2.8 for 64, in the cache | yes |
+| A centroid's code holds its cell's penalty, and is read in two stages | 4,000,000 rows: 1,200 to 310 centroids measured on hard data, and 4,450 to 540 on shifted isotropic data | yes |
+| The same, with one series of cutoffs for both stages | 960 and 1,350: the cutoffs came from the looser bounds, and overshot | no |
+| Centroids' bounds lowered by 0.5 standard errors, as before; by 1; by 1.5 | 0.930, 0.963 and 0.975 in one case, which the missing penalty had protected | 1.5 |
+| One kernel reads a record's head and tail, without a copy | 5% to 9%, and 20% on shifted isotropic data | yes |
+| The beam's matches as the first results of a scan | 7% to 40% fewer tails, and no time | no |
+| No traversal before a scan | about 15% on hard data. The gap ratio and the beam's cells need it. | no |
+| [Efforts from live recall](live-recall.md) | 10% to 25% | yes |
+
+## The roofline
+
+A clustered search among 20,000,000 rows reads 2,080 whole codes and 20,500 heads. One core reads 768 random bytes in about 90 ns, and 36 sequential ones in 3 ns,
+which gives 0.25 ms. In the profile, a whole code takes 110 ns and a head 8 ns, and they are 55% of the time. No other function has over 6%.
+So the remaining gain is in reading less: the graph's 1,500 codes, and the 15,000 centroids that each node ranks.
+
+## What a prototype showed to fail
+
+These ran on Intel Xeon processors with AVX-512, with 0.5.0's index of 3,000,000 rows unless stated.
+
+| idea | result |
+|---|---|
+| **Partitions by embedding region**, so that a search asks few nodes | 2 of 20 regions have a recall of 0.98 on generated data, 0.93 on Fashion-MNIST and 0.66 to 0.79 on LSA, which needs 12 to 15. A seller's search has 0.39 to 0.89 with 4. The hottest region gets 2 to 5 times the mean load. Every index would follow all 60 shards, and a lost region would remove a whole topic. Hash partitions stay. |
+| **A threshold that the nodes share** | Even the true one, known in advance, saves 16%. The stopping rule decides the work. A limit of 3 instead of 5 saves 4%. |
+| **Batches over cells** | A batch of 32 searches uses each code 1.2 times, and one of 512 about 4 times. A turn has about 40. |
+| **One stopping test at the coordinator** | It cuts the scan by 1.0x to 2.0x, and takes 1.2 to 2.3 rounds. |
+| **Stopping by a normal model of the unvisited cells** | Recall is 0.857 on LSA. A row's bound says nothing about cells that were not visited. |
+| **Stopping by the triangle inequality** | It scans 918,000 codes instead of 23,300 on hard data. |
+
+It also showed what may work next. Rotated 4-bit codes around immutable anchors take 726 bytes a record instead of 1,102, for 1.3 times the base reads.
+Centroids that all nodes share, ranked once, promise 1.6 to 3.5 times fewer codes.
