@@ -12,8 +12,8 @@ const findingsPerResult, minFindings = 4, 32
 // CheckedCellCount is the number of cells that CheckCells scans.
 const CheckedCellCount = 4
 
-// A scan ends with the cells that have a row whose residual is over OutlierRatio times the typical one. At a lower
-// ratio, the maximum of a large cell exceeds it by chance. See journal/bugs/W51-dot-search-misses-long-embeddings.md.
+// OutlierRatio times the typical residual of a cell makes a row an outlier. A scan ends with the cells that have one.
+// At a lower ratio, most large cells have one by chance. See journal/bugs/W51-dot-search-misses-long-embeddings.md.
 const OutlierRatio = 2
 
 // GetWideCellRatio takes the result of IsInGap for the last beam. In a gap, a scan also visits the cells whose typical
