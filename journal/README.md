@@ -52,6 +52,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [What the builder's one writer does in a turn](builder-turns.md)
 - [A builder that uses more cores](builder-pipeline.md)
 - [One interface for every kind of index](index-components.md)
+- [Adding and dropping embeddings online](named-embeddings.md)
 - [One owner each for the builder's time, the index's memory and a write's cost](builder-scheduler.md)
 - [Write throughput of one node](write-throughput.md)
 - [Linking with code prefixes](prefix-links.md)

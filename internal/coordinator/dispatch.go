@@ -11,12 +11,22 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
+const (
+	// Other writes wait while a log entry is replicated and applied, so beside them an elastic write
+	// has chunks of smallChunkBytes.
+	smallChunkBytes = 32 << 10
+	// Each chunk may wait for admission, so a request has small chunks for at most maxSmallChunkDuration.
+	maxSmallChunkDuration = time.Second
+)
+
 // dispatcher sends the operations of one request to shard leaders.
 type dispatcher struct {
 	router         *routing.Router
 	idempotencyKey []byte
 	retryTimeout   time.Duration
 	isElastic      bool
+	// Chunks have at most smallChunkBytes until smallChunkDeadline.
+	smallChunkDeadline time.Time
 	// logDeadline ends the writeLifetime of a request with idempotencyKey.
 	logDeadline  time.Time
 	leaderClocks *leaderClocks
@@ -88,10 +98,10 @@ func groupByShard(table *routing.Table, operations []*operation) []shardBatch {
 }
 
 // encodeChunk sets chunkSize, and returns that chunk as a message.
-func (b *shardBatch) encodeChunk(idempotencyKey []byte) *peerpb.ShardWrite {
+func (b *shardBatch) encodeChunk(idempotencyKey []byte, maxBytes int) *peerpb.ShardWrite {
 	size, hasOrdinals := 0, false
 	for _, pending := range b.operations {
-		if b.chunkSize > 0 && size+len(pending.encoded) > peerpb.MaxShardWriteBytes {
+		if b.chunkSize > 0 && size+len(pending.encoded) > maxBytes {
 			break
 		}
 		b.chunkSize++
@@ -160,8 +170,12 @@ func (d *dispatcher) sendBatches(ctx context.Context, batches []shardBatch, curr
 func (d *dispatcher) callLeader(ctx context.Context, batches []shardBatch) (*peerpb.WriteResponse, *apierror.Error) {
 	message := &peerpb.WriteRequest{Writes: make([]*peerpb.ShardWrite, len(batches))}
 	call := routing.LeaderCall{Shards: make([]*routing.Shard, len(batches)), Repeatable: d.idempotencyKey != nil}
+	maxBytes := peerpb.MaxShardWriteBytes
+	if d.isElastic && time.Now().Before(d.smallChunkDeadline) {
+		maxBytes = smallChunkBytes
+	}
 	for i := range batches {
-		message.Writes[i], call.Shards[i] = batches[i].encodeChunk(d.idempotencyKey), batches[i].shard
+		message.Writes[i], call.Shards[i] = batches[i].encodeChunk(d.idempotencyKey, maxBytes), batches[i].shard
 		message.Writes[i].Elastic = d.isElastic
 	}
 	leader := batches[0].shard.Leader

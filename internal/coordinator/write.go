@@ -6,6 +6,7 @@ import (
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/version"
@@ -81,7 +82,13 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 			pending = append(pending, &operations[i])
 		}
 	}
-	dispatcher.dispatch(ctx, pending, attempt{deadline: time.Now().Add(c.retryTimeout)})
+	now := time.Now()
+	if !isElastic {
+		c.lastForegroundWrite.Store(now.UnixNano())
+	} else if now.Sub(time.Unix(0, c.lastForegroundWrite.Load())) < admission.IdleInterval {
+		dispatcher.smallChunkDeadline = now.Add(maxSmallChunkDuration)
+	}
+	dispatcher.dispatch(ctx, pending, attempt{deadline: now.Add(c.retryTimeout)})
 	// Leaders refuse elastic writes first, so those refusals must not start the shedding of others.
 	if !isElastic {
 		c.recordAdmission(operations)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -101,6 +102,30 @@ func TestWriteKeepsOrderAndOrdinalsAcrossChunks(t *testing.T) {
 		operations[39].Id = "b"
 		codes := listCodes(f.writeBatch("", operations...))
 		require.Equal(t, []apierror.Code{apierror.VersionConflict, noError}, codes[38:])
+	})
+}
+
+func TestElasticWriteHasSmallChunksOnlyBesideOtherWrites(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		request := &lagboundv1.WriteRequest{Elastic: true}
+		for i := range 30 {
+			request.Operations = append(request.Operations, newPut("a", int64(i)))
+			request.Operations[i].Payload = strconv.Quote(strings.Repeat("x", 10<<10))
+		}
+		countCalls := func() int {
+			takeCalls[*peerpb.WriteRequest](f)
+			response, err := f.Write(t.Context(), request)
+			require.NoError(t, err)
+			require.Equal(t, slices.Repeat([]apierror.Code{noError}, 30), listCodes(response.Results))
+			return len(takeCalls[*peerpb.WriteRequest](f)[1])
+		}
+		require.Equal(t, 1, countCalls())
+		f.writeBatch("", newPut("b", 1))
+		require.Equal(t, 10, countCalls())
+		time.Sleep(admission.IdleInterval)
+		require.Equal(t, 1, countCalls())
 	})
 }
 

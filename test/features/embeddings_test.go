@@ -23,9 +23,10 @@ func (c *testCluster) requireInvalidHTTP(method, path, body, expectedMessage str
 	require.Contains(c.t, failure.Error.Message, expectedMessage, body)
 }
 
-// requireEmbeddings compares the members embedding and embeddings of a record, through HTTP and both forms of gRPC.
-func (c *testCluster) requireEmbeddings(id, expected string) {
+// requireEmbeddings compares the members embedding and embeddings of record a, through HTTP and both forms of gRPC.
+func (c *testCluster) requireEmbeddings(expected string) {
 	c.t.Helper()
+	const id = "a"
 	got, err := c.client.Get(c.t.Context(), &lagboundv1.GetRequest{Id: id})
 	require.NoError(c.t, err)
 	read, err := c.client.Read(c.t.Context(), &lagboundv1.ReadRequest{Ids: []string{id}, WithEmbedding: true})
@@ -93,7 +94,7 @@ func TestRecordsWithSomeEmbeddingsThroughRestart(t *testing.T) {
 	c.requireHTTP("PATCH", "/v1/records/a", `{"embeddings": {"image": [3,0,0,0,0,0,0,0]}}`)
 	c.restartNodes()
 	requireSearches("b a")
-	c.requireEmbeddings("a", `{"embeddings": {"image": [3,0,0,0,0,0,0,0], "text": [0.1,1e-40,-0.0,3]}}`)
+	c.requireEmbeddings(`{"embeddings": {"image": [3,0,0,0,0,0,0,0], "text": [0.1,1e-40,-0.0,3]}}`)
 	require.NotContains(t, c.requireHTTP("POST", "/v1/read", `{"ids": ["a", "c"]}`), "embedding")
 	c.requireConsistent()
 }
@@ -113,7 +114,7 @@ func TestWritesKeepTheEmbeddingsThatTheyOmit(t *testing.T) {
 		if elementType != "" {
 			c.requireHTTP("DELETE", "/v1/embeddings/default", "")
 			c.requireHTTP("PUT", "/v1/embeddings/default", fmt.Sprintf(`{"dimensions": 4, "element_type": %q}`, elementType))
-			c.requireEmbeddings("a", onlyNamed)
+			c.requireEmbeddings(onlyNamed)
 		}
 		for _, write := range [][3]string{
 			{"PUT", `{"embedding": [2,2,2,2]}`, `{"embedding": [2,2,2,2], "embeddings": {"x": [1], "y": [1]}}`},
@@ -137,11 +138,11 @@ func TestWritesKeepTheEmbeddingsThatTheyOmit(t *testing.T) {
 			c.requireHTTP("PUT", "/v1/records/a", `{"fields": {"seller": "s"}, "payload": 1, `+all[1:])
 			if expected == "" {
 				c.requireInvalidHTTP(method, "/v1/records/a", body, "would erase the stored one")
-				c.requireEmbeddings("a", all)
+				c.requireEmbeddings(all)
 				continue
 			}
 			c.requireHTTP(method, "/v1/records/a", body)
-			c.requireEmbeddings("a", expected)
+			c.requireEmbeddings(expected)
 			if stored := c.requireHTTP("GET", "/v1/records/a", ""); method == "PUT" {
 				require.NotContains(t, stored, "seller", body)
 				require.Equal(t, strings.Contains(body, "payload"), strings.Contains(stored, "payload"), body)
@@ -150,7 +151,7 @@ func TestWritesKeepTheEmbeddingsThatTheyOmit(t *testing.T) {
 	}
 	c.requireHTTP("DELETE", "/v1/records/a", "")
 	c.requireHTTP("PUT", "/v1/records/a", `{}`)
-	c.requireEmbeddings("a", `{}`)
+	c.requireEmbeddings(`{}`)
 	c.requireConsistent()
 }
 
@@ -190,7 +191,7 @@ func TestEmbeddingDeclarationsAndTheirErrors(t *testing.T) {
 	// More embeddings succeed each other than a record has room for.
 	for i := range 20 {
 		c.requireHTTP("PUT", "/v1/embeddings/e1", `{"dimensions": 1}`)
-		c.requireEmbeddings("a", `{"embeddings": {"e0": [1,2]}}`)
+		c.requireEmbeddings(`{"embeddings": {"e0": [1,2]}}`)
 		c.requireHTTP("PATCH", "/v1/records/b", fmt.Sprintf(`{"upsert": true, "embeddings": {"e1": [%d]}}`, i+1))
 		c.requireFilterMatches(`{"$embedding": {"name": "e1", "exists": true}}`, "b")
 		c.requireHTTP("DELETE", "/v1/embeddings/e1", "")
@@ -206,7 +207,7 @@ func TestFloat16IsRoundedAtTheWrite(t *testing.T) {
 	require.Equal(t, "float16", c.getStatus().Schema.ElementType)
 	c.requireHTTP("PUT", "/v1/embeddings/x", `{"dimensions": 1, "metric": "l2", "element_type": "float16"}`)
 	c.requireHTTP("PUT", "/v1/records/a", `{"embedding": [2049, 2051, 65519, 0.1], "embeddings": {"x": [1e-9]}}`)
-	c.requireEmbeddings("a", `{"embedding": [2048, 2052, 65504, 0.099975586], "embeddings": {"x": [0]}}`)
+	c.requireEmbeddings(`{"embedding": [2048, 2052, 65504, 0.099975586], "embeddings": {"x": [0]}}`)
 	c.requireInvalidHTTP("PUT", "/v1/records/a", `{"embedding": [1, -65520, 1, 1]}`, "embedding[1] is -65520, which rounds to infinity")
 	c.requireInvalidHTTP("PUT", "/v1/records/a", `{"embedding": [2.9802322e-8, 0, 0, 0]}`, "rounds to a zero vector")
 	c.requireHTTP("PUT", "/v1/records/b", `{"embedding": [2.9802326e-8, 0, 0, 0]}`)

@@ -173,12 +173,12 @@ func TestChangeOfModelUnderLoad(t *testing.T) {
 	if !isMeasured {
 		return
 	}
-	oldBytes := uint64(recordCount * oldModel.dimensions)
+	oldElementCount := uint64(recordCount * oldModel.dimensions)
 	c.waitUntil("the old embedding's disk space returns", func() bool {
 		time.Sleep(5 * time.Second)
-		return c.logNodeUsage("later").DiskBytes < initial.DiskBytes
+		return c.logNodeUsage("later").DiskBytes < both.DiskBytes-3*oldElementCount // Of 4 bytes each.
 	})
-	require.Less(t, c.getStatus().Nodes[0].MemoryBytes, both.MemoryBytes-oldBytes)
+	require.Less(t, c.getStatus().Nodes[0].MemoryBytes, both.MemoryBytes-oldElementCount)
 	for _, phase := range []*sellerPhase{phases[1], phases[4]} {
 		require.LessOrEqual(t, phase.refusedCount, len(phase.latencies)/1000, phase.name)
 		require.Less(t, phase.computeP99(), 2*phases[0].computeP99(), phase.name)

@@ -18,9 +18,10 @@ const (
 )
 
 const (
-	// Float16Overflow is the smallest magnitude that rounds to infinity, and Float16Underflow the largest that
-	// rounds to zero.
-	Float16Overflow, Float16Underflow = 65520, 0x1p-25
+	// Float16Overflow is the smallest magnitude that rounds to infinity.
+	Float16Overflow = 65520
+	// Float16Underflow is the largest magnitude that rounds to zero.
+	Float16Underflow = 0x1p-25
 )
 
 var elementTypeNames = []string{Float32: "float32", Float16: "float16"}

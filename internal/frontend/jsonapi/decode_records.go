@@ -214,14 +214,15 @@ func (c *change) resolveNulls() error {
 		return apierror.New(apierror.InvalidArgument, "op is put with %s false, expected patch", c.disabledKey)
 	}
 	c.ClearEmbedding = c.ClearEmbedding || c.hasNullEmbedding && (c.Op == patchKind || c.CarriesNamedEmbedding())
-	if c.Op != patchKind {
+	switch {
+	case c.Op != patchKind:
 		c.ClearPayload = false
 		if !c.Fields[lagboundv1.PartialKey].GetBool() {
 			maps.DeleteFunc(c.Fields, func(_ string, value *lagboundv1.Value) bool { return value.GetKind() == nil })
 		}
-	} else if c.hasNullFields {
+	case c.hasNullFields:
 		return apierror.New(apierror.InvalidArgument, "fields is null in a patch, expected an object that sets each field to clear to null")
-	} else if c.hasNullEmbeddings {
+	case c.hasNullEmbeddings:
 		return apierror.New(apierror.InvalidArgument,
 			"embeddings is null in a patch, expected an object that sets each embedding to clear to null")
 	}

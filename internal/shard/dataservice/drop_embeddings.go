@@ -58,14 +58,14 @@ func (s *Service) stepDrop(ctx context.Context, replica *shard.Replica, schema *
 func (s *Service) listDroppedValues(command *statemachine.DropEmbeddings, state *store.ShardState) error {
 	recordCount, pageSize, batchSize := 0, failpoint.Vary(dropPageSize, 1), failpoint.Vary(dropBatchSize, 1)
 	command.IsLastBatch = true
-	visit := func(key record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
-		if recordCount++; recordCount == pageSize || command.Dropped.IsInRecord(stored) {
-			command.Keys = append(command.Keys, key)
-		}
-		command.IsLastBatch = recordCount < pageSize && len(command.Keys) < batchSize
-		return command.IsLastBatch, nil
-	}
 	return s.config.Store.WithView(func(view *store.View) error {
-		return view.ScanParts(state.Range, state.EmbeddingDrop.Cursor, nil, visit)
+		return view.ScanParts(state.Range, state.EmbeddingDrop.Cursor, nil,
+			func(key record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
+				if recordCount++; recordCount == pageSize || command.Dropped.IsInRecord(stored) {
+					command.Keys = append(command.Keys, key)
+				}
+				command.IsLastBatch = recordCount < pageSize && len(command.Keys) < batchSize
+				return command.IsLastBatch, nil
+			})
 	})
 }
