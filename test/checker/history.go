@@ -201,6 +201,8 @@ type QueryRequest struct {
 	Text *TextQuery `json:",omitempty"`
 	// LikeID, unless it is empty, names the record whose embedding replaces Embedding.
 	LikeID string `json:",omitempty"`
+	// KeepsExample requires that later pages use the first page's embedding of LikeID, as a finalized cluster does.
+	KeepsExample bool `json:",omitempty"`
 	// GroupField, unless it is empty, limits a search to GroupLimit records for each value.
 	GroupField string `json:",omitempty"`
 	GroupLimit int    `json:",omitempty"`

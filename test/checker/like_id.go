@@ -18,7 +18,7 @@ func (a *analysis) listExampleEmbeddings(id string, call Call) (embeddings []Emb
 
 // checkExampleRefusal reports whether query was refused for the state of its like_id, and checks that state.
 func (a *analysis) checkExampleRefusal(query *Query) (isRefusal bool) {
-	if query.LikeID == "" {
+	if query.LikeID == "" || query.KeepsExample && len(query.Pages) > 1 {
 		return false
 	}
 	var isPossible bool
@@ -38,11 +38,13 @@ func (a *analysis) checkExampleRefusal(query *Query) (isRefusal bool) {
 }
 
 // checkExamplePage requires that a page is right for one embedding that its like_id had during the call of the first
-// page, which the cursor keeps, or during its own, as before an upgrade is finalized.
+// page. Without KeepsExample, it may also be one during the page's own call.
 func (c *queryCheck) checkExamplePage() {
 	var fewest []Violation
-	embeddings := slices.Concat(c.listExampleEmbeddings(c.query.LikeID, c.query.Pages[0].Call),
-		c.listExampleEmbeddings(c.query.LikeID, c.pages[0].Call))
+	embeddings := c.listExampleEmbeddings(c.query.LikeID, c.query.Pages[0].Call)
+	if !c.query.KeepsExample {
+		embeddings = append(embeddings, c.listExampleEmbeddings(c.query.LikeID, c.pages[0].Call)...)
+	}
 	for _, embedding := range slices.Compact(embeddings) {
 		if embedding == 0 {
 			continue

@@ -36,3 +36,35 @@ func TestLikeIDIsChecked(t *testing.T) {
 		})
 	}
 }
+
+func TestLaterPageKeepsTheExample(t *testing.T) {
+	for name, test := range map[string]struct {
+		expected     Promise
+		keepsExample bool
+		// embedding is the one by which the second page ranks, or 0 if that page is NOT_FOUND after a delete.
+		embedding Embedding
+	}{
+		"first embedding":                       {"", true, 1},
+		"current embedding":                     {P3, true, 3},
+		"refusal":                               {P4, true, 0},
+		"current embedding before finalization": {"", false, 3},
+		"refusal before finalization":           {"", false, 0},
+	} {
+		requireFirstViolation(t, name, test.expected, func(s *script) {
+			s.addCreate("b", expensive)
+			s.addCreate("c", expensive)
+			firstPage, recordC := s.newPage(true, recordB), recordB
+			var secondPage Page
+			if test.embedding == 0 {
+				s.addDelete()
+				secondPage.Call = s.newCall(NotFound)
+			} else {
+				s.addWrite(Write{Kind: Put, ID: "a", Content: Content{Embedding: 3}}, "", 2, true)
+				recordC.ID, recordC.Distance = "c", Distances{}.Compute(test.embedding, recordB.Content.Embedding)
+				secondPage = s.newPage(true, recordC)
+			}
+			request := QueryRequest{Kind: Search, LikeID: "a", Limit: 1, MaxPages: 2, KeepsExample: test.keepsExample}
+			s.addPages(request, firstPage, secondPage)
+		})
+	}
+}

@@ -55,6 +55,8 @@ type Driver[N ComparableNode] struct {
 	UsesLists atomic.Bool
 	// UsesText adds the fields of checker.NewTextSchema, filters with them, and text searches.
 	UsesText atomic.Bool
+	// IsFinalized says that no node runs an earlier release, or can return to one.
+	IsFinalized atomic.Bool
 	// ListNodes returns the nodes that have not been decommissioned, except those in excluded.
 	ListNodes func(excluded ...N) []N
 	// Fatalf must not return.

@@ -32,7 +32,9 @@ func (w *Workload[N]) sendBrowseQuery(ctx context.Context, random Generator, nod
 		return
 	}
 	getNextClient := func() *checker.Client { return w.ChooseNode(random).GetClient() }
-	node.GetClient().SearchAcrossNodes(ctx, random.generatePagedSearch(mayBlock), getNextClient)
+	request := random.generatePagedSearch(mayBlock)
+	request.KeepsExample = request.LikeID != "" && w.driver.IsFinalized.Load()
+	node.GetClient().SearchAcrossNodes(ctx, request, getNextClient)
 }
 
 func (g Generator) generateFacetQuery() checker.QueryRequest {

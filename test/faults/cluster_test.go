@@ -133,6 +133,10 @@ func startCluster(t *testing.T, config clusterConfig) *testCluster {
 	})
 	require.NoError(t, err)
 	c.WaitUntilRepaired()
+	// A new cluster starts finalized, and an earlier release reports no version.
+	status, err := c.nodes[0].GetClient().Service.Status(ctx, &lagboundv1.StatusRequest{})
+	require.NoError(t, err)
+	c.IsFinalized.Store(status.ClusterVersion != "")
 	return c
 }
 

@@ -126,6 +126,7 @@ func (c *cluster) runScenario(seed uint64) {
 		return err
 	})
 	c.UsesLists.Store(isChosen(0.7))
+	c.IsFinalized.Store(true)
 	if c.recordDivisor == 1 {
 		go collectGarbageOften()
 	}
