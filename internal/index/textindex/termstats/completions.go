@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// MaxCompletions bounds the result of FindCompletions.
+// MaxCompletions is the largest limit that FindCompletions serves from its cache.
 const MaxCompletions = 1024
 
 // An FST cannot be searched by frequency, so a prefix costs 0.1 µs for each of its words. The results of up to
@@ -36,6 +36,9 @@ func (c *completionCache) addEntry(prefix string, words []Word) {
 
 // FindCompletions returns up to limit words that begin with prefix, the most frequent first. They are read-only.
 func (s *Statistics) FindCompletions(prefix string, limit int) []Word {
+	if limit > MaxCompletions {
+		return selectMostFrequent(s.iterateWords(prefix, nil), nil, limit)
+	}
 	words := s.completions.getEntry(prefix)
 	if words == nil {
 		wordCount := 0
