@@ -65,3 +65,9 @@ These are ms of the node's CPU time in three runs, on an AMD EPYC with a load av
 | Suggestions for one letter; for a word and two letters | 3.6-3.8; 4.1-4.2 |
 
 Nodes first ranked the matches of each suggestion, although any one confirms it. That took 4.9-5.0 and 5.6-6.4 ms, in runs that alternated with the above.
+
+## `exists` on a text field
+
+Text fields have no column, and one index for all of them. A reserved term for each field would need a lookup in a segment for each row,
+and cannot be negated inside `$or`. A marker among the record's other fields would cost a column and an ordered index. So each row of the text
+index has 16 bits for its fields that are not empty, which adds 2 bytes to a listing. A purge refuses the condition, because apply evaluates its filter without reading any text.

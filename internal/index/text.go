@@ -5,6 +5,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/component"
+	"github.com/lagbound/lagbound/internal/index/fieldindex"
 	"github.com/lagbound/lagbound/internal/index/textindex"
 	"github.com/lagbound/lagbound/internal/index/textindex/textcomponent"
 	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
@@ -58,4 +59,25 @@ func (x *Index) UseText(id component.ID, read func(*textcomponent.Component) err
 		}
 		return read(text)
 	})
+}
+
+// textColumn implements fieldindex.PartColumn.
+type textColumn struct {
+	hasValue func(row uint32) bool
+	member   *member
+}
+
+func (c textColumn) HasValue(row uint32) bool { return c.hasValue(row) }
+func (c textColumn) IsDropped() bool          { return c.member.isDropped.Load() }
+
+// findTextColumn returns nil unless a complete text index has the field id.
+func (x *Index) findTextColumn(id record.FieldID) fieldindex.PartColumn {
+	for _, m := range x.listCurrentMembers() {
+		if text, ok := m.Component.(*textcomponent.Component); ok && !m.isPending.Load() {
+			if hasValue := text.NewPresenceTest(id); hasValue != nil {
+				return textColumn{hasValue, m}
+			}
+		}
+	}
+	return nil
 }

@@ -50,8 +50,12 @@ type embeddingColumn struct {
 
 func (c embeddingColumn) IsDropped() bool { return c.member.isDropped.Load() }
 
-// findPartColumn returns nil unless the embedding id has a complete index.
-func (x *Index) findPartColumn(id record.PartID) fieldindex.PartColumn {
+// findPartColumn returns nil unless the embedding or text field of condition has a complete index.
+func (x *Index) findPartColumn(condition *record.Condition) fieldindex.PartColumn {
+	if condition.Field == record.TextPresenceField {
+		return x.findTextColumn(condition.GetTextFieldID())
+	}
+	id := condition.GetPartID()
 	for _, m := range x.listCurrentMembers() {
 		if vectors, ok := m.Component.(*vectorindex.Index); ok && m.PartID == id && !m.isPending.Load() {
 			return embeddingColumn{Index: vectors, member: m}

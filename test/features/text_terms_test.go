@@ -244,3 +244,38 @@ func checkTextRefusals(c *searchCluster) {
 	requireLetters(c.t, "f", c.searchCategory("codes", strings.Repeat("75192 ", 32)+"unicycle", nil), "33 terms")
 	requireLetters(c.t, "fg", c.searchCategory("codes", `-lego "(* \`, nil), "operators")
 }
+
+func TestExistsFindsListingsWithoutAText(t *testing.T) {
+	t.Parallel()
+	c := startSearchCluster(t, 3, 1)
+	c.writeOperations(newPut("/a", object{"title": "coat", "description": "warm", "price": 1}, 0, 0),
+		newPut("/b", object{"title": "coat", "price": 2}, 0, 1), newPut("/c", object{"title": "!", "description": ""}, 0, 2),
+		newPut("/d", object{"price": 4}, 0, 3))
+	present, absent := object{"exists": true}, object{"exists": false}
+	requireMatches := func(expected string, filter object) {
+		t.Helper()
+		for _, body := range []object{{"limit": 1}, {"limit": 1, "order_by": object{"field": "price"}}} {
+			body["filter"] = filter
+			requireLetters(t, expected, c.collectPages("/v1/query", body, nil), fmt.Sprint(filter))
+		}
+		nearest := c.search(object{"embedding": []int{0, 0}, "filter": filter, "count": true})
+		requireLetters(t, expected, nearest, fmt.Sprint(filter))
+		require.Equal(t, len(expected), *nearest.Count)
+	}
+	requireMatches("a", object{"description": present})
+	requireMatches("bc", object{"description": absent, "title": present})
+	requireMatches("ad", object{"$or": []object{{"description": present}, {"title": absent}}})
+	requireLetters(t, "b", c.search(object{"text": "coat", "filter": object{"description": absent}}), "coat")
+
+	c.writeOperations(object{"op": "patch", "id": "/a", "fields": object{"description": nil}},
+		object{"op": "patch", "id": "/d", "fields": object{"description": "new"}})
+	requireMatches("d", object{"description": present})
+	require.NoError(t, c.Stop(t.Context()))
+	require.NoError(t, c.StartNodes())
+	require.NoError(t, c.WaitUntilReady(t.Context()))
+	requireMatches("abc", object{"description": absent, "title": present})
+	requireMatches("d", object{"description": present})
+
+	c.requireRefusal("/v1/query", object{"filter": object{"title": "coat"}}, "expected only exists")
+	c.requireRefusal("/v1/purges", object{"filter": object{"$or": []object{{"title": absent}}}}, "which a purge or an update does not take")
+}

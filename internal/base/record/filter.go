@@ -119,7 +119,7 @@ func (f Filter) Matches(key Key, stored *Record) bool {
 	return f.matchesRecord(key, stored.Fields, stored)
 }
 
-// MatchesFields is Matches for a record whose parts are unknown. Every condition on an embedding counts as satisfied.
+// MatchesFields is Matches for a record whose parts are unknown. Every condition on a part counts as satisfied.
 func (f Filter) MatchesFields(key Key, fields Fields) bool { return f.matchesRecord(key, fields, nil) }
 
 func (f Filter) matchesRecord(key Key, fields Fields, stored *Record) bool {
@@ -139,6 +139,8 @@ func (c *Condition) matchesRecord(key Key, fields Fields, stored *Record) bool {
 		return slices.ContainsFunc(c.Alternatives, func(f Filter) bool { return f.matchesRecord(key, fields, stored) })
 	case EmbeddingField:
 		return stored == nil || stored.HasPart(c.GetPartID()) == c.Exists
+	case TextPresenceField:
+		return stored == nil || len(stored.Parts.GetText().Get(c.GetTextFieldID()).Keyword) > 0 == c.Exists
 	default:
 		return c.Matches(fields.Get(c.Field))
 	}

@@ -72,3 +72,23 @@ func (s *Schema) completeTextIndex(id ComponentID) {
 		s.Text.Index, s.Text.NextIndex = next, nil
 	}
 }
+
+// TextPresenceField marks a result of NewTextPresenceCondition.
+const TextPresenceField FieldID = MaxFieldCount + 9
+
+// MaxTextPresenceFields is the number of a TextIndex's first Fields on which it evaluates such a condition.
+const MaxTextPresenceFields = 16
+
+// NewTextPresenceCondition returns the condition that the text field id is not empty, or unless exists, is absent or
+// empty. Filter.Matches needs a record whose TextPart was read.
+func NewTextPresenceCondition(id FieldID, exists bool) Condition {
+	return Condition{Field: TextPresenceField, HasExists: true, Exists: exists, In: []Value{NewInt64(int64(id))}}
+}
+
+// GetTextFieldID returns the field of a condition on TextPresenceField. For a malformed one it returns no field.
+func (c *Condition) GetTextFieldID() FieldID {
+	if len(c.In) != 1 {
+		return MaxFieldCount
+	}
+	return FieldID(c.In[0].Int64)
+}

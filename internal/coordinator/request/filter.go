@@ -31,6 +31,13 @@ func ParsePurgeFilter(schema *record.Schema, messages map[string]*lagboundv1.Con
 			"because its corrections and synonyms can change: expected conditions on fields or $id")
 	}
 	filter, err := parseFilter(schema, messages)
+	// A replica evaluates the filter again at each delete, without reading the record's text.
+	filter.VisitConditions(func(condition *record.Condition) {
+		if condition.Field == record.TextPresenceField {
+			err = newInvalidError("filter names the text field %q, which a purge or an update does not take: "+
+				"query the records, and write them by id", schema.Fields[condition.GetTextFieldID()].Name)
+		}
+	})
 	switch {
 	case err != nil || !isUnrestricted(filter):
 		return filter, err
@@ -69,7 +76,10 @@ func (p *filterParser) parseConjunction(messages map[string]*lagboundv1.Conditio
 		}
 		filter = append(filter, condition)
 	}
-	slices.SortFunc(filter, func(a, b record.Condition) int { return cmp.Compare(a.Field, b.Field) })
+	slices.SortFunc(filter, func(a, b record.Condition) int {
+		// Only the conditions on text fields share a Field.
+		return cmp.Or(cmp.Compare(a.Field, b.Field), cmp.Compare(a.GetTextFieldID(), b.GetTextFieldID()))
+	})
 	return filter, nil
 }
 
@@ -82,6 +92,10 @@ func (p *filterParser) parseEntry(name string, message *lagboundv1.Condition) (c
 	case lagboundv1.IDKey:
 		condition, err = parseCondition(idField, message)
 	default:
+		if field, _ := p.schema.FindField(name); field.LogicalType == record.Text {
+			condition, err = parseTextPresence(p.schema, field, message)
+			break
+		}
 		field, lookupError := findIndexedField(p.schema, "", name)
 		if lookupError != nil {
 			return condition, lookupError

@@ -99,6 +99,26 @@ func parseTextFilter(schema *record.Schema, messages map[string]*lagboundv1.Cond
 	return query, nil
 }
 
+// parseTextPresence parses a condition on a text field. The caller names the parameter with addParameter.
+func parseTextPresence(schema *record.Schema, field record.Field, message *lagboundv1.Condition) (record.Condition, error) {
+	if collectOperators(message) != existsOperator {
+		return record.Condition{}, newInvalidError(" names the text field %q, expected only exists, or $text to search it", field.Name)
+	}
+	index := -1
+	if schema.Text.Index != nil && !schema.Dropped.Contains(field.ID) {
+		index = slices.IndexFunc(schema.Text.Index.Fields, func(indexed record.Field) bool { return indexed.ID == field.ID })
+	}
+	switch {
+	case index < 0:
+		return record.Condition{}, newSchemaError(apierror.InvalidArgument,
+			" names a text field whose index is still being built, or was dropped; status shows which")
+	case index >= record.MaxTextPresenceFields:
+		return record.Condition{}, newInvalidError(" names indexed text field number %d, but only the first %d take exists",
+			index+1, record.MaxTextPresenceFields)
+	}
+	return record.NewTextPresenceCondition(field.ID, *message.Exists), nil
+}
+
 // ParseSuggest validates message, and returns its limit.
 func ParseSuggest(schema *record.Schema, message *lagboundv1.SuggestRequest) (limit int, _ error) {
 	if err := validateTypedText(schema, message.Prefix); err != nil {

@@ -97,7 +97,7 @@ func (m *Matcher) Refresh() error {
 		}
 	}
 	if slices.ContainsFunc(m.requiredParts, PartColumn.IsDropped) {
-		return fmt.Errorf("%w: an embedding was dropped during the query", ErrNotIndexed)
+		return fmt.Errorf("%w: the index of an embedding or a text was dropped during the query", ErrNotIndexed)
 	}
 	m.predicates.refresh()
 	if !m.excludesRows && m.insertCount != m.table.insertCount {

@@ -18,10 +18,10 @@ type PartColumn interface {
 	IsDropped() bool
 }
 
-// SetPartColumns sets the function that returns the column of a part, or nil if it has none.
-func (t *Table) SetPartColumns(find func(record.PartID) PartColumn) { t.findPartColumn = find }
+// SetPartColumns sets the function that returns the column for a condition on a part, or nil if there is none.
+func (t *Table) SetPartColumns(find func(*record.Condition) PartColumn) { t.findPartColumn = find }
 
-// partPredicate is a condition on the presence of an embedding.
+// partPredicate is a condition on the presence of an embedding or a text.
 type partPredicate struct {
 	table  *Table
 	column PartColumn
@@ -31,10 +31,10 @@ type partPredicate struct {
 func (m *Matcher) newPartPredicate(condition *record.Condition) (*partPredicate, error) {
 	p := &partPredicate{table: m.table, exists: condition.Exists}
 	if m.table.findPartColumn != nil {
-		p.column = m.table.findPartColumn(condition.GetPartID())
+		p.column = m.table.findPartColumn(condition)
 	}
 	if p.column == nil {
-		return nil, fmt.Errorf("%w: the index of an embedding is being built on this node, or was dropped", ErrNotIndexed)
+		return nil, fmt.Errorf("%w: the index of an embedding or a text is being built on this node, or was dropped", ErrNotIndexed)
 	}
 	m.requiredParts = append(m.requiredParts, p.column)
 	return p, nil

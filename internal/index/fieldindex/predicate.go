@@ -41,7 +41,7 @@ func (m *Matcher) compileCondition(condition *record.Condition) (predicate, erro
 			m.namedKeys = append(m.namedKeys, p.keys...)
 		}
 		return p, err
-	case record.EmbeddingField:
+	case record.EmbeddingField, record.TextPresenceField:
 		return m.newPartPredicate(condition)
 	case record.OrField:
 		d := &disjunction{table: m.table}

@@ -47,7 +47,7 @@ type Table struct {
 	keyIndex orderedIndex
 	columns  []*column // by field ID
 	// findPartColumn may be nil.
-	findPartColumn func(record.PartID) PartColumn
+	findPartColumn func(*record.Condition) PartColumn
 	// tagSources has an item for each of ListTagColumns.
 	tagSources []tagSource
 	// cells holds the keywords of all columns.

@@ -23,7 +23,7 @@ func (x *Index) Prepare(documents []Document) (*Prepared, error) {
 	for i, document := range documents {
 		if !document.isEmpty() {
 			number, postingCount := scratch.addDocument(document)
-			summary := documentSummary{x.computeFingerprint(document), uint16(postingCount)}
+			summary := documentSummary{x.computeFingerprint(document), uint16(postingCount), document.collectPresentFields()}
 			prepared.documents[i] = preparedDocument{true, int32(len(prepared.segments)), uint16(number), summary}
 		}
 		if scratch.isFull() || i == len(documents)-1 && len(scratch.postingCounts) > 0 {

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 // fingerprint identifies a row's text. It is keyed, and is compared only with other texts of the same row, so two
@@ -14,6 +16,8 @@ type fingerprint [6]byte
 type documentSummary struct {
 	fingerprint  fingerprint
 	postingCount uint16
+	// presentFields has a bit for each of the first record.MaxTextPresenceFields fields that is not empty.
+	presentFields uint16
 }
 
 // rowEntry locates a row's document, unless slot is 0.
@@ -24,6 +28,21 @@ type rowEntry struct {
 
 func (d Document) isEmpty() bool {
 	return !slices.ContainsFunc(d, func(text []byte) bool { return len(text) > 0 })
+}
+
+func (d Document) collectPresentFields() (fields uint16) {
+	for i, text := range d[:min(len(d), record.MaxTextPresenceFields)] {
+		if len(text) > 0 {
+			fields |= 1 << i
+		}
+	}
+	return fields
+}
+
+// HasField reports whether row has a text for the field at fieldIndex, which is below record.MaxTextPresenceFields.
+// It requires the shared lock.
+func (x *Index) HasField(row uint32, fieldIndex int) bool {
+	return x.rows.Items[row].presentFields>>fieldIndex&1 != 0
 }
 
 func (x *Index) computeFingerprint(document Document) fingerprint {

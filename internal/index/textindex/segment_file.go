@@ -14,7 +14,7 @@ import (
 // A segment file depends on no other file and on no row number. It holds postings.Segment.WriteLists, and then:
 //
 //	file name | uvarint posting count | uvarint count of saved documents
-//	for each document that was live: uvarint number, key, fingerprint, uvarint posting count
+//	for each document that was live: uvarint number, key, fingerprint, uvarint posting count, uvarint present fields
 //	for each list: its term
 //
 // The name and each term have a uvarint length.
@@ -60,7 +60,8 @@ func (x *Index) writeSegmentFile(directory Directory, name string, source *segme
 		writeItem(wire.AppendUvarints(buffer, uint64(source.postingCount), uint64(len(documents.keys))))
 		for i, entry := range documents.entries {
 			item := append(binary.AppendUvarint(buffer, uint64(entry.document)), documents.keys[i][:]...)
-			writeItem(binary.AppendUvarint(append(item, entry.fingerprint[:]...), uint64(entry.postingCount)))
+			item = append(item, entry.fingerprint[:]...)
+			writeItem(wire.AppendUvarints(item, uint64(entry.postingCount), uint64(entry.presentFields)))
 		}
 		var term []byte
 		for entry := range source.IterateEntries() {
@@ -107,7 +108,7 @@ func (x *loader) loadTrailer(trailer []byte, name string, lists *postings.Segmen
 		entry := &documents.entries[i]
 		entry.document, documents.keys[i] = uint16(decoder.ReadUvarint()), record.ReadKey(&decoder)
 		copy(entry.fingerprint[:], decoder.ReadFixed(uint64(len(entry.fingerprint))))
-		entry.postingCount = uint16(decoder.ReadUvarint())
+		entry.postingCount, entry.presentFields = uint16(decoder.ReadUvarint()), uint16(decoder.ReadUvarint())
 	}
 	// The terms are decoded in chunks, because a slice header for each would be larger than the file's trailer.
 	var terms [][]byte

@@ -1,6 +1,9 @@
 package textcomponent
 
 import (
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/internal/index/textindex"
 	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
@@ -26,4 +29,14 @@ func (f filter) OpenReader() (rowtable.RestrictionReader, error) {
 		return nil, err
 	}
 	return reader, nil
+}
+
+// NewPresenceTest returns the test, under the lock, whether a row has a text in the field id. It returns nil if the
+// component has no such test.
+func (c *Component) NewPresenceTest(id record.FieldID) func(row uint32) bool {
+	index := slices.IndexFunc(c.kind.Fields, func(field Field) bool { return field.ID == id })
+	if index < 0 || index >= record.MaxTextPresenceFields {
+		return nil
+	}
+	return func(row uint32) bool { return c.index.HasField(row, index) }
 }
