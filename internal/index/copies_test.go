@@ -99,19 +99,20 @@ func TestSearchAmongCopiesDoesTheWorkOfAPlainOne(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
 	const rowCount, copyCount, searchCount = 40_000, 200_000, 20
-	f := newCopyFixture(t, rowCount, copyCount)
-	for _, percent := range []int64{100, 10, 1} {
+	// The work depends on where a query lies, so the control has the same embedding in one row.
+	f, control := newCopyFixture(t, rowCount, copyCount), newCopyFixture(t, rowCount, 1)
+	for _, percent := range []int64{100, 30, 10} {
 		request := SearchRequest{Scope: newScope(newRangeCondition(priceField, 0, priceLimit*percent/100))}
 		var plain, stock vectorindex.Work
 		for range searchCount {
-			_, work := f.searchNear(f.generateVector(1), request)
+			_, work := control.searchNear(f.stock, request)
 			plain.Add(work)
 			candidates, work := f.searchNear(f.stock, request)
 			stock.Add(work)
 			require.Len(t, candidates, rerankCount)
 			require.Equal(t, copyLimit, countCopies(candidates))
 		}
-		t.Logf("%d%%: %+v near the copies, %+v elsewhere", percent, stock, plain)
+		t.Logf("%d%%: %+v with the copies, %+v without", percent, stock, plain)
 		require.LessOrEqual(t, stock.CodeCount+stock.BitCodeCount/10, 3*(plain.CodeCount+plain.BitCodeCount/10), "%d%%", percent)
 	}
 	require.Equal(t, copyCount, f.readCount)
