@@ -85,7 +85,7 @@ func TestInvalidAndCanceledReadsFail(t *testing.T) {
 	request.Limit = 1
 	_, err = f.text.Search(canceled, request)
 	assert.ErrorIs(t, err, context.Canceled)
-	request.Scope.Restrictions = []rowtable.Restriction{f.text.NewFilter(textquery.Query{Clauses: []textquery.Clause{{}}})}
+	request.Restrictions = []rowtable.Restriction{f.text.NewFilter(textquery.Query{Clauses: []textquery.Clause{{}}})}
 	_, err = f.index.Count(t.Context(), request.Scope)
 	assert.ErrorContains(t, err, "no alternative")
 }
