@@ -65,7 +65,8 @@ type Generation struct {
 }
 
 func (g Generation) getResultKey(key record.Key) (result resultstore.Key) {
-	binary.BigEndian.PutUint64(result[:], g.ShardID)
+	// All markers follow all saved results, so that few tables and compactions have both.
+	binary.BigEndian.PutUint64(result[:], g.ShardID|g.Number&markerGenerationBit)
 	binary.BigEndian.PutUint64(result[8:], g.Number)
 	copy(result[16:], key[:])
 	return result
