@@ -196,7 +196,8 @@ func TestCopyOutlastsTheRetention(t *testing.T) {
 	copying := startFeedReader(c, &lagboundv1.ReadChangesRequest{WithExisting: true, Limit: new(uint32(1))})
 	c.waitUntil("a cursor from the start of the copy has expired", func() bool {
 		c.writeRandomChanges(random, idCount)
-		for copying.readPage(c) && !copying.changes[len(copying.changes)-1].Existing {
+		for hasCopied := false; !hasCopied; {
+			hasCopied = !copying.readPage(c) || copying.changes[len(copying.changes)-1].Existing
 		}
 		_, err := c.client.ReadChanges(t.Context(), idle.request)
 		return client.GetCode(err) == client.CursorExpired

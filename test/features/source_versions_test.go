@@ -94,8 +94,8 @@ func (d *sourceDatabase) requireNoEffect(c *testCluster) {
 	d.requireEqualState(c)
 }
 
-// killLeader returns the node that led the first shard.
-func (c *testCluster) killLeader() *localcluster.Node {
+// killLeader kills the node that leads the first shard.
+func (c *testCluster) killLeader() {
 	var leader *localcluster.Node
 	c.waitUntil("the first shard has a leader", func() bool {
 		name := c.getStatus().Shards[0].Leader
@@ -104,7 +104,6 @@ func (c *testCluster) killLeader() *localcluster.Node {
 		return index >= 0
 	})
 	leader.Kill()
-	return leader
 }
 
 func TestEventsInAnyOrderSurvivePurgeRepairSplitAndRestore(t *testing.T) {

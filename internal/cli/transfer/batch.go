@@ -127,14 +127,15 @@ func (r *batchReader) readBatch() *batch {
 				result.firstID = row.Operation.Id
 			}
 		}
-		if row.Err != nil {
+		switch {
+		case row.Err != nil:
 			result.rejections = append(result.rejections, Rejection{row.Position, apierror.From(row.Err, apierror.InvalidArgument).Message})
-		} else if earlier != nil && isOutdated(earlier.operation, row.Operation) {
+		case earlier != nil && isOutdated(earlier.operation, row.Operation):
 			result.skippedCount++
-		} else if earlier != nil {
+		case earlier != nil:
 			earlier.operation = combineOperations(earlier.operation, row.Operation, r.input.mergesPayload)
 			earlier.positions = append(earlier.positions, row.Position)
-		} else {
+		default:
 			added := &update{operation: row.Operation, positions: []int64{row.Position}, outcome: outcomeNotApplied}
 			updatesByID[row.Operation.Id], result.updates = added, append(result.updates, added)
 		}

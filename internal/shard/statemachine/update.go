@@ -66,7 +66,7 @@ func (p *Purge) patchMatch(t *transaction, target *row, progress *store.Purge) (
 	case failure == nil:
 		progress.DeletedCount++
 	case failure.Code == apierror.CapacityExceeded:
-		return failure, nil //nolint:nilerr // A refusal is a result.
+		return failure, nil
 	default:
 		progress.FailedCount++
 	}

@@ -57,7 +57,8 @@ func TestUpdateWaitsForCapacityAndCountsOversizedRecords(t *testing.T) {
 
 	s.header.DiskFull = false
 	entryCount := 1
-	for ; len(s.apply(update).Errors) > 0; entryCount++ {
+	for len(s.apply(update).Errors) > 0 {
+		entryCount++
 	}
 	require.Greater(t, entryCount, 4, "a large patch ends an entry early")
 	progress := machinetest.LoadState(t, s.store).GetPurge(1)
