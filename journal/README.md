@@ -91,6 +91,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 
 - [Admission control](admission.md)
 - [One queue for admission, and reports on demand](admission-queue.md)
+- [Search latency in a write burst](burst-latency.md)
 - [Limiting writes for a replica that is behind](catch-up-limit.md)
 - [One owner for overload decisions](overload.md)
 - [Limiting writes by the delay of reads](read-delay.md)

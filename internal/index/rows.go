@@ -73,7 +73,7 @@ func (x *Index) writeParallelSlice(slice []component.Write) error {
 func (x *Index) writeSlice(slice []component.Write) error {
 	// With several workers, this goroutine limits the batch, and they yield instead.
 	if x.config.Workers <= 1 {
-		x.yielder.YieldIfDue()
+		x.GetWorkerPool().YieldIfDue(&x.yielder)
 	}
 	x.prefetchComponents(slice)
 	x.table.PrefetchWrites(x.planWrites(slice))

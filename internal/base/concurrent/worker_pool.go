@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // WorkerPool runs the parallel loops of several goroutines on one set of workers, so that the stages of a pipeline
@@ -16,6 +17,7 @@ import (
 type WorkerPool struct {
 	// loops holds the running loops, urgent ones first. It is replaced rather than modified.
 	loops atomic.Pointer[[]*runningLoop]
+	dueAt atomic.Pointer[time.Time]
 	// mutex serializes the replacements of loops, and guards isRunning.
 	mutex   sync.Mutex
 	workers []poolWorker
@@ -56,8 +58,15 @@ type runningLoop struct {
 func NewWorkerPool(workerCount int) *WorkerPool {
 	p := &WorkerPool{workers: make([]poolWorker, max(1, workerCount))}
 	p.loops.Store(new([]*runningLoop))
+	p.dueAt.Store(new(time.Time))
 	return p
 }
+
+// SetDueTime makes the pool's work leave most of the processors' time to requests until dueAt, and half after that.
+func (p *WorkerPool) SetDueTime(dueAt time.Time) { p.dueAt.Store(&dueAt) }
+
+// YieldIfDue is yielder.YieldIfDue for work that is due with that of the pool.
+func (p *WorkerPool) YieldIfDue(yielder *Yielder) { yielder.YieldUntil(*p.dueAt.Load()) }
 
 // GetWorkerCount returns a number above every workerIndex.
 func (p *WorkerPool) GetWorkerCount() int { return len(p.workers) }
@@ -76,7 +85,7 @@ func (p *WorkerPool) Run(loop Loop, work func(workerIndex, start, end int)) int 
 	}
 	for l.runItem(0) {
 		if !l.IsUrgent && l.hasItem() {
-			p.workers[0].yielder.YieldIfDue()
+			p.YieldIfDue(&p.workers[0].yielder)
 		}
 	}
 	l.unfinished.Wait()
@@ -118,7 +127,7 @@ func (p *WorkerPool) runWorker(workerIndex int) {
 			return
 		}
 		if l != nil && l.runItem(workerIndex) {
-			p.workers[workerIndex].yielder.YieldIfDue()
+			p.YieldIfDue(&p.workers[workerIndex].yielder)
 		}
 	}
 }

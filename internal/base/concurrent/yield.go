@@ -16,6 +16,9 @@ const (
 	yieldInterval = 300 * time.Microsecond
 	// maxYieldCredit bounds both the waiting that past work has earned and its debt.
 	maxYieldCredit = 10 * time.Millisecond
+	// Work that is not due waits relaxedWaitFactor times as long as it runs. Once requests need more than their share,
+	// each slice queues more of them than the last, until all last maxYieldCredit. See journal/burst-latency.md.
+	relaxedWaitFactor = 5
 )
 
 // Yielder gives CPU-bound background work a lower priority than other goroutines,
@@ -37,7 +40,10 @@ var YieldHook func()
 
 // YieldIfDue lets all runnable goroutines run, if the caller has worked for long enough.
 // The caller must hold no lock that a request needs.
-func (y *Yielder) YieldIfDue() {
+func (y *Yielder) YieldIfDue() { y.YieldUntil(time.Time{}) }
+
+// YieldUntil is YieldIfDue that leaves other goroutines more than half of the time, until dueAt.
+func (y *Yielder) YieldUntil(dueAt time.Time) {
 	if YieldHook != nil {
 		YieldHook()
 		return
@@ -53,7 +59,11 @@ func (y *Yielder) YieldIfDue() {
 		runtime.Gosched()
 	}
 	y.resumedAt = time.Now()
-	y.credit = max(y.credit-y.resumedAt.Sub(start), -maxYieldCredit)
+	waited := y.resumedAt.Sub(start)
+	if start.Before(dueAt) {
+		waited /= relaxedWaitFactor
+	}
+	y.credit = max(y.credit-waited, -maxYieldCredit)
 }
 
 // loadSampler shares one reading of the scheduler's state among all yielders, because it takes the scheduler's lock.

@@ -49,6 +49,24 @@ func TestYielderInDebtEarnsCreditByWorking(t *testing.T) {
 	}
 }
 
+func TestWorkThatIsNotDueIsChargedOnlyAPartOfItsWait(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for dueAt, divisor := range map[time.Time]time.Duration{{}: 1, time.Now().Add(time.Hour): relaxedWaitFactor} {
+		const requestTime = 4 * time.Millisecond
+		yielder, done := Yielder{credit: maxYieldCredit}, make(chan struct{})
+		schedulerLoad.sampledAt = time.Time{}
+		go func() {
+			defer close(done)
+			for start := time.Now(); time.Since(start) < requestTime; {
+			}
+		}()
+		start := time.Now()
+		yielder.YieldUntil(dueAt)
+		require.LessOrEqual(t, maxYieldCredit-yielder.credit, time.Since(start)/divisor)
+		<-done
+	}
+}
+
 func BenchmarkWaitInPoller(b *testing.B) {
 	for b.Loop() {
 		require.NoError(b, waitInPoller())

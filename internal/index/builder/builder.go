@@ -50,6 +50,8 @@ type Config struct {
 	IsCaughtUp     func() bool
 	// Preload, if not nil, is from StartPreload with the same file and Index.
 	Preload *Preload
+	// LagBound, unless 0, lets the builder leave more time to requests while its lag is far below it.
+	LagBound time.Duration
 	// CheckpointInterval overrides the default of 10 s.
 	CheckpointInterval time.Duration
 }

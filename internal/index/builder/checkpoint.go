@@ -173,7 +173,7 @@ func (r *run) writeLogs(ctx context.Context, checkpoint *index.Checkpoint) ([]by
 	}
 	var yielder concurrent.Yielder
 	checkpoint.RunBesideWriter = func(copySlice func() error) error {
-		yielder.YieldIfDue()
+		yielder.YieldUntil(r.builder.getDueTime(time.Now()))
 		if err := cmp.Or(ctx.Err(), r.ctx.Err()); err != nil {
 			return err
 		}

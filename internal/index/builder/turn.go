@@ -21,6 +21,7 @@ func (r *run) advance() (hasMoreWork bool, err error) {
 	case <-r.builder.urgent:
 	default:
 	}
+	r.index.GetWorkerPool().SetDueTime(r.builder.getDueTime(start))
 	weight, isBacklogged, err := r.replayChanges(true)
 	if err != nil {
 		return false, err
@@ -49,6 +50,21 @@ func (r *run) advance() (hasMoreWork bool, err error) {
 		r.busyTime += time.Since(start)
 	}
 	return isBacklogged || hasWorked, nil
+}
+
+// getDueTime returns when the oldest unindexed change has waited for a part of the lag bound, or the zero time while a
+// replica recovers.
+func (b *Builder) getDueTime(now time.Time) time.Time {
+	const lagBoundDivisor = 5
+	var lag time.Duration
+	for _, feed := range b.listFeeds() {
+		progress := feed.GetProgress()
+		if !progress.Ready {
+			return time.Time{}
+		}
+		lag = max(lag, progress.Lag)
+	}
+	return now.Add(b.config.LagBound/lagBoundDivisor - lag)
 }
 
 func (r *run) getSweepStats() scheduler.SweepStats {
