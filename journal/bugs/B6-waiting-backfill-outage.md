@@ -11,7 +11,7 @@ repeats for one that records share.
 **Fix.** When under 1 MiB is free or a change does not fit, the builder drops the pending columns. The backfill starts again once more memory is free than
 it had. A rebuild from the base store also treats a field that is being built as pending. The estimate counts records per keyword.
 
-**Test.** `TestWaitingBackfillDoesNotExhaustTheIndex`, `TestRebuildOmitsAnUnfinishedFieldThatDoesNotFit` and
+**Test.** `TestWaitingBackfillDoesNotExhaustTheIndex`, `TestRebuildOmitsAnUnfinishedOrMissedFieldThatDoesNotFit` and
 `TestEstimateExtrapolatesAKeywordThatOneListRepeats`.
 
 **Cost.** A backfill that has to wait loses its progress, and writes may take the memory that it released.

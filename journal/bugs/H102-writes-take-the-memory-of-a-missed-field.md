@@ -17,3 +17,8 @@ so they also apply if that peer leads. The same runs admitted no more records, a
 
 **Limit.** With one node of 0.3.0 or 0.4.0 among the two that ran, 101,442 and 93,148 records were admitted while the smaller node was down,
 against 76,560 with this release alone. Its backfill then waited for 7 MB. The protection is complete only once every node is upgraded.
+
+**A race in its test.** On a busy machine the restarted node sometimes reported that its records exceed the index memory, instead of a waiting backfill. 16 runs did not repeat that.
+From reading: a node without a checkpoint took the missed field for complete if the new schema arrived before its first row, and so could not suspend it.
+Such a field now stays pending. `TestRebuildOmitsAnUnfinishedOrMissedFieldThatDoesNotFit` forces that order, and fails without the fix.
+A node that restarts once more before its first checkpoint still builds the field with the others.

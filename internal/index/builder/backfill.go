@@ -86,9 +86,10 @@ func (r *run) indexFields(schema *record.Schema) error {
 	fields, pass := schema.ListIndexedFields(), &r.backfill
 	next := record.CollectFieldIDs(fields)
 	pending := next &^ record.CollectFieldIDs(r.index.GetFields())
-	// An empty index needs no backfill. A field that is being built stays pending, because it may not fit.
+	// An empty index needs no backfill. A field that is being built, or that this node has missed, stays pending,
+	// because it may not fit.
 	if r.index.GetStats().RowCount == 0 {
-		pending &= schema.Building | pass.Fields
+		pending &= schema.Building | pass.Fields | r.builder.findMissedFields(next)
 	}
 	definitions := r.builder.config.Index.GetDefinitions(schema)
 	// Ready fields get a pass of their own first, and then ready components, so that a new field or component that
@@ -126,6 +127,15 @@ func (r *run) indexFields(schema *record.Schema) error {
 	pass.hasComponents = len(r.index.ListPendingIDs()) > 0
 	r.publishBackfill()
 	return nil
+}
+
+// findMissedFields returns those of fields that were not ready when the node started, if it has any record.
+func (b *Builder) findMissedFields(fields record.FieldSet) record.FieldSet {
+	if !slices.ContainsFunc(b.listFeeds(), func(feed *Feed) bool { return feed.getPosition().state.RecordCount > 0 }) {
+		return 0
+	}
+	initial := b.config.Index.Schema
+	return fields &^ (record.CollectFieldIDs(initial.ListIndexedFields()) &^ initial.Building)
 }
 
 func (r *run) setColumns(fields []record.Field) error {

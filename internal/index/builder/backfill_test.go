@@ -122,28 +122,36 @@ func (n *testNode) waitUntilBackfillBlocked() {
 	require.Eventually(n.t, func() bool { return n.builder.GetFieldStatus().BlockedReason != "" }, waitTimeout, time.Millisecond)
 }
 
-func TestRebuildOmitsAnUnfinishedFieldThatDoesNotFit(t *testing.T) {
+func TestRebuildOmitsAnUnfinishedOrMissedFieldThatDoesNotFit(t *testing.T) {
 	testtier.RequireIntegration(t)
-	fs := vfs.NewMem()
-	node := startNode(t, fs)
-	defer node.close()
-	node.applyInBatches(newKeywordPuts(20_000))
-	node.builder.Close()
+	building, dropped := *machinetest.Schema, *machinetest.Schema
+	building.Building, dropped.Dropped = record.NewFieldSet(1), record.NewFieldSet(1)
+	for name, test := range map[string]struct{ stored, current *record.Schema }{
+		"unfinished": {&building, &building},
+		"missed":     {&dropped, machinetest.Schema},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMem()
+			node := startNode(t, fs)
+			defer node.close()
+			node.applyInBatches(newKeywordPuts(20_000))
+			node.builder.Close()
 
-	schema := *machinetest.Schema
-	schema.Building = record.NewFieldSet(1)
-	node.builder = builder.New(builder.Config{
-		FS: fs, CheckpointPath: checkpointPath, Store: node.store, Logger: newErrorLogger(t),
-		Index: index.Config{Schema: &schema, Budget: memory.NewBudget("index", 8<<20), Workers: 2},
-	})
-	node.feeds[0] = node.builder.Attach(node.state)
-	node.builder.Start()
-	require.Eventually(t, func() bool {
-		progress := node.feeds[0].GetProgress()
-		return progress.Ready || progress.IndexFull
-	}, waitTimeout, time.Millisecond)
-	require.False(t, node.feeds[0].GetProgress().IndexFull)
-	node.waitUntilBackfillBlocked()
+			node.builder = builder.New(builder.Config{
+				FS: fs, CheckpointPath: checkpointPath, Store: node.store, Logger: newErrorLogger(t),
+				Index: index.Config{Schema: test.stored, Budget: memory.NewBudget("index", 8<<20), Workers: 2},
+			})
+			node.feeds[0] = node.builder.Attach(node.state)
+			node.builder.SetSchema(test.current)
+			node.builder.Start()
+			require.Eventually(t, func() bool {
+				progress := node.feeds[0].GetProgress()
+				return progress.Ready || progress.IndexFull
+			}, waitTimeout, time.Millisecond)
+			require.False(t, node.feeds[0].GetProgress().IndexFull)
+			node.waitUntilBackfillBlocked()
+		})
+	}
 }
 
 func TestEstimateExtrapolatesAKeywordThatOneListRepeats(t *testing.T) {
