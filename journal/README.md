@@ -83,6 +83,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Terms, scores and the expansion of a query](text-analysis.md)
 - [The text index](text-index.md)
 - [Reads and checkpoints of a changing text index](text-concurrency.md)
+- [Text search on a node](text-on-nodes.md)
 - [One pipeline for text, vector and hybrid searches](search-pipeline.md)
 - [The same term statistics at every node](term-statistics.md)
 - [Counts and facets from a sample](sampled-counts.md)

@@ -1,0 +1,74 @@
+# Text search on a node
+
+[The text index](text-index.md) existed as a package that nothing used. A node had to build it from the schema, rebuild it while it answers,
+combine it with every other read, and keep the lag bound and the memory limit. Times are CPU time on a shared AMD EPYC with AVX2,
+at a load average of 50 to 220 on 32 cores, where equal runs differ by 20%.
+
+## A text filter in every read
+
+| option | why not |
+|---|---|
+| Each read calls the text index itself | Queries, counts, facets and vector searches would each need their own plans for it |
+| Compute a bitmap of all matching rows first | A row is known only through its document, so that costs a cache miss per match, also if the other conditions leave ten rows |
+| **A restriction of the row scope** | |
+
+A `rowtable.Restriction` can enumerate its matches, or test given rows. It evaluates the query on a segment when it first meets one of its rows,
+so a selective condition touches few segments. The planner compares the two with the costs of its other plans.
+
+## Rebuilds
+
+The impacts in the postings depend on the language and on each field's weight and mean length. Scores that are computed at query time would avoid a rebuild
+for the last two, but need a frequency and a length for each field in place of one byte. So the schema lists an immutable `Index` and a `NextIndex`, and each is
+an ordinary [component](index-components.md) with its own ID. A change during a build replaces `NextIndex`, and a return to the old parameters only drops it.
+
+The first version mishandled a replacement that does not fit. Such a change is now refused at once. A node that builds its whole index fills the
+components that answer reads first, so that a lack of memory suspends only the replacement.
+
+A 128 MiB node holds about 16,700 records of 160 words. Its peak through the load, a purge, a restart and a rebuild was 106 MiB.
+
+## The window of text work
+
+A leader charges a text by its bytes, because it does not analyze it. The index's time follows the postings. The meter first counted a posting as 4 bytes,
+the length of a short word. But ideographs and short compounds have nearly one posting per byte, so a rate from ordinary words admitted too much of them.
+`TestTextWrites` found that, at a lag bound of 5 s.
+
+| a posting is metered as | 4 bytes | **1 byte** |
+|---|---|---|
+| Longest lag of new ideographs after words | 5.0 to 5.8 s | **1.1 to 1.2 s** |
+| Longest lag of new compounds after common words | 5.9 to 8.6 s | **3.1 to 3.3 s** |
+| Load of ordinary listings, changes a second, two runs | 9,194 and 10,108 | 9,063 and 9,518 |
+
+## Words for corrections
+
+With a language, the index holds stems, but a correction or suggestion must be a word. A second dictionary of words would cost memory and time in every write.
+The node instead reads 50,000 records when it builds its [statistics](term-statistics.md). Keys are hashes, so the first ones are a uniform sample.
+That missed rare words, which are the likeliest to be mistyped. So it also searches for up to 20,000 terms that the sample lacks, and reads one record of each.
+
+If the counters of all terms exceed the scan memory, the node counts a range of term IDs in each of several passes.
+
+## Where the time goes
+
+A search for one word among 2,500,000 listings, over HTTP, spent only 17% in the index. Reading the ten records took 15%, analyzing them again 14%, the response 12%,
+and the Go scheduler 10%. Validation now stems only the words whose first byte starts a term of the query. A text filter and a set of rows now test
+a batch without branches, so that their cache misses overlap. Cells are three alternating runs, in µs.
+
+| request | before | after both |
+|---|---|---|
+| One word | 686, 646, 514 | 548, 503, 525 |
+| Two words, by price | 1,330, 1,419, 1,058 | 1,042, 1,045, 941 |
+| Two words, with a count and facets | 3,225, 2,988, 2,867 | 3,050, 2,442, 2,567 |
+
+In the index alone, at 8,000,000 listings, 30% of a search was the lookup of candidates in Elias-Fano lists. About 70% of those candidates were in lists with fewer than
+4 postings for each. Such a list is now decoded and searched like an array, which only the AVX-512 kernels did before.
+
+| decoded up to this many postings for each candidate | top 20 of all terms | of any term |
+|---|---|---|
+| never | 463, 482, 473 | 571, 548, 519 |
+| 4 | 454, 405, 422 | 565, 546, 482 |
+| 8 | 400, 435, 336 | 571, 438, 499 |
+| **16** | **358, 340, 369** | **541, 519, 491** |
+
+We also expected to skip most lookups by selecting on the impacts of the second list. A count showed that 70% to 90% of its postings would pass, so we did not build that.
+
+A create takes 36% in the text index, 17% in the other indexes, 14% in apply and 12% in JSON. [Performance](../docs/performance.md#text-search-against-opensearch) has the
+comparison with OpenSearch.
