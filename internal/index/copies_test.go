@@ -98,7 +98,11 @@ func countCopies(candidates []Candidate) int {
 func TestSearchAmongCopiesDoesTheWorkOfAPlainOne(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	const rowCount, copyCount, searchCount = 40_000, 200_000, 20
+	const rowCount, searchCount = 40_000, 20
+	copyCount := 60_000
+	if testtier.IsLong {
+		copyCount = 200_000
+	}
 	// The work depends on where a query lies, so the control has the same embedding in one row.
 	f, control := newCopyFixture(t, rowCount, copyCount), newCopyFixture(t, rowCount, 1)
 	for _, percent := range []int64{100, 30, 10} {
@@ -143,6 +147,25 @@ func TestRowsWithTheCodeOfCopiesAreNotOmitted(t *testing.T) {
 		f.applyChanges(Change{Key: getKey(-1), EmbeddingChanged: true, Embedding: record.Embedding{}.AppendValues(values)})
 	}
 	requireCandidate(getKey(-1))
+}
+
+func TestCopiesAreFoundAgainAfterAllHaveChangedSlightly(t *testing.T) {
+	t.Parallel()
+	const rowCount, copyCount, batchSize = 500, 3000, 250
+	f := newCopyFixture(t, rowCount, copyCount)
+	values := slices.Clone(f.stock)
+	values[0] = 1e-4
+	var counts []int
+	for first := rowCount; first < rowCount+copyCount; first += batchSize {
+		var changes []Change
+		for number := first; number < first+batchSize; number++ {
+			changes = append(changes, Change{Key: getKey(number), EmbeddingChanged: true, Embedding: record.Embedding{}.AppendValues(values)})
+		}
+		f.applyChanges(changes...)
+		candidates, _ := f.searchNear(f.stock, SearchRequest{Scope: fullScope})
+		counts = append(counts, countCopies(candidates))
+	}
+	require.Equal(t, copyLimit, counts[len(counts)-1], "copies after each batch: %v", counts)
 }
 
 func TestCopiesCountByGroup(t *testing.T) {

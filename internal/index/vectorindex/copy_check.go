@@ -170,7 +170,8 @@ func (t *copyTable) finishCheck(check copyCheck, hashes []embeddingHash) {
 	}
 	if differentCount > maxDifferentRows {
 		t.weight -= len(set.others)
-		set.others, set.isMixed, set.provenCount = nil, true, set.provenCount+differentCount
+		set.others, set.isMixed, set.changesUntilRetry = nil, true, maxDifferentRows/2
+		set.provenCount += differentCount
 	}
 	t.evictExcess()
 }

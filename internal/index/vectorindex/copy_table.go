@@ -43,8 +43,10 @@ type copySet struct {
 	others       map[uint32]copyState
 	// provenCount is the number of reads that an eviction would waste.
 	provenCount int
-	// isMixed says that so many rows differ that the set is not maintained.
-	isMixed bool
+	// isMixed says that so many rows differ that the set is not maintained. They may all be changing to one new
+	// embedding, so the slot is checked again after changesUntilRetry more rows have been written.
+	isMixed           bool
+	changesUntilRetry int
 }
 
 func (s *copySet) isUsable() bool { return s != nil && s.nextUnlisted == noRow && !s.isMixed }
@@ -70,7 +72,7 @@ func (t *copyTable) initialize(maxRows int) {
 // setState adds row to the others of set, or removes it for a state of 0.
 func (t *copyTable) setState(set *copySet, row uint32, state copyState) {
 	t.weight -= len(set.others)
-	if state == 0 || set.isMixed {
+	if state == 0 {
 		delete(set.others, row)
 	} else {
 		set.others[row] = state
@@ -101,9 +103,15 @@ func (t *copyTable) evictExcess() {
 
 // addRow follows the insertion of row at the start of the list of slot, or an edit that kept its code.
 func (t *copyTable) addRow(slot, row uint32) {
-	if set := t.sets[slot]; set != nil {
+	switch set := t.sets[slot]; {
+	case set == nil:
+	case !set.isMixed:
 		t.setState(set, row, stateUnchecked)
 		t.evictExcess()
+	case set.changesUntilRetry > 0:
+		set.changesUntilRetry--
+	default:
+		t.removeSet(slot)
 	}
 }
 
