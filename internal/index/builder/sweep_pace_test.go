@@ -33,6 +33,8 @@ func newRunWithFullIndex(t *testing.T) (r *run, puts, deletes []index.Change) {
 	// With these dimensions, the builder expects even the sweep of this small index to be long.
 	config.Schema = &record.Schema{Dimensions: 1 << 24}
 	r = &run{ctx: t.Context(), index: x, builder: &Builder{config: Config{Index: config}, urgent: make(chan struct{}, 1)}}
+	r.builder.schema.Store(config.Schema)
+	r.backfill.schema = config.Schema
 	r.builder.run.Store(r)
 	return r, puts, deletes
 }
