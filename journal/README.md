@@ -85,6 +85,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Reads and checkpoints of a changing text index](text-concurrency.md)
 - [Text search on a node](text-on-nodes.md)
 - [One pipeline for text, vector and hybrid searches](search-pipeline.md)
+- [Boosts inside each node's search](boosts.md)
 - [The same term statistics at every node](term-statistics.md)
 - [Counts and facets from a sample](sampled-counts.md)
 

@@ -131,6 +131,8 @@ func checkTextCommands(t *testing.T) {
 	require.Regexp(t, `(?s)^ID +SCORE +VERSION +title\n.* down parka.*Matches: \d+.*category +jackets.*text postings.*Next page`, page)
 	require.Equal(t, "No records match.\n", requireSuccess(t, `search --text parkka --no-typos`))
 	require.Contains(t, requireSuccess(t, `search --text turnt --prefix --like-id m1 --max-distance 0`), "turntable")
+	require.Regexp(t, `^ID +SCORE +DISTANCE .*\nm7 `,
+		requireSuccess(t, `search --like-id m1 -k 1 --boosts [{"filter":{"$id":"m7"},"weight":100}]`))
 	require.Equal(t, "bookcase\n", requireSuccess(t, `suggest Bookc`))
 	requireSuccess(t, `text set --synonyms bicycle,bike`)
 	require.Equal(t, "625\n", requireSuccess(t, `count --filter {"$text":"bicycle"} --timeout-ms 60000 --sample-size 1000`))

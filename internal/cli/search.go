@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"strings"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -25,6 +26,7 @@ type searchCommand struct {
 	EF            *uint32  `name:"ef" placeholder:"N" help:"Effort of the search (default: 64). Larger values raise recall and cost."`
 	Exact         *bool    `help:"Return the true nearest records instead of searching the graph."`
 	MaxDistance   *float32 `placeholder:"D" help:"Omit the records beyond this distance from the vector ranking."`
+	Boosts        *string  `once:"one JSON array with every boost" placeholder:"JSON" help:"Multiply the scores, such as '[{\"filter\": {\"promoted\": true}, \"weight\": 0.5}]', or @FILE, or - for standard input."`
 	GroupBy       string   `once:"one field" placeholder:"FIELD" help:"Limit the results that share a value of this field."`
 	GroupLimit    *uint32  `placeholder:"N" help:"Results for each value of --group-by (default 1)."`
 	Cursor        string   `help:"Continue from the previous page of the same search."`
@@ -82,8 +84,22 @@ func (c *searchCommand) buildRequest(streams *streams) (*lagboundv1.SearchReques
 	overrideWith(&request.Consistency, c.getConsistency())
 	request.AllowPartial = getOrDefault(c.AllowPartial, request.AllowPartial)
 	request.WithEmbedding = getOrDefault(c.WithEmbedding, request.WithEmbedding)
-	return request, cmp.Or(c.overrideFilter(streams, &request.Filter),
+	return request, cmp.Or(c.overrideFilter(streams, &request.Filter), c.overrideBoosts(streams, request),
 		c.overridePage(&request.Count, &request.Profile, &request.Facets, &request.WithFields, &request.WithPayload))
+}
+
+func (c *searchCommand) overrideBoosts(streams *streams, request *lagboundv1.SearchRequest) error {
+	if c.Boosts == nil {
+		return nil
+	}
+	data, err := streams.readInput("--boosts", *c.Boosts)
+	if err != nil {
+		return err
+	}
+	if request.Boosts, err = jsonapi.DecodeBoosts(data); err != nil {
+		return fmt.Errorf("--boosts: %w", err)
+	}
+	return nil
 }
 
 func (c *searchCommand) overrideText(request *lagboundv1.SearchRequest) error {

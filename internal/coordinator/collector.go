@@ -29,6 +29,8 @@ type hit struct {
 	heldRecord
 	// candidateIndex is the number of candidates that were taken before this one.
 	candidateIndex int
+	// vectorDistance is the distance from a search's embedding, without boosts.
+	vectorDistance float32
 }
 
 // collector finds the best records: it merges the candidates of several nodes,
@@ -224,7 +226,9 @@ func (c *collector) validateCandidates(ctx context.Context, keys []record.Key) e
 		if matches && c.text.matchesFilter(c.textFilter, &base) {
 			c.distanceErrors.addRecord(c.takenCandidates[index], current.distance)
 			c.recordCopyDistance(c.takenCandidates[index], current.distance)
-			return c.insertHit(ctx, hit{rank: current, candidateIndex: c.takenCount - len(keys) + index}, base, stored)
+			found := hit{rank: current, candidateIndex: c.takenCount - len(keys) + index}
+			found.vectorDistance = vector.RoundDistance(stored.PreciseDistance)
+			return c.insertHit(ctx, found, base, stored)
 		}
 		return nil
 	})

@@ -143,7 +143,7 @@ func (f *fusedRecord) updateRanks(rankings [len(fusedSources)]ranking, base reco
 	for i, ranking := range rankings {
 		current, matches := ranking.rankRecord(f.Key, base, stored)
 		if f.isRanked[i] = f.isRanked[i] && matches; f.isRanked[i] {
-			f.rank = current
+			f.rank, f.vectorDistance = current, vector.RoundDistance(stored.PreciseDistance)
 		}
 	}
 	return slices.Contains(f.isRanked[:], true)
@@ -154,7 +154,7 @@ func newFusedPage(search *request.Search, selected []*fusedRecord) searchPage {
 	for i, fused := range selected {
 		page.hits, page.scores = append(page.hits, fused.hit), append(page.scores, fused.score)
 		if fused.isRanked[vectorIndex] {
-			page.distances[i] = new(vector.RoundDistance(fused.distance))
+			page.distances[i] = new(fused.vectorDistance)
 		}
 	}
 	return page

@@ -21,6 +21,7 @@ func (r textRanking) newScanCall(ranges []record.Range, plan scan) routing.Call[
 		Scope: newScope(&r.Selection, ranges), Text: r.Text.Resolution.Message,
 		Limit: uint32(plan.limit), Grouping: newGrouping(r.Search, false, plan),
 	}
+	message.Scope.Boosts = r.EncodedBoosts
 	return routing.NewCall(routing.SearchTextMethod, message, func(response *peerpb.SearchTextResponse) (scanReply, error) {
 		if len(response.Keys) != record.KeySize*len(response.Scores) {
 			return scanReply{}, newMalformedResponseError("text candidates")
@@ -41,8 +42,8 @@ func (r textRanking) rankRecord(key record.Key, base record.Record, _ *peerpb.St
 	if r.IsExample(key) || !r.Filter.Matches(key, &base) {
 		return rank{}, false
 	}
-	score := r.text.scoreRecord(r.Text, &base)
-	current := rank{Position: record.Position{Key: key}, distance: -float64(score), group: r.Grouping.FindGroup(base.Fields)}
+	score := float64(r.text.scoreRecord(r.Text, &base)) * r.Boosts.ComputeFactor(key, &base)
+	current := rank{Position: record.Position{Key: key}, distance: -score, group: r.Grouping.FindGroup(base.Fields)}
 	return current, score > 0
 }
 

@@ -909,7 +909,7 @@ type Record struct {
 	Distance *float32 `protobuf:"fixed32,6,opt,name=distance,proto3,oneof" json:"distance,omitempty"`
 	// Set by the Go client on a record of the change feed whose payload was not read.
 	PayloadOmitted bool `protobuf:"varint,7,opt,name=payload_omitted,json=payloadOmitted,proto3" json:"payload_omitted,omitempty"`
-	// Set in the results of a search with text. The highest comes first.
+	// Set in the results of a search with text or boosts. The highest comes first.
 	Score *float64 `protobuf:"fixed64,30,opt,name=score,proto3,oneof" json:"score,omitempty"`
 	// By name. It never has "default", which is in embedding.
 	Embeddings map[string]*Embedding `protobuf:"bytes,70,rep,name=embeddings,proto3" json:"embeddings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -3479,7 +3479,9 @@ type SearchRequest struct {
 	SampleSize *uint32 `protobuf:"varint,36,opt,name=sample_size,json=sampleSize,proto3,oneof" json:"sample_size,omitempty"`
 	Profile    bool    `protobuf:"varint,37,opt,name=profile,proto3" json:"profile,omitempty"`
 	// Omits the records beyond this distance from the vector ranking.
-	MaxDistance   *float32 `protobuf:"fixed32,38,opt,name=max_distance,json=maxDistance,proto3,oneof" json:"max_distance,omitempty"`
+	MaxDistance *float32 `protobuf:"fixed32,38,opt,name=max_distance,json=maxDistance,proto3,oneof" json:"max_distance,omitempty"`
+	// At most 8. Each multiplies the score, in a hybrid search that of each ranking.
+	Boosts        []*Boost `protobuf:"bytes,90,rep,name=boosts,proto3" json:"boosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3661,6 +3663,201 @@ func (x *SearchRequest) GetMaxDistance() float32 {
 	return 0
 }
 
+func (x *SearchRequest) GetBoosts() []*Boost {
+	if x != nil {
+		return x.Boosts
+	}
+	return nil
+}
+
+// Boost multiplies a score by 1 + weight * f. Exactly one of filter, decay and saturate defines f, which is 0 for
+// an absent value.
+type Boost struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required. Above -1, and at most 100.
+	Weight *float64 `protobuf:"fixed64,1,opt,name=weight,proto3,oneof" json:"weight,omitempty"`
+	// f is 1 for a match, and otherwise 0. It has no "$text".
+	Filter        *Filter   `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	Decay         *Decay    `protobuf:"bytes,3,opt,name=decay,proto3" json:"decay,omitempty"`
+	Saturate      *Saturate `protobuf:"bytes,4,opt,name=saturate,proto3" json:"saturate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Boost) Reset() {
+	*x = Boost{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Boost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Boost) ProtoMessage() {}
+
+func (x *Boost) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Boost.ProtoReflect.Descriptor instead.
+func (*Boost) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Boost) GetWeight() float64 {
+	if x != nil && x.Weight != nil {
+		return *x.Weight
+	}
+	return 0
+}
+
+func (x *Boost) GetFilter() *Filter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *Boost) GetDecay() *Decay {
+	if x != nil {
+		return x.Decay
+	}
+	return nil
+}
+
+func (x *Boost) GetSaturate() *Saturate {
+	if x != nil {
+		return x.Saturate
+	}
+	return nil
+}
+
+// Decay is 2^(-d / half_life), where d is the distance of a field's value from origin.
+type Decay struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Field  string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	Origin *Value                 `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Positive. In seconds for a timestamp, and in the field's own unit for a number.
+	HalfLife      float64 `protobuf:"fixed64,3,opt,name=half_life,json=halfLife,proto3" json:"half_life,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decay) Reset() {
+	*x = Decay{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decay) ProtoMessage() {}
+
+func (x *Decay) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decay.ProtoReflect.Descriptor instead.
+func (*Decay) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Decay) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *Decay) GetOrigin() *Value {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *Decay) GetHalfLife() float64 {
+	if x != nil {
+		return x.HalfLife
+	}
+	return 0
+}
+
+// Saturate is v / (v + midpoint), where v is the value of an int64 or float64 field. A negative one counts as 0.
+type Saturate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Field string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	// Positive.
+	Midpoint      float64 `protobuf:"fixed64,2,opt,name=midpoint,proto3" json:"midpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Saturate) Reset() {
+	*x = Saturate{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Saturate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Saturate) ProtoMessage() {}
+
+func (x *Saturate) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Saturate.ProtoReflect.Descriptor instead.
+func (*Saturate) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Saturate) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *Saturate) GetMidpoint() float64 {
+	if x != nil {
+		return x.Midpoint
+	}
+	return 0
+}
+
 type SearchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -3692,7 +3889,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3901,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +3914,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{37}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SearchResponse) GetRecords() []*Record {
@@ -3824,7 +4021,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3836,7 +4033,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3849,7 +4046,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Profile) GetTotalUs() uint64 {
@@ -3881,7 +4078,7 @@ type NodeProfile struct {
 
 func (x *NodeProfile) Reset() {
 	*x = NodeProfile{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3893,7 +4090,7 @@ func (x *NodeProfile) String() string {
 func (*NodeProfile) ProtoMessage() {}
 
 func (x *NodeProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3906,7 +4103,7 @@ func (x *NodeProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProfile.ProtoReflect.Descriptor instead.
 func (*NodeProfile) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NodeProfile) GetNode() string {
@@ -3949,7 +4146,7 @@ type SuggestRequest struct {
 
 func (x *SuggestRequest) Reset() {
 	*x = SuggestRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4158,7 @@ func (x *SuggestRequest) String() string {
 func (*SuggestRequest) ProtoMessage() {}
 
 func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4171,7 @@ func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestRequest.ProtoReflect.Descriptor instead.
 func (*SuggestRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SuggestRequest) GetPrefix() string {
@@ -4001,7 +4198,7 @@ type SuggestResponse struct {
 
 func (x *SuggestResponse) Reset() {
 	*x = SuggestResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4013,7 +4210,7 @@ func (x *SuggestResponse) String() string {
 func (*SuggestResponse) ProtoMessage() {}
 
 func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4026,7 +4223,7 @@ func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestResponse.ProtoReflect.Descriptor instead.
 func (*SuggestResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SuggestResponse) GetSuggestions() []string {
@@ -4052,7 +4249,7 @@ type CreatePurgeRequest struct {
 
 func (x *CreatePurgeRequest) Reset() {
 	*x = CreatePurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4064,7 +4261,7 @@ func (x *CreatePurgeRequest) String() string {
 func (*CreatePurgeRequest) ProtoMessage() {}
 
 func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4077,7 +4274,7 @@ func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeRequest.ProtoReflect.Descriptor instead.
 func (*CreatePurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CreatePurgeRequest) GetFilter() map[string]*Condition {
@@ -4119,7 +4316,7 @@ type CreatePurgeResponse struct {
 
 func (x *CreatePurgeResponse) Reset() {
 	*x = CreatePurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4131,7 +4328,7 @@ func (x *CreatePurgeResponse) String() string {
 func (*CreatePurgeResponse) ProtoMessage() {}
 
 func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4144,7 +4341,7 @@ func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeResponse.ProtoReflect.Descriptor instead.
 func (*CreatePurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CreatePurgeResponse) GetPurgeId() string {
@@ -4170,7 +4367,7 @@ type GetPurgeRequest struct {
 
 func (x *GetPurgeRequest) Reset() {
 	*x = GetPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4182,7 +4379,7 @@ func (x *GetPurgeRequest) String() string {
 func (*GetPurgeRequest) ProtoMessage() {}
 
 func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4195,7 +4392,7 @@ func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeRequest.ProtoReflect.Descriptor instead.
 func (*GetPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetPurgeRequest) GetPurgeId() string {
@@ -4219,7 +4416,7 @@ type GetPurgeResponse struct {
 
 func (x *GetPurgeResponse) Reset() {
 	*x = GetPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4231,7 +4428,7 @@ func (x *GetPurgeResponse) String() string {
 func (*GetPurgeResponse) ProtoMessage() {}
 
 func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4244,7 +4441,7 @@ func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeResponse.ProtoReflect.Descriptor instead.
 func (*GetPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetPurgeResponse) GetState() PurgeState {
@@ -4284,7 +4481,7 @@ type CancelPurgeRequest struct {
 
 func (x *CancelPurgeRequest) Reset() {
 	*x = CancelPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4296,7 +4493,7 @@ func (x *CancelPurgeRequest) String() string {
 func (*CancelPurgeRequest) ProtoMessage() {}
 
 func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4309,7 +4506,7 @@ func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeRequest.ProtoReflect.Descriptor instead.
 func (*CancelPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CancelPurgeRequest) GetPurgeId() string {
@@ -4332,7 +4529,7 @@ type CancelPurgeResponse struct {
 
 func (x *CancelPurgeResponse) Reset() {
 	*x = CancelPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4344,7 +4541,7 @@ func (x *CancelPurgeResponse) String() string {
 func (*CancelPurgeResponse) ProtoMessage() {}
 
 func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4357,7 +4554,7 @@ func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeResponse.ProtoReflect.Descriptor instead.
 func (*CancelPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CancelPurgeResponse) GetState() PurgeState {
@@ -4402,7 +4599,7 @@ type CreateUpdateRequest struct {
 
 func (x *CreateUpdateRequest) Reset() {
 	*x = CreateUpdateRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4414,7 +4611,7 @@ func (x *CreateUpdateRequest) String() string {
 func (*CreateUpdateRequest) ProtoMessage() {}
 
 func (x *CreateUpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4427,7 +4624,7 @@ func (x *CreateUpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUpdateRequest.ProtoReflect.Descriptor instead.
 func (*CreateUpdateRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CreateUpdateRequest) GetFilter() map[string]*Condition {
@@ -4469,7 +4666,7 @@ type CreateUpdateResponse struct {
 
 func (x *CreateUpdateResponse) Reset() {
 	*x = CreateUpdateResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4481,7 +4678,7 @@ func (x *CreateUpdateResponse) String() string {
 func (*CreateUpdateResponse) ProtoMessage() {}
 
 func (x *CreateUpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4494,7 +4691,7 @@ func (x *CreateUpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUpdateResponse.ProtoReflect.Descriptor instead.
 func (*CreateUpdateResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CreateUpdateResponse) GetUpdateId() string {
@@ -4520,7 +4717,7 @@ type GetUpdateRequest struct {
 
 func (x *GetUpdateRequest) Reset() {
 	*x = GetUpdateRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4532,7 +4729,7 @@ func (x *GetUpdateRequest) String() string {
 func (*GetUpdateRequest) ProtoMessage() {}
 
 func (x *GetUpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4545,7 +4742,7 @@ func (x *GetUpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpdateRequest.ProtoReflect.Descriptor instead.
 func (*GetUpdateRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetUpdateRequest) GetUpdateId() string {
@@ -4570,7 +4767,7 @@ type GetUpdateResponse struct {
 
 func (x *GetUpdateResponse) Reset() {
 	*x = GetUpdateResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4582,7 +4779,7 @@ func (x *GetUpdateResponse) String() string {
 func (*GetUpdateResponse) ProtoMessage() {}
 
 func (x *GetUpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4595,7 +4792,7 @@ func (x *GetUpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpdateResponse.ProtoReflect.Descriptor instead.
 func (*GetUpdateResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetUpdateResponse) GetState() PurgeState {
@@ -4642,7 +4839,7 @@ type CancelUpdateRequest struct {
 
 func (x *CancelUpdateRequest) Reset() {
 	*x = CancelUpdateRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4654,7 +4851,7 @@ func (x *CancelUpdateRequest) String() string {
 func (*CancelUpdateRequest) ProtoMessage() {}
 
 func (x *CancelUpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4667,7 +4864,7 @@ func (x *CancelUpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelUpdateRequest.ProtoReflect.Descriptor instead.
 func (*CancelUpdateRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CancelUpdateRequest) GetUpdateId() string {
@@ -4691,7 +4888,7 @@ type CancelUpdateResponse struct {
 
 func (x *CancelUpdateResponse) Reset() {
 	*x = CancelUpdateResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4703,7 +4900,7 @@ func (x *CancelUpdateResponse) String() string {
 func (*CancelUpdateResponse) ProtoMessage() {}
 
 func (x *CancelUpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4716,7 +4913,7 @@ func (x *CancelUpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelUpdateResponse.ProtoReflect.Descriptor instead.
 func (*CancelUpdateResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CancelUpdateResponse) GetState() PurgeState {
@@ -4769,7 +4966,7 @@ type UpdateStatus struct {
 
 func (x *UpdateStatus) Reset() {
 	*x = UpdateStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4781,7 +4978,7 @@ func (x *UpdateStatus) String() string {
 func (*UpdateStatus) ProtoMessage() {}
 
 func (x *UpdateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4794,7 +4991,7 @@ func (x *UpdateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateStatus.ProtoReflect.Descriptor instead.
 func (*UpdateStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *UpdateStatus) GetUpdateId() string {
@@ -4847,7 +5044,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4859,7 +5056,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4872,7 +5069,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
 }
 
 // record_count counts records. The other counts are summed over replicas.
@@ -4891,7 +5088,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4903,7 +5100,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4916,7 +5113,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *VerifyResponse) GetConsistent() bool {
@@ -5005,7 +5202,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5017,7 +5214,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5030,7 +5227,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -5172,7 +5369,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5184,7 +5381,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5197,7 +5394,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -5240,7 +5437,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5252,7 +5449,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5265,7 +5462,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ShardStatus) GetId() uint64 {
@@ -5309,7 +5506,7 @@ type EmbeddingParameters struct {
 
 func (x *EmbeddingParameters) Reset() {
 	*x = EmbeddingParameters{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5321,7 +5518,7 @@ func (x *EmbeddingParameters) String() string {
 func (*EmbeddingParameters) ProtoMessage() {}
 
 func (x *EmbeddingParameters) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5334,7 +5531,7 @@ func (x *EmbeddingParameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddingParameters.ProtoReflect.Descriptor instead.
 func (*EmbeddingParameters) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *EmbeddingParameters) GetDimensions() uint32 {
@@ -5381,7 +5578,7 @@ type Schema struct {
 
 func (x *Schema) Reset() {
 	*x = Schema{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5393,7 +5590,7 @@ func (x *Schema) String() string {
 func (*Schema) ProtoMessage() {}
 
 func (x *Schema) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5406,7 +5603,7 @@ func (x *Schema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schema.ProtoReflect.Descriptor instead.
 func (*Schema) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Schema) GetDimensions() uint32 {
@@ -5478,7 +5675,7 @@ type FieldOptions struct {
 
 func (x *FieldOptions) Reset() {
 	*x = FieldOptions{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5490,7 +5687,7 @@ func (x *FieldOptions) String() string {
 func (*FieldOptions) ProtoMessage() {}
 
 func (x *FieldOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5503,7 +5700,7 @@ func (x *FieldOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldOptions.ProtoReflect.Descriptor instead.
 func (*FieldOptions) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *FieldOptions) GetWeight() float64 {
@@ -5532,7 +5729,7 @@ type TextSettings struct {
 
 func (x *TextSettings) Reset() {
 	*x = TextSettings{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5544,7 +5741,7 @@ func (x *TextSettings) String() string {
 func (*TextSettings) ProtoMessage() {}
 
 func (x *TextSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5557,7 +5754,7 @@ func (x *TextSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextSettings.ProtoReflect.Descriptor instead.
 func (*TextSettings) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *TextSettings) GetLanguage() string {
@@ -5583,7 +5780,7 @@ type SynonymGroup struct {
 
 func (x *SynonymGroup) Reset() {
 	*x = SynonymGroup{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5595,7 +5792,7 @@ func (x *SynonymGroup) String() string {
 func (*SynonymGroup) ProtoMessage() {}
 
 func (x *SynonymGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5608,7 +5805,7 @@ func (x *SynonymGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SynonymGroup.ProtoReflect.Descriptor instead.
 func (*SynonymGroup) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *SynonymGroup) GetPhrases() []string {
@@ -5632,7 +5829,7 @@ type PurgeStatus struct {
 
 func (x *PurgeStatus) Reset() {
 	*x = PurgeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5644,7 +5841,7 @@ func (x *PurgeStatus) String() string {
 func (*PurgeStatus) ProtoMessage() {}
 
 func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5657,7 +5854,7 @@ func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeStatus.ProtoReflect.Descriptor instead.
 func (*PurgeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *PurgeStatus) GetPurgeId() string {
@@ -5706,7 +5903,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5718,7 +5915,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5731,7 +5928,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *StatusRequest) GetLinearizable() bool {
@@ -5783,7 +5980,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5795,7 +5992,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5808,7 +6005,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *StatusResponse) GetRecordCount() uint64 {
@@ -5952,7 +6149,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5964,7 +6161,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5977,7 +6174,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
 }
 
 // Route covers the ids whose SHA-256 digest starts with a big-endian uint64
@@ -5993,7 +6190,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6005,7 +6202,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6018,7 +6215,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -6049,7 +6246,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6061,7 +6258,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6074,7 +6271,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -6119,7 +6316,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6131,7 +6328,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6144,7 +6341,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *InitRequest) GetSchema() *Schema {
@@ -6206,7 +6403,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6218,7 +6415,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6231,7 +6428,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *InitResponse) GetCreated() bool {
@@ -6251,7 +6448,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6263,7 +6460,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6276,7 +6473,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ResumeRequest) GetWithout() []string {
@@ -6298,7 +6495,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6310,7 +6507,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6323,7 +6520,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ResumeResponse) GetResumedNodes() []string {
@@ -6349,7 +6546,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6361,7 +6558,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6374,7 +6571,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *DecommissionRequest) GetName() string {
@@ -6392,7 +6589,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6404,7 +6601,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6417,7 +6614,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -6428,7 +6625,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6440,7 +6637,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6453,7 +6650,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -6466,7 +6663,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6478,7 +6675,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6491,7 +6688,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() string {
@@ -6517,7 +6714,7 @@ type PendingUpgrade struct {
 
 func (x *PendingUpgrade) Reset() {
 	*x = PendingUpgrade{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6529,7 +6726,7 @@ func (x *PendingUpgrade) String() string {
 func (*PendingUpgrade) ProtoMessage() {}
 
 func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6542,7 +6739,7 @@ func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingUpgrade.ProtoReflect.Descriptor instead.
 func (*PendingUpgrade) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *PendingUpgrade) GetRelease() string {
@@ -6585,7 +6782,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6597,7 +6794,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6610,7 +6807,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -6645,7 +6842,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6657,7 +6854,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6670,7 +6867,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *RecoverResponse) GetRecovered() bool {
@@ -6722,7 +6919,7 @@ type RecoveredShard struct {
 
 func (x *RecoveredShard) Reset() {
 	*x = RecoveredShard{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6734,7 +6931,7 @@ func (x *RecoveredShard) String() string {
 func (*RecoveredShard) ProtoMessage() {}
 
 func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6747,7 +6944,7 @@ func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredShard.ProtoReflect.Descriptor instead.
 func (*RecoveredShard) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *RecoveredShard) GetId() uint64 {
@@ -6788,7 +6985,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6800,7 +6997,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6813,7 +7010,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ForkRequest) GetWithout() []string {
@@ -6831,7 +7028,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6843,7 +7040,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6856,7 +7053,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
 }
 
 // Partition is one of count equal ranges of key hashes. count is from 1 to 1,024.
@@ -6870,7 +7067,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6882,7 +7079,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6895,7 +7092,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Partition) GetIndex() uint32 {
@@ -6933,7 +7130,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6945,7 +7142,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6958,7 +7155,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ReadChangesRequest) GetCursor() string {
@@ -7040,7 +7237,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7052,7 +7249,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7065,7 +7262,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Change) GetRecord() *Record {
@@ -7156,7 +7353,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7168,7 +7365,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7181,7 +7378,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*Change {
@@ -7236,7 +7433,7 @@ type ReadBackupRequest struct {
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7248,7 +7445,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7261,7 +7458,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ReadBackupRequest) GetFirstHash() uint64 {
@@ -7302,7 +7499,7 @@ type BackupEmbeddings struct {
 
 func (x *BackupEmbeddings) Reset() {
 	*x = BackupEmbeddings{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7314,7 +7511,7 @@ func (x *BackupEmbeddings) String() string {
 func (*BackupEmbeddings) ProtoMessage() {}
 
 func (x *BackupEmbeddings) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7327,7 +7524,7 @@ func (x *BackupEmbeddings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupEmbeddings.ProtoReflect.Descriptor instead.
 func (*BackupEmbeddings) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *BackupEmbeddings) GetSchemaVersion() uint64 {
@@ -7376,7 +7573,7 @@ type ReadBackupResponse struct {
 
 func (x *ReadBackupResponse) Reset() {
 	*x = ReadBackupResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7388,7 +7585,7 @@ func (x *ReadBackupResponse) String() string {
 func (*ReadBackupResponse) ProtoMessage() {}
 
 func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7401,7 +7598,7 @@ func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{91}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ReadBackupResponse) GetRecords() []*Record {
@@ -7452,7 +7649,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7464,7 +7661,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7477,7 +7674,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{92}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *BeginRestoreRequest) GetBackupId() string {
@@ -7513,7 +7710,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7525,7 +7722,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7538,7 +7735,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{93}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *BeginRestoreResponse) GetDone() bool {
@@ -7566,7 +7763,7 @@ type RestoreRecordsRequest struct {
 
 func (x *RestoreRecordsRequest) Reset() {
 	*x = RestoreRecordsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7578,7 +7775,7 @@ func (x *RestoreRecordsRequest) String() string {
 func (*RestoreRecordsRequest) ProtoMessage() {}
 
 func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7591,7 +7788,7 @@ func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{94}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *RestoreRecordsRequest) GetBackupId() string {
@@ -7616,7 +7813,7 @@ type RestoreRecordsResponse struct {
 
 func (x *RestoreRecordsResponse) Reset() {
 	*x = RestoreRecordsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7628,7 +7825,7 @@ func (x *RestoreRecordsResponse) String() string {
 func (*RestoreRecordsResponse) ProtoMessage() {}
 
 func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7641,7 +7838,7 @@ func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{95}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{98}
 }
 
 type FinishRestoreRequest struct {
@@ -7655,7 +7852,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7667,7 +7864,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7680,7 +7877,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{96}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *FinishRestoreRequest) GetBackupId() string {
@@ -7706,7 +7903,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7718,7 +7915,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7731,7 +7928,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{97}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *FinishRestoreResponse) GetRecordCount() uint64 {
@@ -7753,7 +7950,7 @@ type AbortRestoreRequest struct {
 
 func (x *AbortRestoreRequest) Reset() {
 	*x = AbortRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7765,7 +7962,7 @@ func (x *AbortRestoreRequest) String() string {
 func (*AbortRestoreRequest) ProtoMessage() {}
 
 func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7778,7 +7975,7 @@ func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AbortRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{98}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *AbortRestoreRequest) GetBackupId() string {
@@ -7805,7 +8002,7 @@ type AbortRestoreResponse struct {
 
 func (x *AbortRestoreResponse) Reset() {
 	*x = AbortRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7817,7 +8014,7 @@ func (x *AbortRestoreResponse) String() string {
 func (*AbortRestoreResponse) ProtoMessage() {}
 
 func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7830,7 +8027,7 @@ func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AbortRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{99}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *AbortRestoreResponse) GetAborted() bool {
@@ -7856,7 +8053,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7868,7 +8065,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7881,7 +8078,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{100}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *IndexStatus) GetField() string {
@@ -7933,7 +8130,7 @@ type AddIndexRequest struct {
 
 func (x *AddIndexRequest) Reset() {
 	*x = AddIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7945,7 +8142,7 @@ func (x *AddIndexRequest) String() string {
 func (*AddIndexRequest) ProtoMessage() {}
 
 func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7958,7 +8155,7 @@ func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
 func (*AddIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{101}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *AddIndexRequest) GetField() string {
@@ -7997,7 +8194,7 @@ type AddIndexResponse struct {
 
 func (x *AddIndexResponse) Reset() {
 	*x = AddIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8009,7 +8206,7 @@ func (x *AddIndexResponse) String() string {
 func (*AddIndexResponse) ProtoMessage() {}
 
 func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8022,7 +8219,7 @@ func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
 func (*AddIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{102}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{105}
 }
 
 type DropIndexRequest struct {
@@ -8034,7 +8231,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8046,7 +8243,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8059,7 +8256,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{103}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *DropIndexRequest) GetField() string {
@@ -8077,7 +8274,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8089,7 +8286,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8102,7 +8299,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{104}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{107}
 }
 
 // The other fields are those of EmbeddingParameters.
@@ -8118,7 +8315,7 @@ type AddEmbeddingRequest struct {
 
 func (x *AddEmbeddingRequest) Reset() {
 	*x = AddEmbeddingRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8130,7 +8327,7 @@ func (x *AddEmbeddingRequest) String() string {
 func (*AddEmbeddingRequest) ProtoMessage() {}
 
 func (x *AddEmbeddingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8143,7 +8340,7 @@ func (x *AddEmbeddingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEmbeddingRequest.ProtoReflect.Descriptor instead.
 func (*AddEmbeddingRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{105}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *AddEmbeddingRequest) GetName() string {
@@ -8182,7 +8379,7 @@ type AddEmbeddingResponse struct {
 
 func (x *AddEmbeddingResponse) Reset() {
 	*x = AddEmbeddingResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8194,7 +8391,7 @@ func (x *AddEmbeddingResponse) String() string {
 func (*AddEmbeddingResponse) ProtoMessage() {}
 
 func (x *AddEmbeddingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8207,7 +8404,7 @@ func (x *AddEmbeddingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEmbeddingResponse.ProtoReflect.Descriptor instead.
 func (*AddEmbeddingResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{106}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{109}
 }
 
 type DropEmbeddingRequest struct {
@@ -8219,7 +8416,7 @@ type DropEmbeddingRequest struct {
 
 func (x *DropEmbeddingRequest) Reset() {
 	*x = DropEmbeddingRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8231,7 +8428,7 @@ func (x *DropEmbeddingRequest) String() string {
 func (*DropEmbeddingRequest) ProtoMessage() {}
 
 func (x *DropEmbeddingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8244,7 +8441,7 @@ func (x *DropEmbeddingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropEmbeddingRequest.ProtoReflect.Descriptor instead.
 func (*DropEmbeddingRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{107}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *DropEmbeddingRequest) GetName() string {
@@ -8262,7 +8459,7 @@ type DropEmbeddingResponse struct {
 
 func (x *DropEmbeddingResponse) Reset() {
 	*x = DropEmbeddingResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8274,7 +8471,7 @@ func (x *DropEmbeddingResponse) String() string {
 func (*DropEmbeddingResponse) ProtoMessage() {}
 
 func (x *DropEmbeddingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8287,7 +8484,7 @@ func (x *DropEmbeddingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropEmbeddingResponse.ProtoReflect.Descriptor instead.
 func (*DropEmbeddingResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{108}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{111}
 }
 
 // Synonyms apply at once. A new language is built online, and the old index answers until it is ready.
@@ -8300,7 +8497,7 @@ type SetTextRequest struct {
 
 func (x *SetTextRequest) Reset() {
 	*x = SetTextRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8312,7 +8509,7 @@ func (x *SetTextRequest) String() string {
 func (*SetTextRequest) ProtoMessage() {}
 
 func (x *SetTextRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8325,7 +8522,7 @@ func (x *SetTextRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTextRequest.ProtoReflect.Descriptor instead.
 func (*SetTextRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{109}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *SetTextRequest) GetText() *TextSettings {
@@ -8343,7 +8540,7 @@ type SetTextResponse struct {
 
 func (x *SetTextResponse) Reset() {
 	*x = SetTextResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8355,7 +8552,7 @@ func (x *SetTextResponse) String() string {
 func (*SetTextResponse) ProtoMessage() {}
 
 func (x *SetTextResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8368,7 +8565,7 @@ func (x *SetTextResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTextResponse.ProtoReflect.Descriptor instead.
 func (*SetTextResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{110}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{113}
 }
 
 // Each purge deletes the records whose field is from 1 to the current Unix time.
@@ -8391,7 +8588,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8403,7 +8600,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8416,7 +8613,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{111}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *SetExpiryRequest) GetField() string {
@@ -8471,7 +8668,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8483,7 +8680,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8496,7 +8693,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{112}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *Expiry) GetField() string {
@@ -8550,7 +8747,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8562,7 +8759,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8575,7 +8772,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{113}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *SetExpiryResponse) GetExpiry() *Expiry {
@@ -8593,7 +8790,7 @@ type ClearExpiryRequest struct {
 
 func (x *ClearExpiryRequest) Reset() {
 	*x = ClearExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8605,7 +8802,7 @@ func (x *ClearExpiryRequest) String() string {
 func (*ClearExpiryRequest) ProtoMessage() {}
 
 func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8618,7 +8815,7 @@ func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{114}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{117}
 }
 
 type ClearExpiryResponse struct {
@@ -8629,7 +8826,7 @@ type ClearExpiryResponse struct {
 
 func (x *ClearExpiryResponse) Reset() {
 	*x = ClearExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[115]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8641,7 +8838,7 @@ func (x *ClearExpiryResponse) String() string {
 func (*ClearExpiryResponse) ProtoMessage() {}
 
 func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[115]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8654,7 +8851,7 @@ func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{115}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{118}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -9013,7 +9210,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\aGroupBy\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\rH\x00R\x05limit\x88\x01\x01B\b\n" +
-	"\x06_limit\"\x8c\b\n" +
+	"\x06_limit\"\xb8\b\n" +
 	"\rSearchRequest\x12\x1c\n" +
 	"\tembedding\x18\x01 \x03(\x02R\tembedding\x12\x17\n" +
 	"\alike_id\x18\x02 \x01(\tR\x06likeId\x12\x11\n" +
@@ -9039,7 +9236,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\vsample_size\x18$ \x01(\rH\x04R\n" +
 	"sampleSize\x88\x01\x01\x12\x18\n" +
 	"\aprofile\x18% \x01(\bR\aprofile\x12&\n" +
-	"\fmax_distance\x18& \x01(\x02H\x05R\vmaxDistance\x88\x01\x01\x1aQ\n" +
+	"\fmax_distance\x18& \x01(\x02H\x05R\vmaxDistance\x88\x01\x01\x12*\n" +
+	"\x06boosts\x18Z \x03(\v2\x12.lagbound.v1.BoostR\x06boosts\x1aQ\n" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\x1aM\n" +
@@ -9051,7 +9249,20 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\r_with_payloadB\r\n" +
 	"\v_timeout_msB\x0e\n" +
 	"\f_sample_sizeB\x0f\n" +
-	"\r_max_distance\"\xc7\x06\n" +
+	"\r_max_distance\"\xb9\x01\n" +
+	"\x05Boost\x12\x1b\n" +
+	"\x06weight\x18\x01 \x01(\x01H\x00R\x06weight\x88\x01\x01\x12+\n" +
+	"\x06filter\x18\x02 \x01(\v2\x13.lagbound.v1.FilterR\x06filter\x12(\n" +
+	"\x05decay\x18\x03 \x01(\v2\x12.lagbound.v1.DecayR\x05decay\x121\n" +
+	"\bsaturate\x18\x04 \x01(\v2\x15.lagbound.v1.SaturateR\bsaturateB\t\n" +
+	"\a_weight\"f\n" +
+	"\x05Decay\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\x12*\n" +
+	"\x06origin\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x06origin\x12\x1b\n" +
+	"\thalf_life\x18\x03 \x01(\x01R\bhalfLife\"<\n" +
+	"\bSaturate\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\x12\x1a\n" +
+	"\bmidpoint\x18\x02 \x01(\x01R\bmidpoint\"\xc7\x06\n" +
 	"\x0eSearchResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.lagbound.v1.RecordR\arecords\x12%\n" +
 	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\x12\x1f\n" +
@@ -9594,7 +9805,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 155)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 158)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                  // 0: lagbound.v1.ErrorCode
 	(ErrorReason)(0),                // 1: lagbound.v1.ErrorReason
@@ -9642,145 +9853,148 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(*FacetsResponse)(nil),          // 43: lagbound.v1.FacetsResponse
 	(*GroupBy)(nil),                 // 44: lagbound.v1.GroupBy
 	(*SearchRequest)(nil),           // 45: lagbound.v1.SearchRequest
-	(*SearchResponse)(nil),          // 46: lagbound.v1.SearchResponse
-	(*Profile)(nil),                 // 47: lagbound.v1.Profile
-	(*NodeProfile)(nil),             // 48: lagbound.v1.NodeProfile
-	(*SuggestRequest)(nil),          // 49: lagbound.v1.SuggestRequest
-	(*SuggestResponse)(nil),         // 50: lagbound.v1.SuggestResponse
-	(*CreatePurgeRequest)(nil),      // 51: lagbound.v1.CreatePurgeRequest
-	(*CreatePurgeResponse)(nil),     // 52: lagbound.v1.CreatePurgeResponse
-	(*GetPurgeRequest)(nil),         // 53: lagbound.v1.GetPurgeRequest
-	(*GetPurgeResponse)(nil),        // 54: lagbound.v1.GetPurgeResponse
-	(*CancelPurgeRequest)(nil),      // 55: lagbound.v1.CancelPurgeRequest
-	(*CancelPurgeResponse)(nil),     // 56: lagbound.v1.CancelPurgeResponse
-	(*CreateUpdateRequest)(nil),     // 57: lagbound.v1.CreateUpdateRequest
-	(*CreateUpdateResponse)(nil),    // 58: lagbound.v1.CreateUpdateResponse
-	(*GetUpdateRequest)(nil),        // 59: lagbound.v1.GetUpdateRequest
-	(*GetUpdateResponse)(nil),       // 60: lagbound.v1.GetUpdateResponse
-	(*CancelUpdateRequest)(nil),     // 61: lagbound.v1.CancelUpdateRequest
-	(*CancelUpdateResponse)(nil),    // 62: lagbound.v1.CancelUpdateResponse
-	(*UpdateStatus)(nil),            // 63: lagbound.v1.UpdateStatus
-	(*VerifyRequest)(nil),           // 64: lagbound.v1.VerifyRequest
-	(*VerifyResponse)(nil),          // 65: lagbound.v1.VerifyResponse
-	(*NodeStatus)(nil),              // 66: lagbound.v1.NodeStatus
-	(*ReplicaStatus)(nil),           // 67: lagbound.v1.ReplicaStatus
-	(*ShardStatus)(nil),             // 68: lagbound.v1.ShardStatus
-	(*EmbeddingParameters)(nil),     // 69: lagbound.v1.EmbeddingParameters
-	(*Schema)(nil),                  // 70: lagbound.v1.Schema
-	(*FieldOptions)(nil),            // 71: lagbound.v1.FieldOptions
-	(*TextSettings)(nil),            // 72: lagbound.v1.TextSettings
-	(*SynonymGroup)(nil),            // 73: lagbound.v1.SynonymGroup
-	(*PurgeStatus)(nil),             // 74: lagbound.v1.PurgeStatus
-	(*StatusRequest)(nil),           // 75: lagbound.v1.StatusRequest
-	(*StatusResponse)(nil),          // 76: lagbound.v1.StatusResponse
-	(*GetRoutesRequest)(nil),        // 77: lagbound.v1.GetRoutesRequest
-	(*Route)(nil),                   // 78: lagbound.v1.Route
-	(*GetRoutesResponse)(nil),       // 79: lagbound.v1.GetRoutesResponse
-	(*InitRequest)(nil),             // 80: lagbound.v1.InitRequest
-	(*InitResponse)(nil),            // 81: lagbound.v1.InitResponse
-	(*ResumeRequest)(nil),           // 82: lagbound.v1.ResumeRequest
-	(*ResumeResponse)(nil),          // 83: lagbound.v1.ResumeResponse
-	(*DecommissionRequest)(nil),     // 84: lagbound.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),    // 85: lagbound.v1.DecommissionResponse
-	(*FinalizeUpgradeRequest)(nil),  // 86: lagbound.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil), // 87: lagbound.v1.FinalizeUpgradeResponse
-	(*PendingUpgrade)(nil),          // 88: lagbound.v1.PendingUpgrade
-	(*RecoverRequest)(nil),          // 89: lagbound.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 90: lagbound.v1.RecoverResponse
-	(*RecoveredShard)(nil),          // 91: lagbound.v1.RecoveredShard
-	(*ForkRequest)(nil),             // 92: lagbound.v1.ForkRequest
-	(*ForkResponse)(nil),            // 93: lagbound.v1.ForkResponse
-	(*Partition)(nil),               // 94: lagbound.v1.Partition
-	(*ReadChangesRequest)(nil),      // 95: lagbound.v1.ReadChangesRequest
-	(*Change)(nil),                  // 96: lagbound.v1.Change
-	(*ReadChangesResponse)(nil),     // 97: lagbound.v1.ReadChangesResponse
-	(*ReadBackupRequest)(nil),       // 98: lagbound.v1.ReadBackupRequest
-	(*BackupEmbeddings)(nil),        // 99: lagbound.v1.BackupEmbeddings
-	(*ReadBackupResponse)(nil),      // 100: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),     // 101: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),    // 102: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),   // 103: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil),  // 104: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),    // 105: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),   // 106: lagbound.v1.FinishRestoreResponse
-	(*AbortRestoreRequest)(nil),     // 107: lagbound.v1.AbortRestoreRequest
-	(*AbortRestoreResponse)(nil),    // 108: lagbound.v1.AbortRestoreResponse
-	(*IndexStatus)(nil),             // 109: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),         // 110: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),        // 111: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),        // 112: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),       // 113: lagbound.v1.DropIndexResponse
-	(*AddEmbeddingRequest)(nil),     // 114: lagbound.v1.AddEmbeddingRequest
-	(*AddEmbeddingResponse)(nil),    // 115: lagbound.v1.AddEmbeddingResponse
-	(*DropEmbeddingRequest)(nil),    // 116: lagbound.v1.DropEmbeddingRequest
-	(*DropEmbeddingResponse)(nil),   // 117: lagbound.v1.DropEmbeddingResponse
-	(*SetTextRequest)(nil),          // 118: lagbound.v1.SetTextRequest
-	(*SetTextResponse)(nil),         // 119: lagbound.v1.SetTextResponse
-	(*SetExpiryRequest)(nil),        // 120: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                  // 121: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),       // 122: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),      // 123: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),     // 124: lagbound.v1.ClearExpiryResponse
-	nil,                             // 125: lagbound.v1.Record.FieldsEntry
-	nil,                             // 126: lagbound.v1.Record.EmbeddingsEntry
-	nil,                             // 127: lagbound.v1.PutRequest.FieldsEntry
-	nil,                             // 128: lagbound.v1.PutRequest.EmbeddingsEntry
-	nil,                             // 129: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                             // 130: lagbound.v1.PatchRequest.EmbeddingsEntry
-	nil,                             // 131: lagbound.v1.PatchRequest.IncrementEntry
-	nil,                             // 132: lagbound.v1.PatchResponse.FieldsEntry
-	nil,                             // 133: lagbound.v1.Operation.FieldsEntry
-	nil,                             // 134: lagbound.v1.Operation.EmbeddingsEntry
-	nil,                             // 135: lagbound.v1.Operation.IncrementEntry
-	nil,                             // 136: lagbound.v1.OperationResult.FieldsEntry
-	nil,                             // 137: lagbound.v1.Filter.ConditionsEntry
-	nil,                             // 138: lagbound.v1.QueryRequest.FilterEntry
-	nil,                             // 139: lagbound.v1.QueryRequest.FacetsEntry
-	nil,                             // 140: lagbound.v1.QueryResponse.CorrectionsEntry
-	nil,                             // 141: lagbound.v1.QueryResponse.FacetsEntry
-	nil,                             // 142: lagbound.v1.CountRequest.FilterEntry
-	nil,                             // 143: lagbound.v1.CountResponse.CorrectionsEntry
-	nil,                             // 144: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                             // 145: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                             // 146: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                             // 147: lagbound.v1.FacetsResponse.CorrectionsEntry
-	nil,                             // 148: lagbound.v1.SearchRequest.FilterEntry
-	nil,                             // 149: lagbound.v1.SearchRequest.FacetsEntry
-	nil,                             // 150: lagbound.v1.SearchResponse.CorrectionsEntry
-	nil,                             // 151: lagbound.v1.SearchResponse.FacetsEntry
-	nil,                             // 152: lagbound.v1.NodeProfile.WorkEntry
-	nil,                             // 153: lagbound.v1.NodeProfile.StageUsEntry
-	nil,                             // 154: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                             // 155: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	nil,                             // 156: lagbound.v1.CreateUpdateRequest.FilterEntry
-	nil,                             // 157: lagbound.v1.CreateUpdateRequest.FieldsEntry
-	nil,                             // 158: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                             // 159: lagbound.v1.Schema.FieldsEntry
-	nil,                             // 160: lagbound.v1.Schema.FieldOptionsEntry
-	nil,                             // 161: lagbound.v1.Schema.EmbeddingsEntry
-	nil,                             // 162: lagbound.v1.BackupEmbeddings.DeclaredEntry
-	nil,                             // 163: lagbound.v1.BackupEmbeddings.SerialsEntry
+	(*Boost)(nil),                   // 46: lagbound.v1.Boost
+	(*Decay)(nil),                   // 47: lagbound.v1.Decay
+	(*Saturate)(nil),                // 48: lagbound.v1.Saturate
+	(*SearchResponse)(nil),          // 49: lagbound.v1.SearchResponse
+	(*Profile)(nil),                 // 50: lagbound.v1.Profile
+	(*NodeProfile)(nil),             // 51: lagbound.v1.NodeProfile
+	(*SuggestRequest)(nil),          // 52: lagbound.v1.SuggestRequest
+	(*SuggestResponse)(nil),         // 53: lagbound.v1.SuggestResponse
+	(*CreatePurgeRequest)(nil),      // 54: lagbound.v1.CreatePurgeRequest
+	(*CreatePurgeResponse)(nil),     // 55: lagbound.v1.CreatePurgeResponse
+	(*GetPurgeRequest)(nil),         // 56: lagbound.v1.GetPurgeRequest
+	(*GetPurgeResponse)(nil),        // 57: lagbound.v1.GetPurgeResponse
+	(*CancelPurgeRequest)(nil),      // 58: lagbound.v1.CancelPurgeRequest
+	(*CancelPurgeResponse)(nil),     // 59: lagbound.v1.CancelPurgeResponse
+	(*CreateUpdateRequest)(nil),     // 60: lagbound.v1.CreateUpdateRequest
+	(*CreateUpdateResponse)(nil),    // 61: lagbound.v1.CreateUpdateResponse
+	(*GetUpdateRequest)(nil),        // 62: lagbound.v1.GetUpdateRequest
+	(*GetUpdateResponse)(nil),       // 63: lagbound.v1.GetUpdateResponse
+	(*CancelUpdateRequest)(nil),     // 64: lagbound.v1.CancelUpdateRequest
+	(*CancelUpdateResponse)(nil),    // 65: lagbound.v1.CancelUpdateResponse
+	(*UpdateStatus)(nil),            // 66: lagbound.v1.UpdateStatus
+	(*VerifyRequest)(nil),           // 67: lagbound.v1.VerifyRequest
+	(*VerifyResponse)(nil),          // 68: lagbound.v1.VerifyResponse
+	(*NodeStatus)(nil),              // 69: lagbound.v1.NodeStatus
+	(*ReplicaStatus)(nil),           // 70: lagbound.v1.ReplicaStatus
+	(*ShardStatus)(nil),             // 71: lagbound.v1.ShardStatus
+	(*EmbeddingParameters)(nil),     // 72: lagbound.v1.EmbeddingParameters
+	(*Schema)(nil),                  // 73: lagbound.v1.Schema
+	(*FieldOptions)(nil),            // 74: lagbound.v1.FieldOptions
+	(*TextSettings)(nil),            // 75: lagbound.v1.TextSettings
+	(*SynonymGroup)(nil),            // 76: lagbound.v1.SynonymGroup
+	(*PurgeStatus)(nil),             // 77: lagbound.v1.PurgeStatus
+	(*StatusRequest)(nil),           // 78: lagbound.v1.StatusRequest
+	(*StatusResponse)(nil),          // 79: lagbound.v1.StatusResponse
+	(*GetRoutesRequest)(nil),        // 80: lagbound.v1.GetRoutesRequest
+	(*Route)(nil),                   // 81: lagbound.v1.Route
+	(*GetRoutesResponse)(nil),       // 82: lagbound.v1.GetRoutesResponse
+	(*InitRequest)(nil),             // 83: lagbound.v1.InitRequest
+	(*InitResponse)(nil),            // 84: lagbound.v1.InitResponse
+	(*ResumeRequest)(nil),           // 85: lagbound.v1.ResumeRequest
+	(*ResumeResponse)(nil),          // 86: lagbound.v1.ResumeResponse
+	(*DecommissionRequest)(nil),     // 87: lagbound.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),    // 88: lagbound.v1.DecommissionResponse
+	(*FinalizeUpgradeRequest)(nil),  // 89: lagbound.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 90: lagbound.v1.FinalizeUpgradeResponse
+	(*PendingUpgrade)(nil),          // 91: lagbound.v1.PendingUpgrade
+	(*RecoverRequest)(nil),          // 92: lagbound.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 93: lagbound.v1.RecoverResponse
+	(*RecoveredShard)(nil),          // 94: lagbound.v1.RecoveredShard
+	(*ForkRequest)(nil),             // 95: lagbound.v1.ForkRequest
+	(*ForkResponse)(nil),            // 96: lagbound.v1.ForkResponse
+	(*Partition)(nil),               // 97: lagbound.v1.Partition
+	(*ReadChangesRequest)(nil),      // 98: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                  // 99: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),     // 100: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),       // 101: lagbound.v1.ReadBackupRequest
+	(*BackupEmbeddings)(nil),        // 102: lagbound.v1.BackupEmbeddings
+	(*ReadBackupResponse)(nil),      // 103: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),     // 104: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),    // 105: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),   // 106: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil),  // 107: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),    // 108: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),   // 109: lagbound.v1.FinishRestoreResponse
+	(*AbortRestoreRequest)(nil),     // 110: lagbound.v1.AbortRestoreRequest
+	(*AbortRestoreResponse)(nil),    // 111: lagbound.v1.AbortRestoreResponse
+	(*IndexStatus)(nil),             // 112: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),         // 113: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),        // 114: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),        // 115: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),       // 116: lagbound.v1.DropIndexResponse
+	(*AddEmbeddingRequest)(nil),     // 117: lagbound.v1.AddEmbeddingRequest
+	(*AddEmbeddingResponse)(nil),    // 118: lagbound.v1.AddEmbeddingResponse
+	(*DropEmbeddingRequest)(nil),    // 119: lagbound.v1.DropEmbeddingRequest
+	(*DropEmbeddingResponse)(nil),   // 120: lagbound.v1.DropEmbeddingResponse
+	(*SetTextRequest)(nil),          // 121: lagbound.v1.SetTextRequest
+	(*SetTextResponse)(nil),         // 122: lagbound.v1.SetTextResponse
+	(*SetExpiryRequest)(nil),        // 123: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                  // 124: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),       // 125: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),      // 126: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),     // 127: lagbound.v1.ClearExpiryResponse
+	nil,                             // 128: lagbound.v1.Record.FieldsEntry
+	nil,                             // 129: lagbound.v1.Record.EmbeddingsEntry
+	nil,                             // 130: lagbound.v1.PutRequest.FieldsEntry
+	nil,                             // 131: lagbound.v1.PutRequest.EmbeddingsEntry
+	nil,                             // 132: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                             // 133: lagbound.v1.PatchRequest.EmbeddingsEntry
+	nil,                             // 134: lagbound.v1.PatchRequest.IncrementEntry
+	nil,                             // 135: lagbound.v1.PatchResponse.FieldsEntry
+	nil,                             // 136: lagbound.v1.Operation.FieldsEntry
+	nil,                             // 137: lagbound.v1.Operation.EmbeddingsEntry
+	nil,                             // 138: lagbound.v1.Operation.IncrementEntry
+	nil,                             // 139: lagbound.v1.OperationResult.FieldsEntry
+	nil,                             // 140: lagbound.v1.Filter.ConditionsEntry
+	nil,                             // 141: lagbound.v1.QueryRequest.FilterEntry
+	nil,                             // 142: lagbound.v1.QueryRequest.FacetsEntry
+	nil,                             // 143: lagbound.v1.QueryResponse.CorrectionsEntry
+	nil,                             // 144: lagbound.v1.QueryResponse.FacetsEntry
+	nil,                             // 145: lagbound.v1.CountRequest.FilterEntry
+	nil,                             // 146: lagbound.v1.CountResponse.CorrectionsEntry
+	nil,                             // 147: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                             // 148: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                             // 149: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                             // 150: lagbound.v1.FacetsResponse.CorrectionsEntry
+	nil,                             // 151: lagbound.v1.SearchRequest.FilterEntry
+	nil,                             // 152: lagbound.v1.SearchRequest.FacetsEntry
+	nil,                             // 153: lagbound.v1.SearchResponse.CorrectionsEntry
+	nil,                             // 154: lagbound.v1.SearchResponse.FacetsEntry
+	nil,                             // 155: lagbound.v1.NodeProfile.WorkEntry
+	nil,                             // 156: lagbound.v1.NodeProfile.StageUsEntry
+	nil,                             // 157: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                             // 158: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	nil,                             // 159: lagbound.v1.CreateUpdateRequest.FilterEntry
+	nil,                             // 160: lagbound.v1.CreateUpdateRequest.FieldsEntry
+	nil,                             // 161: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                             // 162: lagbound.v1.Schema.FieldsEntry
+	nil,                             // 163: lagbound.v1.Schema.FieldOptionsEntry
+	nil,                             // 164: lagbound.v1.Schema.EmbeddingsEntry
+	nil,                             // 165: lagbound.v1.BackupEmbeddings.DeclaredEntry
+	nil,                             // 166: lagbound.v1.BackupEmbeddings.SerialsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
 	1,   // 1: lagbound.v1.Error.reason:type_name -> lagbound.v1.ErrorReason
 	11,  // 2: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
-	125, // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	126, // 4: lagbound.v1.Record.embeddings:type_name -> lagbound.v1.Record.EmbeddingsEntry
-	127, // 5: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	128, // 6: lagbound.v1.PutRequest.embeddings:type_name -> lagbound.v1.PutRequest.EmbeddingsEntry
-	129, // 7: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
-	130, // 8: lagbound.v1.PatchRequest.embeddings:type_name -> lagbound.v1.PatchRequest.EmbeddingsEntry
-	131, // 9: lagbound.v1.PatchRequest.increment:type_name -> lagbound.v1.PatchRequest.IncrementEntry
-	132, // 10: lagbound.v1.PatchResponse.fields:type_name -> lagbound.v1.PatchResponse.FieldsEntry
+	128, // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	129, // 4: lagbound.v1.Record.embeddings:type_name -> lagbound.v1.Record.EmbeddingsEntry
+	130, // 5: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	131, // 6: lagbound.v1.PutRequest.embeddings:type_name -> lagbound.v1.PutRequest.EmbeddingsEntry
+	132, // 7: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	133, // 8: lagbound.v1.PatchRequest.embeddings:type_name -> lagbound.v1.PatchRequest.EmbeddingsEntry
+	134, // 9: lagbound.v1.PatchRequest.increment:type_name -> lagbound.v1.PatchRequest.IncrementEntry
+	135, // 10: lagbound.v1.PatchResponse.fields:type_name -> lagbound.v1.PatchResponse.FieldsEntry
 	13,  // 11: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
 	2,   // 12: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	133, // 13: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
-	134, // 14: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
-	135, // 15: lagbound.v1.Operation.increment:type_name -> lagbound.v1.Operation.IncrementEntry
+	136, // 13: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	137, // 14: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
+	138, // 15: lagbound.v1.Operation.increment:type_name -> lagbound.v1.Operation.IncrementEntry
 	22,  // 16: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
 	9,   // 17: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
-	136, // 18: lagbound.v1.OperationResult.fields:type_name -> lagbound.v1.OperationResult.FieldsEntry
+	139, // 18: lagbound.v1.OperationResult.fields:type_name -> lagbound.v1.OperationResult.FieldsEntry
 	24,  // 19: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
 	13,  // 20: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
 	27,  // 21: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
@@ -9796,208 +10010,213 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	32,  // 31: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
 	31,  // 32: lagbound.v1.Condition.text:type_name -> lagbound.v1.TextQuery
 	3,   // 33: lagbound.v1.TextQuery.match:type_name -> lagbound.v1.TextMatch
-	137, // 34: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
-	138, // 35: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	140, // 34: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	141, // 35: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
 	33,  // 36: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
 	4,   // 37: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
-	139, // 38: lagbound.v1.QueryRequest.facets:type_name -> lagbound.v1.QueryRequest.FacetsEntry
+	142, // 38: lagbound.v1.QueryRequest.facets:type_name -> lagbound.v1.QueryRequest.FacetsEntry
 	11,  // 39: lagbound.v1.QueryRequest.with_fields:type_name -> lagbound.v1.KeywordList
 	13,  // 40: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
 	35,  // 41: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
 	3,   // 42: lagbound.v1.QueryResponse.text_match:type_name -> lagbound.v1.TextMatch
-	140, // 43: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
-	141, // 44: lagbound.v1.QueryResponse.facets:type_name -> lagbound.v1.QueryResponse.FacetsEntry
-	47,  // 45: lagbound.v1.QueryResponse.profile:type_name -> lagbound.v1.Profile
-	142, // 46: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	143, // 43: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
+	144, // 44: lagbound.v1.QueryResponse.facets:type_name -> lagbound.v1.QueryResponse.FacetsEntry
+	50,  // 45: lagbound.v1.QueryResponse.profile:type_name -> lagbound.v1.Profile
+	145, // 46: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
 	4,   // 47: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
 	35,  // 48: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
 	3,   // 49: lagbound.v1.CountResponse.text_match:type_name -> lagbound.v1.TextMatch
-	143, // 50: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
+	146, // 50: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
 	10,  // 51: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
-	144, // 52: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	145, // 53: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	147, // 52: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	148, // 53: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
 	4,   // 54: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
 	10,  // 55: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
 	10,  // 56: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
 	10,  // 57: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
 	41,  // 58: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	146, // 59: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	149, // 59: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
 	35,  // 60: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
 	3,   // 61: lagbound.v1.FacetsResponse.text_match:type_name -> lagbound.v1.TextMatch
-	147, // 62: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
-	148, // 63: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	150, // 62: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
+	151, // 63: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
 	4,   // 64: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
 	44,  // 65: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
 	31,  // 66: lagbound.v1.SearchRequest.text:type_name -> lagbound.v1.TextQuery
-	149, // 67: lagbound.v1.SearchRequest.facets:type_name -> lagbound.v1.SearchRequest.FacetsEntry
+	152, // 67: lagbound.v1.SearchRequest.facets:type_name -> lagbound.v1.SearchRequest.FacetsEntry
 	11,  // 68: lagbound.v1.SearchRequest.with_fields:type_name -> lagbound.v1.KeywordList
-	13,  // 69: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	35,  // 70: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 71: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
-	150, // 72: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
-	151, // 73: lagbound.v1.SearchResponse.facets:type_name -> lagbound.v1.SearchResponse.FacetsEntry
-	47,  // 74: lagbound.v1.SearchResponse.profile:type_name -> lagbound.v1.Profile
-	48,  // 75: lagbound.v1.Profile.nodes:type_name -> lagbound.v1.NodeProfile
-	152, // 76: lagbound.v1.NodeProfile.work:type_name -> lagbound.v1.NodeProfile.WorkEntry
-	153, // 77: lagbound.v1.NodeProfile.stage_us:type_name -> lagbound.v1.NodeProfile.StageUsEntry
-	154, // 78: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	155, // 79: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	5,   // 80: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 81: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	156, // 82: lagbound.v1.CreateUpdateRequest.filter:type_name -> lagbound.v1.CreateUpdateRequest.FilterEntry
-	157, // 83: lagbound.v1.CreateUpdateRequest.fields:type_name -> lagbound.v1.CreateUpdateRequest.FieldsEntry
-	5,   // 84: lagbound.v1.GetUpdateResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 85: lagbound.v1.CancelUpdateResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 86: lagbound.v1.UpdateStatus.state:type_name -> lagbound.v1.PurgeState
-	6,   // 87: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	158, // 88: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
-	7,   // 89: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
-	67,  // 90: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	159, // 91: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
-	72,  // 92: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
-	160, // 93: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
-	161, // 94: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
-	73,  // 95: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
-	5,   // 96: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
-	66,  // 97: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
-	68,  // 98: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
-	70,  // 99: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	109, // 100: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	121, // 101: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
-	74,  // 102: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	88,  // 103: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
-	63,  // 104: lagbound.v1.StatusResponse.updates:type_name -> lagbound.v1.UpdateStatus
-	78,  // 105: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	70,  // 106: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	91,  // 107: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	94,  // 108: lagbound.v1.ReadChangesRequest.partition:type_name -> lagbound.v1.Partition
-	13,  // 109: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	96,  // 110: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	35,  // 111: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	162, // 112: lagbound.v1.BackupEmbeddings.declared:type_name -> lagbound.v1.BackupEmbeddings.DeclaredEntry
-	163, // 113: lagbound.v1.BackupEmbeddings.serials:type_name -> lagbound.v1.BackupEmbeddings.SerialsEntry
-	13,  // 114: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	99,  // 115: lagbound.v1.ReadBackupResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
-	70,  // 116: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	13,  // 117: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	8,   // 118: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	72,  // 119: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
-	121, // 120: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	10,  // 121: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 122: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 123: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 124: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 125: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 126: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 127: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
-	10,  // 128: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 129: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 130: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
-	30,  // 131: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
-	30,  // 132: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	39,  // 133: lagbound.v1.QueryRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	11,  // 134: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	42,  // 135: lagbound.v1.QueryResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	30,  // 136: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 137: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 138: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	39,  // 139: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	42,  // 140: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	11,  // 141: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 142: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	39,  // 143: lagbound.v1.SearchRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	11,  // 144: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	42,  // 145: lagbound.v1.SearchResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	30,  // 146: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	30,  // 147: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
-	30,  // 148: lagbound.v1.CreateUpdateRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	10,  // 149: lagbound.v1.CreateUpdateRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	71,  // 150: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
-	69,  // 151: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	69,  // 152: lagbound.v1.BackupEmbeddings.DeclaredEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	14,  // 153: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	16,  // 154: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	18,  // 155: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	20,  // 156: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	23,  // 157: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	26,  // 158: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	34,  // 159: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	37,  // 160: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	40,  // 161: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	45,  // 162: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	49,  // 163: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
-	51,  // 164: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	53,  // 165: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	55,  // 166: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	57,  // 167: lagbound.v1.Lagbound.CreateUpdate:input_type -> lagbound.v1.CreateUpdateRequest
-	59,  // 168: lagbound.v1.Lagbound.GetUpdate:input_type -> lagbound.v1.GetUpdateRequest
-	61,  // 169: lagbound.v1.Lagbound.CancelUpdate:input_type -> lagbound.v1.CancelUpdateRequest
-	64,  // 170: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	75,  // 171: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	77,  // 172: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	80,  // 173: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	82,  // 174: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
-	84,  // 175: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	86,  // 176: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
-	89,  // 177: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	92,  // 178: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
-	95,  // 179: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	98,  // 180: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	101, // 181: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	103, // 182: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	105, // 183: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	107, // 184: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	110, // 185: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	112, // 186: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	118, // 187: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
-	114, // 188: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
-	116, // 189: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
-	120, // 190: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	123, // 191: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	15,  // 192: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	17,  // 193: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	19,  // 194: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	21,  // 195: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	25,  // 196: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	28,  // 197: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	36,  // 198: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	38,  // 199: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	43,  // 200: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	46,  // 201: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	50,  // 202: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
-	52,  // 203: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	54,  // 204: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	56,  // 205: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	58,  // 206: lagbound.v1.Lagbound.CreateUpdate:output_type -> lagbound.v1.CreateUpdateResponse
-	60,  // 207: lagbound.v1.Lagbound.GetUpdate:output_type -> lagbound.v1.GetUpdateResponse
-	62,  // 208: lagbound.v1.Lagbound.CancelUpdate:output_type -> lagbound.v1.CancelUpdateResponse
-	65,  // 209: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	76,  // 210: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	79,  // 211: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	81,  // 212: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	83,  // 213: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
-	85,  // 214: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	87,  // 215: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
-	90,  // 216: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	93,  // 217: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
-	97,  // 218: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	100, // 219: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	102, // 220: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	104, // 221: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	106, // 222: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	108, // 223: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	111, // 224: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	113, // 225: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	119, // 226: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
-	115, // 227: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
-	117, // 228: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
-	122, // 229: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	124, // 230: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	192, // [192:231] is the sub-list for method output_type
-	153, // [153:192] is the sub-list for method input_type
-	153, // [153:153] is the sub-list for extension type_name
-	153, // [153:153] is the sub-list for extension extendee
-	0,   // [0:153] is the sub-list for field type_name
+	46,  // 69: lagbound.v1.SearchRequest.boosts:type_name -> lagbound.v1.Boost
+	32,  // 70: lagbound.v1.Boost.filter:type_name -> lagbound.v1.Filter
+	47,  // 71: lagbound.v1.Boost.decay:type_name -> lagbound.v1.Decay
+	48,  // 72: lagbound.v1.Boost.saturate:type_name -> lagbound.v1.Saturate
+	10,  // 73: lagbound.v1.Decay.origin:type_name -> lagbound.v1.Value
+	13,  // 74: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
+	35,  // 75: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 76: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
+	153, // 77: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
+	154, // 78: lagbound.v1.SearchResponse.facets:type_name -> lagbound.v1.SearchResponse.FacetsEntry
+	50,  // 79: lagbound.v1.SearchResponse.profile:type_name -> lagbound.v1.Profile
+	51,  // 80: lagbound.v1.Profile.nodes:type_name -> lagbound.v1.NodeProfile
+	155, // 81: lagbound.v1.NodeProfile.work:type_name -> lagbound.v1.NodeProfile.WorkEntry
+	156, // 82: lagbound.v1.NodeProfile.stage_us:type_name -> lagbound.v1.NodeProfile.StageUsEntry
+	157, // 83: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	158, // 84: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	5,   // 85: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 86: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	159, // 87: lagbound.v1.CreateUpdateRequest.filter:type_name -> lagbound.v1.CreateUpdateRequest.FilterEntry
+	160, // 88: lagbound.v1.CreateUpdateRequest.fields:type_name -> lagbound.v1.CreateUpdateRequest.FieldsEntry
+	5,   // 89: lagbound.v1.GetUpdateResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 90: lagbound.v1.CancelUpdateResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 91: lagbound.v1.UpdateStatus.state:type_name -> lagbound.v1.PurgeState
+	6,   // 92: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
+	161, // 93: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	7,   // 94: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
+	70,  // 95: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
+	162, // 96: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	75,  // 97: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
+	163, // 98: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
+	164, // 99: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
+	76,  // 100: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
+	5,   // 101: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
+	69,  // 102: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
+	71,  // 103: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
+	73,  // 104: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
+	112, // 105: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	124, // 106: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	77,  // 107: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
+	91,  // 108: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
+	66,  // 109: lagbound.v1.StatusResponse.updates:type_name -> lagbound.v1.UpdateStatus
+	81,  // 110: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	73,  // 111: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	94,  // 112: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	97,  // 113: lagbound.v1.ReadChangesRequest.partition:type_name -> lagbound.v1.Partition
+	13,  // 114: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	99,  // 115: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	35,  // 116: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	165, // 117: lagbound.v1.BackupEmbeddings.declared:type_name -> lagbound.v1.BackupEmbeddings.DeclaredEntry
+	166, // 118: lagbound.v1.BackupEmbeddings.serials:type_name -> lagbound.v1.BackupEmbeddings.SerialsEntry
+	13,  // 119: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	102, // 120: lagbound.v1.ReadBackupResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
+	73,  // 121: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	13,  // 122: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	8,   // 123: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	75,  // 124: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
+	124, // 125: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	10,  // 126: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 127: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 128: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 129: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 130: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 131: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 132: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
+	10,  // 133: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	12,  // 134: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 135: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
+	30,  // 136: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	30,  // 137: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	39,  // 138: lagbound.v1.QueryRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	11,  // 139: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	42,  // 140: lagbound.v1.QueryResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	30,  // 141: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	11,  // 142: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 143: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	39,  // 144: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	42,  // 145: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	11,  // 146: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	30,  // 147: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	39,  // 148: lagbound.v1.SearchRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	11,  // 149: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	42,  // 150: lagbound.v1.SearchResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	30,  // 151: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	30,  // 152: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
+	30,  // 153: lagbound.v1.CreateUpdateRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	10,  // 154: lagbound.v1.CreateUpdateRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	74,  // 155: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
+	72,  // 156: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	72,  // 157: lagbound.v1.BackupEmbeddings.DeclaredEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	14,  // 158: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	16,  // 159: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	18,  // 160: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	20,  // 161: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	23,  // 162: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	26,  // 163: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	34,  // 164: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	37,  // 165: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	40,  // 166: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	45,  // 167: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	52,  // 168: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
+	54,  // 169: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	56,  // 170: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	58,  // 171: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	60,  // 172: lagbound.v1.Lagbound.CreateUpdate:input_type -> lagbound.v1.CreateUpdateRequest
+	62,  // 173: lagbound.v1.Lagbound.GetUpdate:input_type -> lagbound.v1.GetUpdateRequest
+	64,  // 174: lagbound.v1.Lagbound.CancelUpdate:input_type -> lagbound.v1.CancelUpdateRequest
+	67,  // 175: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	78,  // 176: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	80,  // 177: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	83,  // 178: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	85,  // 179: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
+	87,  // 180: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	89,  // 181: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
+	92,  // 182: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	95,  // 183: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
+	98,  // 184: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	101, // 185: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	104, // 186: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	106, // 187: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	108, // 188: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	110, // 189: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	113, // 190: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	115, // 191: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	121, // 192: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
+	117, // 193: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
+	119, // 194: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
+	123, // 195: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	126, // 196: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	15,  // 197: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	17,  // 198: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	19,  // 199: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	21,  // 200: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	25,  // 201: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	28,  // 202: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	36,  // 203: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	38,  // 204: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	43,  // 205: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	49,  // 206: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	53,  // 207: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
+	55,  // 208: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	57,  // 209: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	59,  // 210: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	61,  // 211: lagbound.v1.Lagbound.CreateUpdate:output_type -> lagbound.v1.CreateUpdateResponse
+	63,  // 212: lagbound.v1.Lagbound.GetUpdate:output_type -> lagbound.v1.GetUpdateResponse
+	65,  // 213: lagbound.v1.Lagbound.CancelUpdate:output_type -> lagbound.v1.CancelUpdateResponse
+	68,  // 214: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	79,  // 215: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	82,  // 216: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	84,  // 217: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	86,  // 218: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
+	88,  // 219: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	90,  // 220: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
+	93,  // 221: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	96,  // 222: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
+	100, // 223: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	103, // 224: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	105, // 225: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	107, // 226: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	109, // 227: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	111, // 228: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	114, // 229: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	116, // 230: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	122, // 231: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
+	118, // 232: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
+	120, // 233: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
+	125, // 234: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	127, // 235: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	197, // [197:236] is the sub-list for method output_type
+	158, // [158:197] is the sub-list for method input_type
+	158, // [158:158] is the sub-list for extension type_name
+	158, // [158:158] is the sub-list for extension extendee
+	0,   // [0:158] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -10032,22 +10251,23 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[36].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[37].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[40].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[42].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[48].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[57].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[62].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[67].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[82].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[86].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[100].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[101].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[43].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[45].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[51].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[60].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[65].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[70].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[85].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[89].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[103].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[104].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   155,
+			NumMessages:   158,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -5,17 +5,19 @@ import os
 import signal
 import time
 from collections.abc import Iterator
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
 from conftest import STARTUP_TIMEOUT, Cluster, start_cluster
 
-from lagbound import UNCHANGED, Client, InvalidArgumentError, UnavailableError
+from lagbound import UNCHANGED, Boost, Client, InvalidArgumentError, UnavailableError
 
 
 @pytest.fixture
 def text_cluster(binary: str, tmp_path: Path) -> Iterator[Cluster]:
     fields = {"title": {"type": "text", "weight": 3}, "brand": "keyword", "price": "int64"}
+    fields["listed_at"] = "timestamp"
     schema_path = tmp_path / "schema.json"
     schema_path.write_text(json.dumps({"fields": fields}))
     with start_cluster(binary, tmp_path, "--schema", str(schema_path)) as cluster:
@@ -75,3 +77,23 @@ def test_typed_search_returns_a_results_page(text_cluster: Cluster) -> None:
         for pid in text_cluster.pids[1:]:
             os.kill(pid, signal.SIGCONT)
         client.close()
+
+
+def test_boosts_multiply_scores(text_cluster: Cluster) -> None:
+    now = datetime(2027, 1, 9, tzinfo=UTC)
+    boosts: list[Boost] = [
+        {"filter": {"brand": "Nike"}, "weight": 0.5},
+        {"decay": {"field": "listed_at", "origin": now, "half_life": 86400}, "weight": 1},
+        {"saturate": {"field": "price", "midpoint": 20}, "weight": 0.2},
+    ]
+    with Client(text_cluster.http_addresses) as client:
+        client.put("a", fields={"brand": "Adidas"}, embedding=[1, 0, 0, 0])
+        listed_at = now - timedelta(days=1)
+        client.put(
+            "b",
+            fields={"brand": "Nike", "price": 20, "listed_at": listed_at},
+            embedding=[1, 0, 0, 0],
+        )
+        page = client.search([1, 0, 0, 0], boosts=boosts, consistency="strong")
+    assert page.ids == ["b", "a"]
+    assert list(page.scores) == pytest.approx([1.5 * 1.5 * 1.1, 1])

@@ -69,10 +69,16 @@ func decodeFloat64(message *lagboundv1.Value, _ []byte) (record.Value, error) {
 }
 
 func encodeFloat64(value record.Value) *lagboundv1.Value {
-	if value.Int64 < 0 {
-		return NewFloat64(-math.Float64frombits(uint64(-value.Int64)))
+	return NewFloat64(DecodeStoredFloat64(value.Int64))
+}
+
+// DecodeStoredFloat64 returns the number that a Float64 is stored as. It is finite and monotonic for every integer.
+func DecodeStoredFloat64(stored int64) float64 {
+	const maxMagnitude = 0x7fef_ffff_ffff_ffff
+	if stored < 0 {
+		return -math.Float64frombits(min(-uint64(stored), maxMagnitude))
 	}
-	return NewFloat64(math.Float64frombits(uint64(value.Int64)))
+	return math.Float64frombits(min(uint64(stored), maxMagnitude))
 }
 
 // parseFloat64 refuses the hexadecimal numbers, NaN and infinities that strconv.ParseFloat accepts.

@@ -42,6 +42,9 @@ var (
 	// NamedEmbeddings adds and drops embeddings, and stores them as float16.
 	NamedEmbeddings = Feature{"named embeddings", Current}
 
+	// Boosts multiplies the scores of a search.
+	Boosts = Feature{"boosts", Current}
+
 	// EmbeddingConditions lets a filter test whether a record has an embedding.
 	EmbeddingConditions = Feature{"$embedding in a filter", Current}
 )

@@ -32,6 +32,11 @@ func (r *Reservation) ChargeFilter(message any) error {
 		return nil
 	}
 	size := estimateFilterCopies(selection.GetFilter())
+	if search, isSearch := message.(*lagboundv1.SearchRequest); isSearch {
+		for _, boost := range search.Boosts {
+			size += estimateFilterCopies(boost.GetFilter().GetConditions())
+		}
+	}
 	if total, limit := r.chargedBytes+size, r.limiter.budget.GetMaxRequestBytes(); total > limit {
 		return apierror.NewTooLarge("filter needs %d bytes of memory, and this node has room for %d: "+
 			"send fewer or shorter values, or raise --memory-limit", total, limit)

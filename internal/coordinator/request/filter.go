@@ -16,12 +16,15 @@ func parseFilter(schema *record.Schema, messages map[string]*lagboundv1.Conditio
 	if err != nil {
 		return nil, addParameter(err, "filter")
 	}
-	valueCount := 0
-	filter.VisitConditions(func(condition *record.Condition) { valueCount += condition.CountValues() })
-	if valueCount > record.MaxTotalFilterValues {
+	if valueCount := countFilterValues(filter); valueCount > record.MaxTotalFilterValues {
 		return nil, newInvalidError("filter has %d values, above the limit of %d", valueCount, record.MaxTotalFilterValues)
 	}
 	return filter, nil
+}
+
+func countFilterValues(filter record.Filter) (count int) {
+	filter.VisitConditions(func(condition *record.Condition) { count += condition.CountValues() })
+	return count
 }
 
 // ParsePurgeFilter is like the filter of a query, but must exclude some possible record.

@@ -15,7 +15,7 @@ var (
 	countKeys  = slices.Concat([]string{"filter", "consistency", "allow_partial", "with_embedding"}, summaryKeys)
 	searchKeys = slices.Concat([]string{
 		"text", "embedding", "like_id", "using", "k", "filter", "ef",
-		"exact", "cursor", "group_by", "consistency", "allow_partial", "with_embedding", "max_distance",
+		"exact", "cursor", "group_by", "consistency", "allow_partial", "with_embedding", "max_distance", "boosts",
 	}, pageKeys)
 
 	consistencies = map[string]lagboundv1.Consistency{
@@ -138,6 +138,8 @@ func DecodeSearchRequest(input Input) (*lagboundv1.SearchRequest, error) {
 				request.GroupBy, err = d.readGroupBy()
 			case "max_distance":
 				request.MaxDistance, err = d.readDistance()
+			case "boosts":
+				request.Boosts, err = d.readBoosts()
 			case "exact":
 				request.Exact, err = d.readBool()
 			default:

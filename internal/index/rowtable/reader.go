@@ -1,11 +1,13 @@
 package rowtable
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/boost"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
 )
@@ -40,6 +42,8 @@ type Scope struct {
 	Restrictions []Restriction
 	// Sample, unless it is 0, is a further condition, for a count or facets.
 	Sample fieldindex.Sample
+	// Boosts multiply the scores of a search, and select nothing.
+	Boosts boost.List
 	// Profile may be nil.
 	Profile *Profile
 	// OnLongRead, if not nil, is called between slices once a read has taken some milliseconds, perhaps by
@@ -56,6 +60,8 @@ var rowBuffers = sync.Pool{New: func() any { return new([]uint32) }}
 type Reader struct {
 	// Matcher is the compiled scope, from Begin on. It is valid only within a slice.
 	Matcher *fieldindex.Matcher
+	// Booster is nil for a scope without Boosts, and otherwise valid like Matcher.
+	Booster *Booster
 	// Rows is a pooled buffer, which the reader's methods overwrite.
 	Rows *[]uint32
 
@@ -147,6 +153,9 @@ func (r *Reader) Begin(scope Scope, plan func() error) error {
 		if err := r.openRestrictions(scope.Restrictions); err != nil {
 			return err
 		}
+		if err := r.openBooster(scope.Boosts); err != nil {
+			return err
+		}
 		r.AddRowCost(r.Matcher.EstimateRowNanoseconds())
 		return plan()
 	})
@@ -156,7 +165,9 @@ func (s *Scope) hasLargeFilter() bool {
 	// A condition is also tested on a sample of the rows.
 	const valuesPerCondition = 64
 	valueCount := 0
-	s.Filter.VisitConditions(func(condition *record.Condition) { valueCount += valuesPerCondition + condition.CountValues() })
+	countValues := func(condition *record.Condition) { valueCount += valuesPerCondition + condition.CountValues() }
+	s.Filter.VisitConditions(countValues)
+	s.Boosts.ListConditions().VisitConditions(countValues)
 	return valueCount > maxCheapFilterValues
 }
 
@@ -215,7 +226,7 @@ func (r *Reader) RunSlice(step func()) error {
 		}
 	}
 	return r.runShared(func() error {
-		err := r.Matcher.Refresh()
+		err := cmp.Or(r.Matcher.Refresh(), r.Booster.refreshMatchers())
 		if err == nil {
 			step()
 		}

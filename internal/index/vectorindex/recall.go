@@ -51,7 +51,7 @@ func (x *Index) chooseEfforts(request *SearchRequest) planner.Efforts {
 	x.recall.mutex.RLock()
 	efforts := x.recall.efforts
 	x.recall.mutex.RUnlock()
-	if request.Grouping != nil {
+	if request.Grouping != nil || len(request.Boosts) > 0 {
 		return planner.Efforts{Graph: max(1, efforts.Graph), Cells: max(1, efforts.Cells)}
 	}
 	return efforts
@@ -59,7 +59,8 @@ func (x *Index) chooseEfforts(request *SearchRequest) planner.Efforts {
 
 // IsAuditable reports whether r is of the kind that AuditSearch measures.
 func (r *SearchRequest) IsAuditable() bool {
-	return !r.Exact && r.Ef == 0 && r.Grouping == nil && r.SkippedShare == 0 && r.Limit <= maxAuditedLimit
+	return !r.Exact && r.Ef == 0 && r.Grouping == nil && r.SkippedShare == 0 && r.Limit <= maxAuditedLimit &&
+		len(r.Boosts) == 0
 }
 
 // AuditSearch measures every match of request, and compares the results with those at several efforts. Later searches

@@ -15,9 +15,12 @@ const (
 	unchargedFilterBytes = 384 << 10
 )
 
-// reserveFilter waits for the memory to decode a filter, or returns an Overloaded error.
-func (s *Service) reserveFilter(ctx context.Context, encoded []byte) (release func(), err error) {
-	size := record.EstimateDecodedFilterBytes(encoded)
+// reserveFilter waits for the memory to decode the filters in encodings, or returns an Overloaded error.
+func (s *Service) reserveFilter(ctx context.Context, encodings ...[]byte) (release func(), err error) {
+	var size int64
+	for _, encoded := range encodings {
+		size = min(size+record.EstimateDecodedFilterBytes(encoded), record.MaxDecodedFilterBytes)
+	}
 	if size <= unchargedFilterBytes {
 		return func() {}, nil
 	}

@@ -19,7 +19,7 @@ from lagbound._errors import (
 )
 from lagbound._facets import Facet, Facets, RangeCount
 from lagbound._operations import Delete, Operation, Patch, Put
-from lagbound._page import PageOptions, TextQuery
+from lagbound._page import Boost, PageOptions, TextQuery
 from lagbound._results import (
     Change,
     ChangePage,
@@ -42,6 +42,7 @@ __all__ = [
     "UNCHANGED",
     "BackupPage",
     "BatchError",
+    "Boost",
     "CapacityExceededError",
     "Change",
     "ChangePage",

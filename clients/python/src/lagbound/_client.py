@@ -11,7 +11,14 @@ from numpy.typing import ArrayLike, NDArray
 from lagbound._errors import BatchError, InvalidArgumentError, NotFoundError, WriteResult
 from lagbound._facets import Facet, Facets, decode_facets
 from lagbound._operations import Delete, Operation, Patch, Put
-from lagbound._page import CountOptions, PageOptions, TextQuery, decode_page, encode_page_options
+from lagbound._page import (
+    Boost,
+    CountOptions,
+    PageOptions,
+    TextQuery,
+    decode_page,
+    encode_page_options,
+)
 from lagbound._results import (
     ChangePage,
     Count,
@@ -361,6 +368,7 @@ class Client(Updates):
         ef: int | None = None,
         exact: bool = False,
         max_distance: float | None = None,
+        boosts: Sequence[Boost] | None = None,
         group_by: str | None = None,
         group_limit: int = 1,
         cursor: str | None = None,
@@ -372,7 +380,7 @@ class Client(Updates):
         """Return the `k` best matches of `text`, or the nearest to `embedding` or record `like_id`.
 
         With `text` and one of the others, the two rankings are fused.
-        `using` names another embedding than the default one.
+        `using` names another embedding than the default one. `boosts` multiply the scores.
         `cursor` is the `next_cursor` of the previous page. All pages together have at most
         `group_limit` records for each value of the field `group_by`.
         """
@@ -389,6 +397,7 @@ class Client(Updates):
             ef=ef,
             exact=exact,
             max_distance=max_distance,
+            boosts=boosts,
             group_by=None if group_by is None else {"field": group_by, "limit": group_limit},
             cursor=cursor,
             consistency=consistency,

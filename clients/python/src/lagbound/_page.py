@@ -5,7 +5,7 @@ from typing import Any, Literal, Required, TypedDict
 
 from lagbound._facets import Facet, decode_facets
 from lagbound._results import Records, decode_missing_shards, decode_records, decode_text_match
-from lagbound._values import UNCHANGED
+from lagbound._values import UNCHANGED, Filter
 
 
 class TextQuery(TypedDict, total=False):
@@ -18,6 +18,30 @@ class TextQuery(TypedDict, total=False):
     match: Literal["all", "any", "auto"]
     typos: bool
     prefix: bool
+
+
+class Decay(TypedDict):
+    """2^(-d / `half_life`), where d is the distance from `origin`, in seconds for a timestamp."""
+
+    field: str
+    origin: object
+    half_life: float
+
+
+class Saturate(TypedDict):
+    """v / (v + `midpoint`), where a negative value counts as 0."""
+
+    field: str
+    midpoint: float
+
+
+class Boost(TypedDict, total=False):
+    """Multiplies a score by 1 + `weight` * f. One of `filter`, `decay` and `saturate` defines f."""
+
+    weight: Required[float]
+    filter: Filter
+    decay: Decay
+    saturate: Saturate
 
 
 class CountOptions(TypedDict, total=False):

@@ -26,7 +26,7 @@ TextMatch: TypeAlias = Literal["all", "any"]
 
 @dataclass(slots=True, eq=False)
 class Record:
-    """A record. `distance` is None outside a vector ranking, and `score` in a search without text.
+    """A record. `distance` is None outside a vector ranking, and `score` without text or boosts.
 
     `embedding` is None if the record has none. After a read, query or search without
     `with_embedding` it is an empty array, which makes a write keep the stored embedding.
@@ -118,7 +118,7 @@ class Records(list[Record], MatchDetails):
 
     @property
     def scores(self) -> NDArray[np.float64]:
-        """The score of each result of a search with text."""
+        """The score of each result of a search with text or boosts."""
         return np.array([record.score for record in self], dtype=np.float64)
 
     @property

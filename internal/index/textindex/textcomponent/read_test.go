@@ -9,31 +9,16 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/boost"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/index/fieldindex"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
-	"github.com/lagbound/lagbound/internal/index/textindex"
 	"github.com/lagbound/lagbound/internal/index/textindex/textcomponent"
 	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
 )
 
 var frequentTermQuery = textquery.Query{Clauses: []textquery.Clause{{{{Text: "w0", Weight: 1}}}}}
 
-func computePriceFactor(price int64) float64 { return 1 + float64(max(0, price))/100 }
-
-type priceBooster struct{ columns *fieldindex.Table }
-
-func (priceBooster) GetFields() []record.FieldID { return []record.FieldID{priceField} }
-
-func (priceBooster) ComputeMaxFactor(ranges []textindex.ValueRange) float64 {
-	return computePriceFactor(ranges[0].Max)
-}
-
-func (b priceBooster) ComputeFactors(rows []uint32, factors []float64) {
-	for i, row := range rows {
-		factors[i] = computePriceFactor(b.columns.AppendFields(nil, row).Get(priceField).Int64)
-	}
-}
+var priceBoosts = boost.List{{Kind: boost.Saturate, Field: priceField, Scale: 20_000, Weight: 100}}
 
 func newScope(keyRange record.Range, priceLimit int64) rowtable.Scope {
 	condition := record.Condition{Field: priceField, Upper: record.Bound{Value: record.NewInt64(priceLimit)}}
@@ -47,17 +32,15 @@ func TestBoostedReadsAreExactAfterPriceEdits(t *testing.T) {
 		first := f.random.IntN(2900)
 		f.putRecords(first, first+20, 1000*round, round%4 == 0)
 		scope := newScope(record.FullRange.Divide(1 + round%2)[0], []int64{10, 60, 1 << 30}[round%3])
-		request := textcomponent.SearchRequest{
-			Scope: scope, Query: generateQuery(f.random), Limit: 2,
-			Booster: priceBooster{f.text.GetEnvironment().Rows.Columns},
-		}
+		scope.Boosts = priceBoosts
+		request := textcomponent.SearchRequest{Scope: scope, Query: generateQuery(f.random), Limit: 2}
 		parts := maps.Clone(f.parts)
 		maps.DeleteFunc(parts, func(key record.Key, _ []byte) bool {
 			return !scope.Ranges[0].Contains(key.Hash()) || !scope.Filter.MatchesFields(key, f.fields[key])
 		})
 		expected := scoreParts(f.text.GetKind(), request.Query, parts)
 		for i, hit := range expected {
-			expected[i].Score *= computePriceFactor(f.fields[hit.Key].Get(priceField).Int64)
+			expected[i].Score *= priceBoosts.ComputeFactor(hit.Key, &record.Record{Fields: f.fields[hit.Key]})
 		}
 		slices.SortFunc(expected, textcomponent.CompareHits)
 		requireAnswers(t, f.text, request, expected)

@@ -1,0 +1,168 @@
+package vectorindex
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/lagbound/lagbound/internal/base/boost"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/fieldindex"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
+)
+
+const (
+	factorSampleSize = 128
+	minSampledShare  = 1.0 / factorSampleSize
+)
+
+// factorTier is the rows whose factor exceeds floor.
+type factorTier struct {
+	floor float64
+	// filter matches at least those rows, so that the field indexes and the tags of the cells can find them.
+	filter record.Filter
+	// share is the estimated share of the filter's matches that are in the tier.
+	share float64
+}
+
+// tierRestriction implements fieldindex.Restriction.
+type tierRestriction struct {
+	*factorTier
+	booster  *rowtable.Booster
+	rowCount int
+	factors  []float64
+}
+
+func (r *tierRestriction) EstimateMatches() int { return int(math.Ceil(r.share * float64(r.rowCount))) }
+
+func (r *tierRestriction) FilterRows(rows []uint32) []uint32 {
+	r.factors = slices.Grow(r.factors[:0], len(rows))[:len(rows)]
+	r.booster.ComputeFactors(rows, r.factors)
+	kept := rows[:0]
+	for i, row := range rows {
+		if r.factors[i] > r.floor {
+			kept = append(kept, row)
+		}
+	}
+	return kept
+}
+
+// factorSample has the factors of some rows. It affects only the cost of a search.
+type factorSample struct {
+	boosts boost.List
+	// factors has each boost's factor for each row, and products their product.
+	factors  [][]float64
+	products []float64
+}
+
+// newFactorSample runs under the lock.
+func newFactorSample(table *fieldindex.Table, booster *rowtable.Booster) *factorSample {
+	rows := make([]uint32, 0, factorSampleSize)
+	for i := range factorSampleSize {
+		// Multiples of the golden ratio are evenly spread, and follow no period of the rows.
+		_, position := math.Modf(float64(i) * math.Phi)
+		if row := uint32(position * float64(table.GetRowLimit())); int(row) < table.GetRowLimit() && table.IsLive(row) {
+			rows = append(rows, row)
+		}
+	}
+	s := &factorSample{boosts: booster.Boosts, products: slices.Repeat([]float64{1}, len(rows))}
+	for i := range s.boosts {
+		s.factors = append(s.factors, slices.Repeat([]float64{1}, len(rows)))
+		booster.ApplyBoost(i, rows, s.factors[i])
+		for j, factor := range s.factors[i] {
+			s.products[j] *= factor
+		}
+	}
+	return s
+}
+
+// estimateShare returns the share of the rows whose factor exceeds floor.
+func (s *factorSample) estimateShare(floor float64) float64 {
+	count := 0
+	for _, product := range s.products {
+		if product > floor {
+			count++
+		}
+	}
+	return float64(count) / float64(max(1, len(s.products)))
+}
+
+// findQuantile returns a factor that at most about share of the rows exceed.
+func (s *factorSample) findQuantile(share float64) float64 {
+	sorted := slices.Sorted(slices.Values(s.products))
+	if index := len(sorted) - 1 - int(share*float64(len(sorted))); index >= 0 {
+		return sorted[index]
+	}
+	return 0
+}
+
+// newTier derives two kinds of conditions. A boost must supply what the others lack at their highest factors. And at
+// least one boost must exceed its threshold, for any thresholds whose product is at most floor.
+func (s *factorSample) newTier(floor float64) *factorTier {
+	tier := &factorTier{floor: floor, share: max(s.estimateShare(floor), minSampledShare/2)}
+	if floor < 1 {
+		return tier
+	}
+	thresholds, maxProduct := s.chooseThresholds(floor), s.boosts.ComputeMaxFactor()
+	requirements, anyOf, isImplied := make([]float64, len(s.boosts)), record.Condition{Field: record.OrField}, false
+	for i := range s.boosts {
+		b := &s.boosts[i]
+		if requirements[i] = floor / (maxProduct / b.ComputeMaxFactor()); requirements[i] >= 1 && b.Weight > 0 {
+			// A disjunction of one alternative may repeat a field of the request's filter.
+			required := []record.Filter{b.NewFilterAbove(requirements[i])}
+			tier.filter = append(tier.filter, record.Condition{Field: record.OrField, Alternatives: required})
+			isImplied = isImplied || requirements[i] >= thresholds[i]
+		}
+		if thresholds[i] < b.ComputeMaxFactor() {
+			anyOf.Alternatives = append(anyOf.Alternatives, b.NewFilterAbove(thresholds[i]))
+		}
+	}
+	if !isImplied && len(anyOf.Alternatives) > 0 {
+		tier.filter = append(tier.filter, anyOf)
+	}
+	tier.share = min(1, tier.share/max(s.estimateFilterShare(requirements, thresholds), minSampledShare/2))
+	return tier
+}
+
+// estimateFilterShare returns the share of the rows that exceed all requirements, and any of thresholds.
+func (s *factorSample) estimateFilterShare(requirements, thresholds []float64) float64 {
+	count := 0
+	for row := range s.products {
+		hasAll, hasAny := true, false
+		for i, factors := range s.factors {
+			hasAll = hasAll && (requirements[i] < 1 || factors[row] > requirements[i])
+			hasAny = hasAny || factors[row] > thresholds[i]
+		}
+		if hasAll && hasAny {
+			count++
+		}
+	}
+	return float64(count) / float64(max(1, len(s.products)))
+}
+
+// chooseThresholds returns a factor of at least 1 for each boost, whose product is at most floor. They start at the
+// highest quantile that all boosts can share, and each then takes what the others leave.
+func (s *factorSample) chooseThresholds(floor float64) []float64 {
+	thresholds, sorted := make([]float64, len(s.boosts)), make([][]float64, len(s.boosts))
+	for i, factors := range s.factors {
+		sorted[i] = append([]float64{1}, factors...)
+		slices.Sort(sorted[i][1:])
+	}
+	selectRank := func(rank int) (product float64) {
+		product = 1
+		for i := range thresholds {
+			thresholds[i] = max(1, sorted[i][rank])
+			product *= thresholds[i]
+		}
+		return product
+	}
+	product := selectRank(sort.Search(len(s.products), func(rank int) bool { return selectRank(rank+1) > floor }))
+	for i := range s.boosts {
+		b := &s.boosts[i]
+		raised := min(thresholds[i]*floor/product, b.ComputeMaxFactor())
+		if raised > thresholds[i] && (b.Kind != boost.Filter || raised == b.ComputeMaxFactor()) {
+			product, thresholds[i] = product*raised/thresholds[i], raised
+		}
+	}
+	return thresholds
+}

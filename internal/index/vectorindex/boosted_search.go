@@ -1,0 +1,172 @@
+package vectorindex
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/boost"
+	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
+)
+
+const (
+	// factorTolerance exceeds the rounding error of a score that a boosted distance holds as a float32.
+	factorTolerance = 1e-5
+	// boostSampleBytes covers a factorSample.
+	boostSampleBytes = 8 * (2*boost.MaxCount + 2) * factorSampleSize
+	// The first tier after that of all rows has about topRowsPerResult matches for each result.
+	topRowsPerResult = 24
+	// A round that would take more than maxNeighborCount rows measures its whole tier instead.
+	maxNeighborCount = 2 * planner.MaxBeamWidth
+)
+
+// boostedSearch finds the best scores in rounds. Each round takes the nearest rows of a factorTier. A row that it
+// has not taken is farther, so it needs a higher factor to be a result, which defines the tier of the next round.
+// journal/boosts.md has the alternatives.
+type boostedSearch struct {
+	index   *Index
+	request *SearchRequest
+	scorer  boost.VectorScorer
+	results []Candidate
+	// minScore is that of the last result, or 0 while there is room for more.
+	minScore float64
+	// sample and matchCount are from the first round.
+	sample     *factorSample
+	matchCount int
+}
+
+// searchWithBoosts is Search for a request with Boosts.
+func (x *Index) searchWithBoosts(ctx context.Context, request *SearchRequest) ([]Candidate, error) {
+	request.CopyLimit = 0
+	b := &boostedSearch{index: x, request: request, scorer: request.Boosts.NewVectorScorer(x.Metric)}
+	neighborCount := 2 * request.Limit
+	maxBaseScore, err := b.runRound(ctx, nil, neighborCount)
+	if err != nil || maxBaseScore == 0 {
+		return b.results, err
+	}
+	// Every row whose factor exceeds ceiling has been measured.
+	ceiling := request.Boosts.ComputeMaxFactor()
+	computeFloor := func() float64 { return b.minScore / maxBaseScore * (1 + factorTolerance) }
+	// The highest factors come first, because their scores may exclude most of the others.
+	top := b.sample.findQuantile(float64(topRowsPerResult*request.Limit) / float64(max(1, b.matchCount)))
+	if top < ceiling && b.sample.estimateShare(computeFloor()) > 4*b.sample.estimateShare(top)+minSampledShare {
+		var remainingScore float64
+		if remainingScore, err = b.runRound(ctx, b.sample.newTier(top), neighborCount); remainingScore == 0 {
+			ceiling = top
+		}
+	}
+	for ; err == nil && maxBaseScore > 0 && computeFloor() < ceiling; neighborCount *= 2 {
+		var remainingScore float64
+		remainingScore, err = b.runRound(ctx, b.sample.newTier(computeFloor()), neighborCount)
+		maxBaseScore = min(maxBaseScore, remainingScore)
+	}
+	return b.results, err
+}
+
+// runRound offers at least the nearest neighborCount matches in tier, or among all rows if that is nil. It returns
+// the highest base score of the other matches, which is 0 if none of them can be a result.
+func (b *boostedSearch) runRound(ctx context.Context, tier *factorTier, neighborCount int) (maxBaseScore float64, _ error) {
+	request := *b.request
+	if request.tier = tier; tier != nil {
+		request.Filter = slices.Concat(request.Filter, tier.filter)
+	}
+	if request.Exact || request.IsExhaustive || neighborCount > maxNeighborCount {
+		neighborCount = 0
+	}
+	scratchBytes := b.index.estimateSearchBytes(&request) + neighborCount*candidateBytes + boostSampleBytes
+	reader, err := b.index.rows.OpenReader(ctx, &request.Scope, scratchBytes)
+	if err != nil {
+		return 0, err
+	}
+	s := b.index.newSearch(reader, &request)
+	defer s.Close()
+	if err := s.makePlans(); err != nil {
+		return 0, err
+	}
+	for _, candidate := range b.results {
+		s.results.Add(candidate)
+	}
+	s.results.Compact()
+	neighbors, err := s.findUnboostedNeighbors(neighborCount)
+	if err == nil && len(neighbors) > 0 {
+		maxBaseScore, err = b.offerNeighbors(s, neighbors, neighborCount)
+	} else if err == nil {
+		err = s.collectMatches()
+	}
+	if b.results = s.results.Compact(); s.results.GetLast() != nil {
+		b.minScore = s.boosting.computeMinScore(s.getMaxDistance())
+	}
+	request.Profile.AddWork("boost_rounds", 1)
+	s.reportWork()
+	return maxBaseScore, err
+}
+
+// findUnboostedNeighbors returns the nearest count matches, or none if every match must be measured instead.
+func (s *search) findUnboostedNeighbors(count int) ([]Candidate, error) {
+	request := *s.request
+	request.Limit, request.Grouping = count, nil
+	unboosted := s.index.newSearch(s.Reader, &request)
+	unboosted.plan = s.plan
+	unboosted.plan.Limit = count
+	step := unboosted.plan.PlanFirstStep()
+	if count == 0 || step.Method == planner.Collect {
+		return nil, nil
+	}
+	isComplete, err := unboosted.searchApproximately(step)
+	if s.work.Add(unboosted.work); !isComplete {
+		return nil, err
+	}
+	s.method = unboosted.method
+	return unboosted.results.Compact(), err
+}
+
+// offerNeighbors offers the result of findUnboostedNeighbors to s, and returns the result of runRound.
+func (b *boostedSearch) offerNeighbors(s *search, neighbors []Candidate, neighborCount int) (maxBaseScore float64, err error) {
+	last := neighbors[len(neighbors)-1]
+	if len(neighbors) == neighborCount {
+		maxBaseScore = b.scorer.ComputeBaseScore(vector.ExpandDistance(last.Distance))
+	}
+	err = s.RunSlice(func() {
+		rows := (*s.Rows)[:0]
+		for _, neighbor := range neighbors {
+			if row := b.index.table.FindRow(neighbor.Key); row != noRow {
+				rows = append(rows, row)
+			}
+		}
+		*s.Rows = rows
+		s.offerRows(s.Matcher.Filter(rows))
+		if s.boosting.nearestOmittedDistance <= last.Distance {
+			maxBaseScore = 0
+		}
+		if b.sample == nil {
+			b.sample, b.matchCount = newFactorSample(b.index.table, s.Booster), s.plan.MatchCount
+		}
+	})
+	return maxBaseScore, err
+}
+
+// EstimateBoostedErrorMargin is EstimateErrorMargin for the boosted distances of request.
+func (x *Index) EstimateBoostedErrorMargin(request *SearchRequest, candidates []Candidate) (margin float32, _ error) {
+	scorer := request.Boosts.NewVectorScorer(x.Metric)
+	convert := func(distance float32) float64 {
+		return scorer.ConvertToDistance(scorer.ComputeBaseScore(float64(distance)))
+	}
+	err := x.rows.RunShortRead(func() error {
+		searcher := x.graph.AcquireSearcher(request.Embedding)
+		defer searcher.Release()
+		for _, candidate := range candidates[max(0, len(candidates)-marginSampleSize):] {
+			row := x.table.FindRow(candidate.Key)
+			if row == noRow || x.links.getSlot(row) == noSlot {
+				continue
+			}
+			slot, distances := x.links.getSlot(row), []float32{0}
+			searcher.ComputeDistances([]uint32{slot}, distances)
+			difference := convert(distances[0]) - convert(distances[0]-searcher.EstimateErrorMargin(slot, distances[0]))
+			rounding := math.Nextafter32(candidate.Distance, math.MaxFloat32) - candidate.Distance
+			margin = max(margin, vector.RoundDistance(difference), rounding)
+		}
+		return nil
+	})
+	return margin, err
+}
