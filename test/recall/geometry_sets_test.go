@@ -26,6 +26,7 @@ var geometrySets = []dataSet{
 	newGeometrySet("W82_wide_clusters_18", vector.L2, newWideClusters(18)),
 	newGeometrySet("W82_wide_clusters_26", vector.L2, newWideClusters(26)),
 	newGeometrySet("W118_early_small_clusters", vector.L2, generateEarlySmallClusters),
+	newGeometrySet("H204_copies", vector.L2, generateCopies),
 }
 
 type geometry = func(s sampler, rowCount int) (embeddings vectors, queriesByKind map[string]vectors)
@@ -150,4 +151,14 @@ func generateEarlySmallClusters(s sampler, rowCount int) (embeddings vectors, _ 
 	}
 	embeddings = append(embeddings, s.drawInSubspace(vectors{make([]float32, dimensions)}, localDimensions, 0.6, rowCount)...)
 	return embeddings, map[string]vectors{"between": centers[:geometryQueryCount]}
+}
+
+// generateCopies gives a tenth of the rows one embedding. Its queries lie outside the subspace of that one's cluster.
+func generateCopies(s sampler, rowCount int) (vectors, map[string]vectors) {
+	const dimensions, localDimensions = 64, 8
+	embeddings := s.drawInSubspace(s.drawNormal(dimensions, 0.3, 20), localDimensions, 0.6, rowCount)
+	for i := 0; i < rowCount; i += 10 {
+		embeddings[i+s.IntN(10)] = embeddings[rowCount-1]
+	}
+	return embeddings, map[string]vectors{"shifted": s.drawAround(embeddings[rowCount-1:], 0.4, geometryQueryCount)}
 }

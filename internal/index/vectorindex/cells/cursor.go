@@ -48,8 +48,10 @@ type Cursor struct {
 	visited     []uint64
 	progress    Progress
 	lowestScore float32
-	// scannedScales has the bitSum of the progress.RowCount scanned rows.
-	scannedScales scaleSummary
+	// scannedScales has the bitSum of scaledRowCount scanned rows. It omits the cells of copies, whose residuals are
+	// so small that all other cells would be wide.
+	scannedScales  scaleSummary
+	scaledRowCount int32
 
 	step                     []entry
 	blocks, masks, positions []uint32
@@ -80,7 +82,7 @@ func (p *Partition) NewCursor(query []float32, conditions []tags.Condition) *Cur
 	c := cursors.Get().(*Cursor)
 	c.partition, c.conditions, c.progress, c.lowestScore = p, conditions, Progress{}, math.MaxFloat32
 	c.preferred, c.candidates, c.visited = c.preferred[:0], c.candidates[:0], c.visited[:0]
-	c.scannedScales = scaleSummary{}
+	c.scannedScales, c.scaledRowCount = scaleSummary{}, 0
 	c.setQuery(query)
 	if c.errorCount = candidateErrors; c.ranking.productWeight > 0 {
 		c.errorCount = sharedErrors
@@ -223,7 +225,10 @@ func (c *Cursor) selectStep() {
 		if skippedCount == 0 {
 			c.progress.CellCount++
 			c.progress.RowCount += int(selected.rowCount)
+		}
+		if selected.shared.rowCount < minSharedRows {
 			c.scannedScales.bitSum += selected.scales.bitSum
+			c.scaledRowCount += selected.rowCount
 		}
 	}
 	for _, scored := range c.step {

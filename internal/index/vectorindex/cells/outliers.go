@@ -1,5 +1,7 @@
 package cells
 
+import "math"
+
 // An outlier is so far from its cell's centroid that the order of the cells says little about it. The cosine between
 // its residual and the direction of the query is taken to be at most outlierDeviations standard deviations of a random
 // one, or minOutlierCosine, because embeddings rarely fill all their dimensions.
@@ -9,7 +11,10 @@ const outlierDeviations, minOutlierCosine = 5, 0.5
 // an outlier exceeds the geometric mean of its cell by outlierRatio. The query may also point at any row of a wide
 // cell, whose mean exceeds that of the scanned rows by wideRatio. Only the triangle inequality excludes such a cell.
 func (c *Cursor) RestrictToOutliers(maxDistance, outlierRatio, wideRatio float32) {
-	maxScale := wideRatio * c.scannedScales.estimateGeometricMean(int32(c.progress.RowCount))
+	maxScale := float32(math.Inf(1))
+	if c.scaledRowCount > 0 {
+		maxScale = wideRatio * c.scannedScales.estimateGeometricMean(c.scaledRowCount)
+	}
 	p, r := c.partition, &c.ranking
 	r.measuring = r.measuring[:0]
 	for _, id := range r.ids {
