@@ -505,6 +505,7 @@
 - [H202: a repair left one ready node](H202-repair-leaves-one-ready-node.md)
 - [H203: a log that was not read stopped a node's replicas](H203-blocked-log.md)
 - [H204: a search near a stock photo read every copy](H204-search-reads-every-copy.md)
+- [H230: a silent replica was promoted, and stopped the metadata group after a recovery](H230-silent-replica-promoted.md)
 - [R200: eight seconds of S3 throttling ended a backup](R200-throttled-backup.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](lead-slow-commit.md)

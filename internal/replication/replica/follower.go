@@ -20,7 +20,9 @@ type follower struct {
 	// unneededIndex is the last entry that the follower is assumed to have, or to get from a snapshot.
 	unneededIndex uint64
 	responseTick  int64
-	flags         Flags
+	// isUnheard holds from the end of a snapshot transfer until the replica itself responds. An unconfirmed one does not.
+	isUnheard bool
+	flags     Flags
 	// behindTick is when the follower last sent FlagApplyBehind.
 	behindTick int64
 	// watchedIndex was committed at watchedTick. The follower last took over maxTrailingTicks for such an entry at overdueTick.
@@ -53,7 +55,7 @@ func (r *Replica) noteFollowerMessage(incoming Message) {
 		}
 		f.lastMissingTick = tick
 	case incoming.Raft.GetType() == raftpb.MsgHeartbeatResp || incoming.Raft.GetType() == raftpb.MsgAppResp:
-		f.responseTick, f.lastMissingTick = tick, 0
+		f.responseTick, f.lastMissingTick, f.isUnheard = tick, 0, false
 	}
 }
 
@@ -100,7 +102,7 @@ func (r *Replica) getHealth(member membership.Member) membership.Health {
 		return membership.CaughtUp
 	case f == nil || f.flags.Has(FlagDraining) || !r.isResponsive(f):
 		return membership.Unresponsive
-	case f.flags.Has(FlagUnreachable | FlagLacksDiskSpace), f.match < r.leadership.membershipIndex:
+	case f.isUnheard, f.flags.Has(FlagUnreachable | FlagLacksDiskSpace), f.match < r.leadership.membershipIndex:
 		return membership.Lagging
 	case r.countTicksSince(f.behindTick) <= 2*applyBehindTicks, f.match < r.leadership.earlierCommits[0]:
 		if r.countTicksSince(f.overdueTick) > 2*maxTrailingTicks {

@@ -139,6 +139,18 @@ func TestLearnerIsPromotedIfItsDelayIsBounded(t *testing.T) {
 	}
 }
 
+// A sole voter that promoted a silent replica would lose its majority, and with it the means to end that silence.
+func TestLearnerThatHasOnlyTakenASnapshotIsNotPromoted(t *testing.T) {
+	d := newLeaderWithTarget(t, 1, 2)
+	d.replicateFor(ElectionTicks)
+	require.Len(t, d.state.Members, 2)
+	d.step(TransferFinished{ReplicaID: 2, Index: d.replica.lastIndex})
+	d.replicateFor(ElectionTicks)
+	require.Equal(t, 1, d.state.CountVoters())
+	d.replicateFor(ElectionTicks, 0)
+	require.Equal(t, 2, d.state.CountVoters())
+}
+
 func TestOnlyServingVoterStaysUntilAnotherServes(t *testing.T) {
 	g := newDriverGroup(t, 2, true)
 	g[1].environment.IsIndexUnavailable = true

@@ -72,7 +72,7 @@ func (r *Replica) handleTransferFinished(replicaID, index uint64) {
 		return
 	}
 	transfer.backoffTicks, transfer.nextTick = 0, tick+ResponsiveTicks
-	f.match, f.responseTick, f.lastMissingTick = index, tick, 0
+	f.match, f.responseTick, f.lastMissingTick, f.isUnheard = index, tick, 0, true
 	if r.isLeader() {
 		// The follower has stored a committed index, which holds in any term.
 		r.stepResponse(raftpb.MsgAppResp, replicaID, r.hardState.Term, index)
