@@ -174,7 +174,8 @@ func (a *analysis) checkCodes() {
 		a.checkCode("read", read.Call)
 	}
 	for _, query := range a.history.Queries {
-		if call := query.GetLastPage().Call; !a.isIndexRefusal(call) && !a.checkExampleRefusal(&query) {
+		if call := query.GetLastPage().Call; !a.isIndexRefusal(call) && !a.checkExampleRefusal(&query) &&
+			!a.isNewerCursorRefusal(&query) {
 			a.checkCode(string(query.Kind), call)
 		}
 	}
@@ -183,6 +184,14 @@ func (a *analysis) checkCodes() {
 			a.checkCode("purge", purge.Call)
 		}
 	}
+}
+
+// isNewerCursorRefusal reports whether an outdated node has refused a cursor of a format that its release lacks.
+func (a *analysis) isNewerCursorRefusal(query *Query) bool {
+	call := query.GetLastPage().Call
+	since, isOutdated := a.history.OutdatedSince[call.Node]
+	return isOutdated && call.End > since && query.LikeID != "" && len(query.Pages) > 1 &&
+		call.Code == InvalidArgument && strings.HasPrefix(call.Message, "cursor is ")
 }
 
 // isIndexRefusal reports whether call was refused for an index that was dropped during the history.

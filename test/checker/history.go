@@ -32,6 +32,8 @@ type History struct {
 	ChildRanges map[uint64]HashRange
 	// RebuiltIndexes are the fields whose indexes were dropped and added again.
 	RebuiltIndexes []string
+	// OutdatedSince has the time from which a node ran a release that its cluster no longer allows.
+	OutdatedSince map[string]time.Duration
 	// PeakMemory maps a node's name to its highest resident set size in bytes.
 	PeakMemory map[string]int64
 	// Convergence is nil if the run ended before its faults were healed.

@@ -40,6 +40,11 @@ func (r *Recorder) RecordEvent(description string) {
 	r.update(func(h *History) { h.Events = append(h.Events, Event{r.ReadClock(), description}) })
 }
 
+// RecordOutdatedNode notes that node is about to run a release that its cluster no longer allows.
+func (r *Recorder) RecordOutdatedNode(node string) {
+	r.update(func(history *History) { history.OutdatedSince = map[string]time.Duration{node: r.ReadClock()} })
+}
+
 // RecordMemory notes a sample of a node's peak resident set size in bytes.
 func (r *Recorder) RecordMemory(node string, peak int64) {
 	r.update(func(h *History) { h.PeakMemory[node] = max(h.PeakMemory[node], peak) })

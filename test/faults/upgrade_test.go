@@ -265,6 +265,7 @@ func TestUpgradedClusterRefusesOutdatedNodes(t *testing.T) {
 	node.restartKeepingData(currentBinary)
 
 	node.Binary = *previousBinary
+	c.Recorder.RecordOutdatedNode(node.Name)
 	for _, directory := range []string{outdatedCopy, t.TempDir()} {
 		node.kill()
 		node.removeData()
