@@ -166,6 +166,11 @@ func checkTimeout(c *searchCluster) {
 	paused := c.GetNodes()[2]
 	require.NoError(c.t, paused.Signal(syscall.SIGSTOP))
 	defer func() { require.NoError(c.t, paused.Signal(syscall.SIGCONT)) }()
+	c.waitUntil("the signal has stopped the node", func() bool {
+		c.requestCount = 0
+		status, _ := c.sendJSON("POST", "/v1/count", object{"timeout_ms": 1000})
+		return status == 503
+	})
 	for path, body := range map[string]object{
 		"/v1/search": {"text": "coat"}, "/v1/query": {}, "/v1/count": {}, "/v1/facets": {"facets": object{"brand": object{}}},
 	} {

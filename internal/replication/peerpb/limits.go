@@ -5,7 +5,11 @@ const MaxCandidateCount = 32768
 
 // These bound the text_filters of a Scope, the queries of a FindTextMatchesRequest, and the limit of a
 // ListCompletionsRequest.
-const MaxTextFilterCount, MaxTextQueryCount, MaxCompletionCount = 2, 256, 1024
+const (
+	MaxTextFilterCount = 2
+	MaxTextQueryCount  = 256
+	MaxCompletionCount = 1024
+)
 
 // MaxShardWriteBytes bounds the operations of a ShardWrite.
 const MaxShardWriteBytes = 1 << 20
