@@ -44,6 +44,10 @@ With a language, the index holds stems, but a correction or suggestion must be a
 The node instead reads 50,000 records when it builds its [statistics](term-statistics.md). Keys are hashes, so the first ones are a uniform sample.
 That missed rare words, which are the likeliest to be mistyped. So it also searches for up to 20,000 terms that the sample lacks, and reads one record of each.
 
+The samples depend on which nodes cover the shards. With 150,000 records and 100,000 stems, a restart of two of five nodes changed 60% of the suggestions,
+without any write. One sample for each shard would be repeatable, but each would need its own search for rare terms. The producer instead keeps its statistics if a
+new build has the same terms and frequencies.
+
 If the counters of all terms exceed the scan memory, the node counts a range of term IDs in each of several passes.
 
 ## Where the time goes

@@ -7,8 +7,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/index/textindex/termstats"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // waitForEqualResults returns the result of a search once every node gives the same.
@@ -63,6 +67,39 @@ func TestTextScoresAreEqualAtEveryNodeAndAfterRestarts(t *testing.T) {
 	for range c.GetNodes() {
 		require.Equal(t, expected.Records, c.search(body).Records)
 	}
+}
+
+func TestSampledWordsAreEqualAfterRestarts(t *testing.T) {
+	testtier.RequireLong(t)
+	t.Parallel()
+	c, random := startSearchCluster(t, 5, 3), rand.New(rand.NewPCG(1, 2))
+	c.requireHTTP("PUT", "/v1/text", `{"language": "en"}`)
+	const letters = "bcdfghklmnprt"
+	operations := make([]object, 4*termstats.SampledDocumentCount)
+	for i := range operations {
+		word := []byte("sto")
+		for range 4 {
+			word = append(word, letters[random.IntN(len(letters))])
+		}
+		operations[i] = newPut(fmt.Sprint("m", i), object{"title": string(word) + []string{"ing", "ed"}[random.IntN(2)]})
+	}
+	c.writeOperations(operations...)
+	// Statistics are current 30 s after the last write, and after a change of the cover.
+	listSuggestions := func() (suggestions []string) {
+		time.Sleep(30 * time.Second)
+		for _, letter := range letters {
+			suggestions = append(suggestions, c.suggest("sto"+string(letter))...)
+		}
+		return suggestions
+	}
+	expected := listSuggestions()
+	require.Len(t, expected, 10*len(letters))
+	for _, node := range c.GetNodes()[:2] {
+		node.Kill()
+		require.NoError(t, node.Start())
+		require.NoError(t, c.WaitUntilReady(t.Context()))
+	}
+	require.Equal(t, expected, listSuggestions())
 }
 
 func TestStatisticsAreBuiltWhileAnyNodeIsPaused(t *testing.T) {

@@ -140,6 +140,11 @@ func (m *Manager) updateStatistics(ctx context.Context, state *metadata.State) (
 		if node.ID == m.config.Self {
 			next, err = m.producer.buildIfDue(ctx, state)
 			buildError = err
+			// The sample depends on the cover, which a restart changes. That must not change corrections or suggestions.
+			if next != nil && next.DiffersOnlyInSample(m.GetStatistics()) {
+				releaseStatistics(m.config.Budget, next)
+				next = nil
+			}
 		} else if next, err = m.fetchStatistics(ctx, node.ID); err == nil {
 			m.producer.forgetBuild()
 		}

@@ -21,6 +21,9 @@ import (
 // MaxEntries is the number of terms, and of words, that statistics keep.
 const MaxEntries = 250_000
 
+// SampledDocumentCount is the size of the sample from which a node counts unstemmed words.
+const SampledDocumentCount = 50_000
+
 // MinScratchBytes is the least budget with which a WordCounter is of use.
 const MinScratchBytes = 1 << 20
 
@@ -36,6 +39,7 @@ type Frequencies = iter.Seq2[[]byte, int]
 type Statistics struct {
 	encoding      []byte
 	documentCount int
+	termBytes     []byte
 	terms, words  *vellum.FST
 	completions   completionCache
 }
@@ -123,10 +127,11 @@ func Decode(encoding []byte) (*Statistics, error) {
 	}
 	decoder := wire.NewDecoder(content)
 	statistics := &Statistics{encoding: encoding, documentCount: int(decoder.ReadUvarint())}
-	termBytes, wordBytes := decoder.ReadBytes(), decoder.ReadBytes()
+	statistics.termBytes = decoder.ReadBytes()
+	wordBytes := decoder.ReadBytes()
 	err := decoder.Finish()
 	if err == nil {
-		statistics.terms, err = vellum.Load(termBytes)
+		statistics.terms, err = vellum.Load(statistics.termBytes)
 	}
 	if statistics.words = statistics.terms; err == nil && len(wordBytes) > 0 {
 		statistics.words, err = vellum.Load(wordBytes)
@@ -143,6 +148,12 @@ func (s *Statistics) GetEncoding() []byte { return s.encoding }
 // GetDigest identifies the content.
 func (s *Statistics) GetDigest() [sha256.Size]byte {
 	return [sha256.Size]byte(s.encoding[len(s.encoding)-sha256.Size:])
+}
+
+// DiffersOnlyInSample reports whether other has the same terms and frequencies, and the words of both may be sampled.
+func (s *Statistics) DiffersOnlyInSample(other *Statistics) bool {
+	return s.documentCount >= SampledDocumentCount && s.documentCount == other.documentCount &&
+		s.words != s.terms && other.words != other.terms && bytes.Equal(s.termBytes, other.termBytes)
 }
 
 // GetDocumentCount returns the number of documents that were counted.

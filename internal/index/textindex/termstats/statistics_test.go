@@ -42,6 +42,25 @@ func buildStatistics(t *testing.T, terms, words Frequencies) *Statistics {
 	return statistics
 }
 
+func TestDiffersOnlyInSample(t *testing.T) {
+	build := func(documentCount, frequency int, word string) *Statistics {
+		var words Frequencies
+		if word != "" {
+			words = iterateMap(map[string]int{word: 1})
+		}
+		statistics, err := Build(documentCount, iterateMap(map[string]int{"run": frequency}), words)
+		require.NoError(t, err)
+		return statistics
+	}
+	const large, small = SampledDocumentCount, SampledDocumentCount - 1
+	assert.True(t, build(large, 5, "runs").DiffersOnlyInSample(build(large, 5, "running")))
+	assert.False(t, build(small, 5, "runs").DiffersOnlyInSample(build(small, 5, "running")))
+	assert.False(t, build(large, 5, "runs").DiffersOnlyInSample(build(large, 6, "runs")))
+	assert.False(t, build(large, 5, "runs").DiffersOnlyInSample(build(large+1, 5, "runs")))
+	assert.False(t, build(large, 5, "runs").DiffersOnlyInSample(build(large, 5, "")))
+	assert.False(t, build(large, 5, "").DiffersOnlyInSample(build(large, 5, "runs")))
+}
+
 func TestDecodeDetectsDamage(t *testing.T) {
 	original := buildStatistics(t, iterateMap(map[string]int{"run": 50}), iterateMap(map[string]int{"running": 40}))
 	decoded, err := Decode(original.GetEncoding())

@@ -14,8 +14,8 @@ import (
 	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
 )
 
-// These bound the records whose words are read, to about a second each. See journal/text-on-nodes.md.
-const sampledRecordCount, maxRareTermCount = 50_000, 20_000
+// maxRareTermCount bounds the reads beyond the sample to about a second. See journal/text-on-nodes.md.
+const maxRareTermCount = 20_000
 
 // RecordSource reads the record.TextPart of base records. A part is valid only until the next call.
 type RecordSource interface {
@@ -120,9 +120,9 @@ func (w *wordCollector) addSample(ranges []record.Range) (isComplete bool, err e
 	for _, keyRange := range ranges {
 		err := w.records.ScanTexts(keyRange, func(part record.Fields) (bool, error) {
 			count++
-			return count < sampledRecordCount, w.addText(part)
+			return count < termstats.SampledDocumentCount, w.addText(part)
 		})
-		if err != nil || count == sampledRecordCount {
+		if err != nil || count == termstats.SampledDocumentCount {
 			return false, err
 		}
 	}
