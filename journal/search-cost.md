@@ -46,6 +46,7 @@ Each rule was then disabled alone, on 483 cases. The work is the geometric mean 
 | That check from 10% of single links on, not 15% | W82's lowest recall went from 0.949 to 0.969. It was 0.965 with the whole scan. | yes |
 | 8 cells in the check; a check after every beam | 0.004 of recall; 0.0002 | no |
 | A cell is wide at that ratio of 2 too | 20,000,000 rows, shifted: 85,200 to 55,500 1-bit codes. W118 keeps a recall of 1. | yes |
+| The cells of copies do not count for the typical residual of a scan | Their residuals are tiny, so every other cell was wide. Of 8,000 shifted searches, the slowest read 11,000,000 codes, and now 375,000. | yes |
 | The AVX2 kernel transposes the query, and takes four records at a time | 9.9 to 6.0 ns for 256 bits, 23.2 to 13.0 for 768, and 4.4 to 2.8 for 64, in the cache | yes |
 | A centroid's code holds its cell's penalty, and is read in two stages | 4,000,000 rows: 1,200 to 310 centroids measured on hard data, and 4,450 to 540 on shifted isotropic data | yes |
 | The same, with one series of cutoffs for both stages | 960 and 1,350: the cutoffs came from the looser bounds, and overshot | no |
@@ -53,12 +54,32 @@ Each rule was then disabled alone, on 483 cases. The work is the geometric mean 
 | One kernel reads a record's head and tail, without a copy | 5% to 9%, and 20% on shifted isotropic data | yes |
 | The beam's matches as the first results of a scan | 7% to 40% fewer tails, and no time | no |
 | No traversal before a scan | about 15% on hard data. The gap ratio and the beam's cells need it. | no |
-| [Efforts from live recall](live-recall.md) | 10% to 25% | yes |
+| [Efforts from live recall](live-recall.md) | 7% to 25%, where audits allow them | yes |
+
+## Results
+
+CPU ms per search in three runs with new queries. The builds alternated at 20,000,000 rows, and ran at the same time at 4,000,000, before the last changes to the check and the wide cells.
+The lower effort is half for the cells, and at 4,000,000 rows also for the graph.
+
+| data | 0.5.0 | default effort | lower effort | median gain | target |
+|---|---|---|---|---|---|
+| 20,000,000 clustered | 1.97, 2.29, 1.81 | 0.63, 0.76, 0.61 | 0.58, 0.60, 0.53 | 3.0x; 3.4x | 3.5x |
+| the same, shifted | 6.24, 5.93, 5.80 | 1.32, 1.27, 1.27 | 1.22, 1.15, 1.11 | 4.7x; 5.2x | 4.5x |
+| 4,000,000 clustered | 0.85, 0.90, 0.85 | 0.48, 0.47, 0.53 | 0.39, 0.43, 0.43 | 1.8x; 2.0x | |
+| the same, shifted | 1.73, 1.78, 1.63 | 0.95, 0.91, 0.92 | 0.83, 0.76, 0.77 | 1.9x; 2.3x | |
+| 4,000,000 hard | 1.10, 1.07, 0.99 | 0.83, 0.75, 0.82 | 0.74, 0.59, 0.61 | 1.3x; 1.7x | 1.6x |
+| 4,000,000 isotropic | 2.15, 1.51, 2.11 | 1.34, 1.04, 1.08 | 0.98, 0.91, 1.10 | 2.0x; 2.2x | 1.6x |
+
+Hard and isotropic data were not measured at 20,000,000 rows. There, 200 audits of the clustered mix reported a recall of 0.989, and were too few to lower an effort.
+A graph effort of 0.7 has a recall of 0.983 on that mix, which is too near the target to be chosen.
+
+Over the whole matrix, the work fell by only 4%: in indexes that small, the minimum work of a scan decides it. Some cases lost recall to the check, most of all
+W82's data in 26 dimensions, from 1 to 0.979.
 
 ## The roofline
 
-A clustered search among 20,000,000 rows reads 2,080 whole codes and 20,500 heads. One core reads 768 random bytes in about 90 ns, and 36 sequential ones in 3 ns,
-which gives 0.25 ms. In the profile, a whole code takes 110 ns and a head 8 ns, and they are 55% of the time. No other function has over 6%.
+A clustered search among 20,000,000 rows reads 2,060 whole codes and 17,000 heads. One core reads 768 random bytes in about 90 ns, and 36 sequential ones in 3 ns,
+which gives 0.24 ms. In the profile, a whole code takes 110 ns and a head 8 ns, and they are 55% of the time. No other function has over 6%.
 So the remaining gain is in reading less: the graph's 1,500 codes, and the 15,000 centroids that each node ranks.
 
 ## What a prototype showed to fail

@@ -30,9 +30,11 @@ The cells needed a change too, since 200,000 copies fill hundreds of them.
 | copies | elsewhere | near the copies | elsewhere, 10% match | near the copies, 10% match |
 |---|---|---|---|---|
 | equal | 1.1, 1.4 | 0.8, 1.2; the first took 430 | 1.4, 1.5 | 1.1, 1.6 |
+| with noise of 0.1 | 1.1, 0.9 | 15, 16 | 1.3, 1.5 | 6.8, 7.4 |
+| with noise of 0.02 | 0.9, 1.0 | 29, 25 | 2.5, 1.9 | 9.3, 8.9 |
 | with noise of 0.002 | 1.0, 1.0 | 75, 74 | 1.5, 1.8 | 15, 11 |
 | with noise of 0.000001 | 1.1, 0.9 | 145, 150 | 1.5, 1.2 | 17, 19 |
 
-**What remains.** Nearly equal copies get a center and distinct codes, and a search measures them all. Their order depends on isotropic noise, which neither the graph
+**What remains.** Nearly equal copies have distinct codes, and a search examines them all. Their order depends on isotropic noise, which neither the graph
 nor the cells can index. Only a tolerance on the distance would be as fast as a plain search, and it is the wrong answer of [W50](W50-distant-query-loses-recall.md).
 An exact search still reads every copy.
