@@ -120,6 +120,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [One retry state machine, and the retry budget](retry-state-machine.md)
 - [Import, export and the Python client](import.md)
 - [Upserts](upserts.md)
+- [Source versions and delete markers](source-versions.md)
+- [Increments and updates by filter](updates.md)
 - [Lists and new filters at the interfaces](list-interfaces.md)
 - [Backup and restore](backup.md)
 - [Two backups to one S3 location](backup-exclusion.md)

@@ -22,7 +22,7 @@ partitioned replica would report "no changes" forever.
 **Payloads come from the base record.** Logging them would write each payload twice for all users. A change gets the
 stored payload if the versions match, and is otherwise marked as superseded.
 
-**Age from samples.** Changes have no timestamps. The builder samples each shard's sequence, at a precision of 1/64
+**Age from samples.** Changes had no timestamps then, and a leader's clock may be wrong. The builder samples each shard's sequence, at a precision of 1/64
 of the duration. The samples are in memory, so a restart can only lengthen retention.
 
 **Size from the store's segments.** The first version estimated the bytes of the changes from their admission weight.
@@ -52,3 +52,31 @@ replaced in a loop. The builder's existing tests caught it.
 Four cores of a shared AMD EPYC VM for three nodes and the consumer. `lagbound changes --no-follow --json` read
 615,143 changes in 11.1, 11.6 and 12.8 s, about 52,000 a second, and the nodes' peak RSS rose by at most 2 MiB.
 One consumer reads one page at a time. It has not been profiled.
+
+## Partitions
+
+A partition is an equal range of key hashes, so an id stays in it through splits, and with more shards than partitions it reads only its own.
+Hashing ids modulo the count would make every partition scan every log. Where partitions share a shard, each skips the others' changes without reading their blobs.
+A call examines at most 131,072 changes, and the coordinator then asks again, because an empty page must still mean that none is left.
+
+A node's work was mostly the map of each record's fields. Encoding them directly for gRPC cut it from 13.8 to 8.3 µs a change for one cursor, and from 9.8 to 5.7 µs for eight.
+On 8 cores that the nodes and clients shared, eight partitions read 6.0 to 7.1 times as fast as one cursor of 0.5.0. While other programs competed for those cores, it was 3.3 to 4.6 times.
+
+## A copy that outlasts the retention
+
+"Take a cursor, export, follow" fails once the export takes longer than the retention, which is about 3.5 minutes at the target's size.
+
+| option | result |
+|---|---|
+| A consumer holds the log | Not built. Nodes would keep state for it, and an abandoned one would fill their disks. |
+| Export one partition at a time | Not built. The consumer must follow the finished partitions meanwhile, compare versions, and choose a count that fits the retention. |
+| The feed returns the records itself | Chosen, as `with_existing`. |
+
+Each position of the cursor has the last key copied. A scan returns only the changes up to that key, and once it reaches the end of the log, it fills the page with the next records
+from the same view of the store. So each record arrives once, followed by exactly its later changes, and the cursor never falls behind. No node keeps any state.
+A consumer that cannot keep up with the changes never finishes its copy, and needs more partitions. The copy was tested past a retention of 3 s, and not at the target's size.
+
+## Times
+
+`committed_at` is the leader's clock in the entry's header, so all replicas log the same. A change stores it only if it differs from the previous one in its chunk.
+It is not forced to rise: one leader with a clock in the future would then fix every later time.
