@@ -60,6 +60,20 @@ The lines of `docs/guarantees.md` that changed since 0.5.0 were compared with th
 [W42](bugs/W42-old-lost-nodes-ignore-moved-survivor.md). Three designed limits were missing: the wait for a peer that has set its data aside, the wait of any restart before
 finalization, and a lost majority of five replicas that confirms a rebooted node.
 
+## Second review
+
+A third model read every edit of an existing file in `test/faults`, `test/lag`, `test/simulation` and `test/checker` from c8b8c685 to ef28e4a1, without mutation tests. No limit, timeout or seed range changed.
+
+| edit | verdict |
+|---|---|
+| `TestPowerLossNeverCostsARebuild` (7d77b428) | Stricter. The crashes, their seed and the assertion on each are unchanged. Only the removal of a segment now satisfies its check of coverage. |
+| The checker's `like_id` rule (e6d13554) | Weaker: a later page could use either the first or the current embedding, or be refused for the current state, so the fixed bug would pass. Since 940a3f8b, a cluster that starts finalized must use the first, and `TestLaterPageKeepsTheExample` checks the rule. That fix is the reviewer's own. Upgrade tests still accept both. |
+| `isNewerCursorRefusal` (ffcdfee3) | A narrow exception, for later `like_id` pages at the one node that a test starts on a barred release. That binary cannot be changed. The exception does not end when the node is upgraded again. |
+| `CAPACITY_EXCEEDED` for a delete with a source version | As strict for earlier operations. It is wider than the manual, which allows that only for an absent record. |
+| Other edits of the checker | As strict. Each new rule applies only to text, typed fields, source versions, increments or new keys of the feed. |
+| `test/faults`, `test/lag` | As strict. New options are off for existing tests, and four planted bugs follow moved code with the same effect. |
+| Simulation | No operation or check is gone, but the workload is not the same. Text, events and named embeddings are now drawn too, so a seed has another schedule, and each earlier operation a slightly lower share. The seeds that expose the planted hazards were not searched again in this review. |
+
 ## Not read
 
 The removed unit tests outside `control/purge` and their successors, `test/knownbugs`, and most added tests, including `restarts_test.go` and `outdated_disks.go`.
