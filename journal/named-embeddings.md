@@ -45,29 +45,32 @@ go test -tags integration ./test/features -v -run ChangeOfModel -model-change-re
 
 Three nodes replace 768 dimensions with 512 of float16, beside 1,000 writes per second through the calls of 0.5.0. One node is killed during the fill.
 
-The machine was the same, with a load average of 50 to 200, so only the ratios mean much.
-
-The other writes waited behind the fill's log entries. The first two rows have 40,000 records.
-
-| fill | p99 before | p99 during the fill |
-|---|---|---|
-| batches of 500 | 18 ms | 48 ms |
-| batches of 50 | 13 ms | 13 ms |
-| batches of 500, which the coordinator sends in chunks of 32 KiB per shard | 35 and 24 ms | 39 and 68 ms |
-
-The coordinator does so only if it had another write in the last second, and only in a request's first second, because each chunk may wait for admission.
+The other writes waited behind the fill's log entries, in batches of 500. So the coordinator sends an elastic write in chunks of 32 KiB per shard.
+It does so only if it had another write in the last second, and only in a request's first second, because each chunk may wait for admission.
 A division by the leader would also protect the writes of other coordinators, but it receives the rest of the batch again with every part.
 
-No write was refused, and the recall was at least 0.990.
+These are three alternating pairs on an idle 32-core AMD EPYC, with the test's pauses shortened from 15 to 10 s.
 
-| one node | old embedding | both | after the drop |
+| | whole batches | chunks |
+|---|---|---|
+| p99 before the add | 8.1 to 9.7 ms | 7.9 to 8.8 ms |
+| p99 during the fill | 18.0 to 19.7 ms | 14.0 to 16.9 ms |
+| its ratio to the p99 before | 2.0 to 2.2 | 1.7 to 1.9 |
+| p99 while a node is killed and restarts | 66 to 82 ms | 68 to 72 ms |
+| p99 during the drop and the 10 s after it | 10.2 to 13.9 ms | 10.7 to 12.5 ms |
+| duration of the fill | 8.3 to 9.7 s | 11.4 to 12.1 s |
+
+No write was refused, the recall was at least 0.994, and the removal took 2.4 to 2.9 s. On saturated cores, two runs with chunks had ratios of 1.1 and 2.8.
+
+| one node, median | old embedding | both | after the drop |
 |---|---|---|---|
 | record capacity | 1,651,159 | 961,192 | 2,090,108 |
-| memory | 319 MiB | 402 MiB | 315 MiB |
-| disk, with `--change-retention=1s` | 695 MiB | 976 MiB | 592 MiB |
+| memory | 313 MiB | 395 MiB | 300 MiB |
+| disk, with `--change-retention=1s` | 690 MiB | 937 MiB | 586 MiB |
 
 ## Limits
 
 - The row limit is fixed when a node starts. After a change to a much shorter embedding, a large node needs a restart to reach its new capacity.
 - A dropped embedding's disk space returns after `--change-retention`, because the feed still refers to it.
+- Elastic writes keep their large chunks on a node that coordinates no other writes.
 - A change of several embeddings carries graph hints only for the longest.
