@@ -48,3 +48,34 @@ In `TestSurvivorsReturnToAThirdOfTheSearchesAfterARepair`, every node gets a thi
 
 If two destinations share a shard, as in a small cluster without zones, that would raise their share from 1/3 to 5/9 (computed), so the old choice stays.
 One cover per zone would be simpler, and would save traffic between zones. It was not built, because it ignores the nodes' latencies, and needs zones.
+
+## A zone that is cut off
+
+A node refused requests early only if it heard from no peer, and the nodes of a zone still hear each other. Writes that had gone to a leader there waited for 3.3 s,
+and searches for up to 4.7 s. Frames from a node's own zone now do not count, unless that zone has a majority of some shard. The slowest write then took 1.0 s (one run each).
+
+## A repair that doubles a node's load
+
+With 6 nodes in three zones, a lost node has one possible destination. At 20,000 changes/s on one core each, that node could not keep up with twice the keys, and up to 19%
+of a window's writes were refused. The lost node's return helped only after 44 s, because balancing waited for the overloaded node's indexes.
+
+Counting half a zone as down would have ended automatic repair for this layout, even in an idle cluster. Instead, nodes report their CPU use, and a repair waits if that, scaled to
+the new share, exceeds 85%. The same run then refused nothing (one run each). Repairs that add less than a quarter never wait, so a large, busy cluster regains its redundancy.
+The load may still rise after a repair, so a replica that does not serve now returns to its copyset without a wait.
+
+## Catch-up
+
+Admission [limits writes](catch-up-limit.md) only for a replica whose backlog does not shrink. Three further changes keep work away from a node that catches up. They were not measured separately:
+
+- A replica served again at a lag of 4.9 s, and so took reads while it needed the processor. It now waits for 40% of the bound.
+- Leaderships returned with the log, before the index. They now wait until it serves.
+- Clients used the node as a coordinator. Its responses now have `Lagbound-Slow: recovery`.
+
+Not built: a lower priority for snapshots, and keeping a move's source until its destination serves. In the runs below, neither the transfers nor the loss of
+one of three replicas showed as the limit. The second would still help a move during an outage, which leaves one serving replica for a while.
+
+## Measurements
+
+[docs/performance.md](../docs/performance.md#the-loss-and-return-of-a-zone) has the runs. One-core nodes at half their closed-loop capacity have little to spare, because that capacity
+relies on large batches: write p99 is 150 to 600 ms without any fault, and differs by 3x between windows. So the target of 2x is within the noise at that size.
+The first run of the new code refused up to 17% after a return, while the host withheld 67 s of CPU time, against 2 s in the other runs. Whether that alone was the cause is unknown.

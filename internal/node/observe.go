@@ -18,7 +18,7 @@ const diskSampleLifetime = time.Second
 func (n *node) completeReport(report *peerpb.NodeReport) {
 	report.RefusalCounts = n.metrics.GetRefusalCounts()
 	report.BuildVersion, report.PostponesFinalization = uint32(version.Current), n.config.PostponeFinalization
-	report.SlowCause = n.getSlowCause()
+	report.SlowCause, report.UtilizationPercent = n.getSlowCause(), n.utilizationPercent.Load()
 	report.DiskBytes += n.logAndCheckpointBytes.Get()
 	report.DiskCapacityBytes = uint64(n.disk.GetCapacity(int64(report.DiskBytes)))
 	report.SpareDiskBytes = new(uint64(max(n.disk.GetSpareBytes(diskspace.ClientWrites), 0)))

@@ -121,7 +121,11 @@ func (p *planner) appendWaitingRepairs(warnings []string) []string {
 	for i := range p.Nodes {
 		node := &p.Nodes[i]
 		isBlocked := func(shard Shard) bool {
-			return slices.Contains(shard.Target, node.ID) && p.hasQuorum(&shard) && p.findReplacement(&shard, node.ID) == nil
+			if !slices.Contains(shard.Target, node.ID) || !p.hasQuorum(&shard) {
+				return false
+			}
+			destination := p.findReplacement(&shard, node.ID)
+			return destination == nil || p.wouldOverload(destination, &shard, node.ID)
 		}
 		switch {
 		case node.isLive():
@@ -136,7 +140,7 @@ func (p *planner) appendWaitingRepairs(warnings []string) []string {
 			"start these nodes, add nodes in that zone or a new one, or decommission them", zone), awaitedByZone[zone])
 	}
 	return appendWarning(warnings, fmt.Sprintf("repairs wait for room, because no node in a suitable zone has the disk space "+
-		"and would stay below %.0f%% of its capacity; add nodes, or start or decommission these", 100*repairFillLimit), blocked)
+		"and would stay below %.0f%% of its capacity and processors; add nodes, or start or decommission these", 100*repairFillLimit), blocked)
 }
 
 // listIrreplaceableNodes names the nodes whose replicas would not fit on the

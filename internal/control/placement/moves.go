@@ -133,3 +133,21 @@ func (p *planner) listLeaderCandidates(shard *Shard) []NodeID {
 	}
 	return live
 }
+
+// returnLaggingReplicas moves each replica that does not serve, and is outside its shard's copyset, into that copyset.
+// Balancing would wait for its index, which an overloaded destination of a repair may never complete.
+func (p *planner) returnLaggingReplicas() {
+	for i := range p.Shards {
+		shard := &p.Shards[i]
+		nonServing := shard.listNonServing()
+		if len(nonServing) != 1 || shard.Splitting || p.hasMoved[shard] || !shard.hasReachedTarget() || !p.hasQuorum(shard) ||
+			!p.isMoving(shard) || p.isVacant[shard.Copyset] ||
+			!p.isEligible(nonServing[0]) || p.nodesByID[nonServing[0]].Copyset == shard.Copyset {
+			continue
+		}
+		source, destination := p.findMoveFrom(nonServing, shard, true)
+		if source != nil && p.usage[destination.ID].moveCount < maxMovesPerNode {
+			p.moveReplica(shard, source.ID, destination)
+		}
+	}
+}

@@ -53,6 +53,8 @@ type Node struct {
 	// SpareDiskBytes is the free disk space above the node's reserve, if HasDiskReport.
 	SpareDiskBytes uint64
 	HasDiskReport  bool
+	// Utilization is the share of its processors that the node has lately used.
+	Utilization float64
 	// Full nodes receive no replica, whatever their record count.
 	Full            bool
 	Decommissioning bool
@@ -151,6 +153,7 @@ func (c *Cluster) Plan() {
 		p.splitOversizedShards(blocked)
 		mayBeHung := func(node *Node) bool { return node.MayBeHung }
 		if c.Stable && !slices.ContainsFunc(p.eligible, mayBeHung) && !p.splitForGrowth() {
+			p.returnLaggingReplicas()
 			p.balanceReplicas()
 		}
 	}

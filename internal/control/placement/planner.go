@@ -9,6 +9,8 @@ import (
 type usage struct {
 	// fraction sums the shards whose Target has the node.
 	fraction float64
+	// servingFraction sums those of them whose replica serves.
+	servingFraction float64
 	// recordCount also includes the replicas that are still leaving.
 	recordCount uint64
 	moveCount   int
@@ -79,6 +81,9 @@ func (p *planner) addUsage(shard *Shard) {
 		nodeUsage.recordCount += shard.RecordCount
 		if slices.Contains(shard.Target, id) {
 			nodeUsage.fraction += shard.Fraction
+			if slices.Contains(shard.Serving, id) {
+				nodeUsage.servingFraction += shard.Fraction
+			}
 			if !slices.Contains(shard.Voters, id) && p.hasQuorum(shard) {
 				nodeUsage.addTransfer(shard)
 			}

@@ -138,3 +138,35 @@ func TestLayoutThatOneZoneStopsHasAWarning(t *testing.T) {
 	require.Empty(t, s.GetWarnings())
 	require.Empty(t, newPlanner(&s.Cluster).findVitalZone(s.PlaceMetadata(nil)))
 }
+
+func TestRepairUsesOnlySpareProcessors(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount         int
+		utilization       float64
+		expectedMoveCount int
+	}{{6, 0.4, 3}, {6, 0.6, 1}, {6, 0.7, 0}, {60, 0.95, 12}} {
+		s := newLargeSimulation(t, threeZones, test.nodeCount)
+		if test.nodeCount == 6 {
+			s.setRecordCount(1000)
+		}
+		s.Nodes[0].Downtime = time.Hour
+		for isActive := true; isActive; isActive = s.step() {
+			p := newPlanner(&s.Cluster)
+			for i := range s.Nodes {
+				s.Nodes[i].Utilization = test.utilization * p.usage[s.Nodes[i].ID].servingFraction * float64(test.nodeCount) / 3
+			}
+		}
+		require.Equal(t, test.expectedMoveCount, s.moveCount, "%+v", test)
+		require.Equal(t, test.expectedMoveCount < 3, strings.Contains(s.joinWarnings(), "repairs wait for room"), "%+v", test)
+	}
+}
+
+func TestReplicasReturnFromADestinationThatCannotKeepUp(t *testing.T) {
+	s := newSimulation(t, 1, threeZones, 6, 3).initialize(6, 1000)
+	s.Nodes[0].Downtime = time.Hour
+	s.converge()
+	s.stopServing(4)
+	s.Nodes[0].Downtime = 0
+	s.converge()
+	require.NotEmpty(t, s.listShardsOn(1))
+}
