@@ -76,6 +76,15 @@ one of three replicas showed as the limit. The second would still help a move du
 
 ## Measurements
 
-[docs/performance.md](../docs/performance.md#the-loss-and-return-of-a-zone) has the runs. One-core nodes at half their closed-loop capacity have little to spare, because that capacity
+[docs/performance.md](../docs/performance.md#the-loss-and-return-of-a-zone) has the runs. They alternated with commit 43f590f1, which precedes these changes and those of admission:
+
+| zone | worst window unserved, before | after | highest lag, before | after |
+|---|---|---|---|---|
+| killed | 45%, 14%, 8% | 17%, 0%, 0% | 4.8 s | 2.1 s |
+| killed, beyond `--replace-after` | 42%, 56%, 43%, with 3 nodes unready | 16%, 0%, 0% | 3.4 s | 1.9 s |
+| paused | 37%, 11%, 7% | 9%, 0%, 1% | 4.7 s | 2.0 s |
+| replaced | 11%, 3%, 1% | 6%, 0%, 0% | 2.6 s | 1.5 s |
+
+One-core nodes at half their closed-loop capacity have little to spare, because that capacity
 relies on large batches: write p99 is 150 to 600 ms without any fault, and differs by 3x between windows. So the target of 2x is within the noise at that size.
 The first run of the new code refused up to 17% after a return, while the host withheld 67 s of CPU time, against 2 s in the other runs. Whether that alone was the cause is unknown.

@@ -32,4 +32,6 @@ With either, one faulty node could stop writes for 9 s or more instead of about 
 **Why it is open.** Arriving bytes show neither that a leader runs nor that the others are as slow. A fix needs heartbeats on their own stream, and a handover
 to a follower that has not caught up.
 
+**Not tried.** Small entries commit over the same links, so the coordinator could size a write's parts by the measured rate of its link. That changes no timeout, and so risks none of those four bugs.
+
 **Test.** `test/knownbugs/scripts/k35_large_entry_never_commits.py`, as an expected failure.
