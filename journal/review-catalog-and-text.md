@@ -1,6 +1,6 @@
 # Model test of the new writes, embeddings, text and boosts
 
-A model that wrote none of this code tested the promises of the manual on node processes, on builds from 2a8072b5 to ef28e4a1.
+A model that wrote none of this code tested the promises of the manual on node processes, on builds from 2a8072b5 to 5e07427e.
 Its driver compared HTTP responses with a model of its own. The driver is not in the repository.
 
 ## Scenarios
@@ -35,6 +35,12 @@ These are not covered by a promise, and are unchanged:
 - An export by the client of 0.5.0 omits named embeddings and source versions without a warning.
 - With a language and 50,000 records or more, an edit that changes no stem keeps the former words for corrections and suggestions, until a term changes. That follows from reading ef28e4a1.
 - With a language and 100,000 stems, 1 to 3 of 150 one-edit typos of a rare word form find nothing, as the manual's limit on samples allows.
+
+## A wrong model
+
+Two further runs of the first scenario, with 339,000 operations, had five ids with an unexpected change. Three traced runs with more pauses had four more. In each of those four, an attempt had timed out,
+its retry had answered `NOT_FOUND`, and the first attempt applied later, once the record existed. The guarantees allow that: an unknown outcome stays unknown
+until a retry *succeeds*. The model had taken `NOT_FOUND` as final. The first five were not traced.
 
 ## Not tried
 
