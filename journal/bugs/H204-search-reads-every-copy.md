@@ -22,7 +22,10 @@ The cells needed a change too, since 200,000 copies fill hundreds of them.
 | the cells that hold only copies | 23,000 and 3,100. **Wrong guess:** that most are pure. A few neighbors choose each of them. |
 | **a prefix of each cell, which has one code** | 4,300 and 3,100 |
 
-**Test.** `TestSearchesAmongCopiesAreNotRefused`, `TestSearchAmongCopiesDoesTheWorkOfAPlainOne`, `TestRowsWithTheCodeOfCopiesAreNotOmitted` and
+**A mistake of the first version.** A node estimates its error margin from its last candidates. With the copies omitted, those were other rows, whose codes were far finer.
+On five nodes, the coordinator then stopped among the ties, and W23's near duplicates had a recall of 0.1. The margin now covers the copies too.
+
+**Test.** `TestSearchFindsNearDuplicatesAmongCopies`, `TestSearchesAmongCopiesAreNotRefused`, `TestSearchAmongCopiesDoesTheWorkOfAPlainOne`, `TestRowsWithTheCodeOfCopiesAreNotOmitted` and
 `TestSearchAsksForOmittedCopiesOnlyIfItNeedsThem`.
 
 **Cost.** Median ms of a search by HTTP from one client, on one node with 200,000 copies among 400,000 x 64, on 8 busy cores of an AMD EPYC. Each cell has two runs.

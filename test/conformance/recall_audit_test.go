@@ -14,7 +14,7 @@ import (
 func TestStatusAndMetricsShowTheRecallOfLiveSearches(t *testing.T) {
 	t.Parallel()
 	d, random := vectorsets.Distributions[0], rand.New(rand.NewPCG(3, 4))
-	c, _ := loadDistribution(t, d, 2000)
+	c, _ := loadOnNodes(t, d, 2000, 1)
 	var status struct {
 		SearchRecall *float64 `json:"search_recall"`
 	}

@@ -132,6 +132,9 @@ func TestSearchFindsNearDuplicatesAmongCopies(t *testing.T) {
 	}}
 	queries := records
 	queries.Transform = func(_ *rand.Rand, _ float64, point []float64) { setPlaceholder(300, point) }
-	c, embeddings := loadDistribution(t, records, recordCount)
-	require.GreaterOrEqual(t, c.measureClassRecall(queries, embeddings, searchClass{k: 10, percent: 100}, 1), 0.95)
+	// Each of several nodes has so few near duplicates that its candidates end with other records, which have finer codes.
+	for _, nodeCount := range []int{1, 5} {
+		c, embeddings := loadOnNodes(t, records, recordCount, nodeCount)
+		require.GreaterOrEqual(t, c.measureClassRecall(queries, embeddings, searchClass{k: 10, percent: 100}, 3), 0.95)
+	}
 }

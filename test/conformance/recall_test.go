@@ -24,8 +24,12 @@ var (
 
 // loadDistribution starts a cluster with records of d, whose price is their index modulo 100.
 func loadDistribution(t *testing.T, d vectorsets.Distribution, recordCount int) (*testClient, [][]float32) {
+	return loadOnNodes(t, d, recordCount, *recallNodeCount)
+}
+
+func loadOnNodes(t *testing.T, d vectorsets.Distribution, recordCount, nodeCount int) (*testClient, [][]float32) {
 	schema := &v1.Schema{Dimensions: uint32(d.Dimensions), Metric: d.Metric.String()}
-	c := startCluster(t, localcluster.Config{NodeCount: *recallNodeCount}, &v1.InitRequest{Schema: schema, Replicas: 1})
+	c := startCluster(t, localcluster.Config{NodeCount: nodeCount}, &v1.InitRequest{Schema: schema, Replicas: 1})
 	random := rand.New(rand.NewPCG(1, 2))
 	embeddings, puts := make([][]float32, recordCount), make([]object, recordCount)
 	for i := range embeddings {
