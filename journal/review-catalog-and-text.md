@@ -25,7 +25,7 @@ Its driver compared HTTP responses with a model of its own. The driver is not in
 | `$embedding` had no version gate. In a mixed cluster, queries got `UNAVAILABLE`, and a purge with it never ended. | Fixed in f888c2f3. |
 | A text field refused `exists`. | Fixed in db1b2798. |
 | With a language and over 50,000 records on a node, a restart changed the hits of 17 of 300 searches with typos. | Fixed in ef28e4a1, with which none changed. |
-| A node that missed a drop and an addition refuses valid requests. | Open as [R221](bugs/R221-stale-node-refuses-added-embedding.md). |
+| A node that missed a drop and an addition refuses valid requests. | Fixed as [R221](bugs/R221-stale-node-refuses-added-embedding.md). |
 
 These are not covered by a promise, and are unchanged:
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -17,7 +18,11 @@ const schemaRefreshTimeout = time.Second
 
 func dependsOnSchema(err error) bool {
 	cause, _ := errors.AsType[*apierror.Error](err)
-	return cause != nil && cause.DependsOnSchema
+	return cause != nil && (cause.DependsOnSchema || isDroppedEmbeddingRefusal(cause))
+}
+
+func isDroppedEmbeddingRefusal(err *apierror.Error) bool {
+	return err != nil && err.Code == apierror.InvalidArgument && strings.HasSuffix(err.Message, apierror.DroppedEmbeddingMessage)
 }
 
 // refreshSchema returns a schema at least as new as any committed before the
@@ -54,6 +59,42 @@ func (c *Coordinator) encodeWithCurrentSchema(
 		operations = encodeOperations(current, messages, size, protectsEmbeddings)
 	}
 	return operations
+}
+
+// repeatWithCurrentSchema repeats the operations that a shard has refused for a dropped embedding, whose name may have
+// been added again, and the later operations on their ids. It returns operations with the new results.
+func (c *Coordinator) repeatWithCurrentSchema(
+	ctx context.Context, d *dispatcher, operations []operation, messages []*lagboundv1.Operation, size int,
+) []operation {
+	first := slices.IndexFunc(operations, func(finished operation) bool { return isDroppedEmbeddingRefusal(finished.err) })
+	if first < 0 {
+		return operations
+	}
+	isRefused := map[*operation]bool{}
+	for i := first; i < len(operations); i++ {
+		finished := &operations[i]
+		isRefused[finished] = isDroppedEmbeddingRefusal(finished.err) || finished.err != nil && isRefused[finished.previous]
+	}
+	schema, err := c.refreshSchema(ctx, operations[first].err)
+	if err != nil {
+		for i := range operations {
+			if isRefused[&operations[i]] {
+				operations[i].fail(apierror.From(err, apierror.Unavailable))
+			}
+		}
+		return operations
+	}
+	repeated := encodeOperations(schema, messages, size, true)
+	var pending []*operation
+	for i := range repeated {
+		if !isRefused[&operations[i]] || operations[i].mayBeApplied {
+			repeated[i] = operations[i]
+		} else if repeated[i].err == nil {
+			pending = append(pending, &repeated[i])
+		}
+	}
+	d.dispatch(ctx, pending, attempt{deadline: time.Now().Add(c.retryTimeout)})
+	return repeated
 }
 
 // callWithCurrentSchema requires that an error which depends on the schema leaves no effect.

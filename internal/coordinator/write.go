@@ -89,6 +89,7 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 		dispatcher.smallChunkDeadline = now.Add(maxSmallChunkDuration)
 	}
 	dispatcher.dispatch(ctx, pending, attempt{deadline: now.Add(c.retryTimeout)})
+	operations = c.repeatWithCurrentSchema(ctx, &dispatcher, operations, messages, size)
 	// Leaders refuse elastic writes first, so those refusals must not start the shedding of others.
 	if !isElastic {
 		c.recordAdmission(operations)

@@ -1,4 +1,4 @@
-# R221: a node with an old schema refuses an embedding that was added again (open)
+# R221: a node with an old schema refuses an embedding that was added again
 
 **Found by** a [model tester](../review-catalog-and-text.md).
 
@@ -7,7 +7,7 @@ with `INVALID_ARGUMENT`, in 10 of 10 rounds. Clients do not retry that code. No 
 
 **Cause.** The coordinator resolves the name to the dropped embedding, and the shard refuses that. Only an error of the coordinator's own parser makes it refresh its schema.
 
-**Options.** A reason on the shard's refusal would let `callWithCurrentSchema` repeat a read. A write must also be encoded again, and its repeat must not count as another operation under its idempotency key.
-Changing the code to `UNAVAILABLE` alone would make the dispatcher send the same encoding again. Neither was built.
+**Fix.** That refusal makes the coordinator refresh its schema, and repeat the read, or encode and send the refused operations again.
+The shard saves no result for them, because the new encoding would count as another operation under the idempotency key.
 
-**Test.** `r221_stale_node_refuses_added_embedding.py`, which is expected to fail.
+**Test.** `TestNodeWithAStaleSchemaAcceptsAnEmbeddingThatWasAddedAgain`.

@@ -507,7 +507,7 @@
 - [H204: a search near a stock photo read every copy](H204-search-reads-every-copy.md)
 - [H230: a silent replica was promoted, and stopped the metadata group after a recovery](H230-silent-replica-promoted.md)
 - [R200: eight seconds of S3 throttling ended a backup](R200-throttled-backup.md)
-- [R221: a node with an old schema refuses an embedding that was added again (open)](R221-stale-node-refuses-added-embedding.md)
+- [R221: a node with an old schema refuses an embedding that was added again](R221-stale-node-refuses-added-embedding.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](lead-slow-commit.md)
 - [Leads: `verify` with a full index, and removals from stale metadata](leads-verify-and-removal.md)

@@ -19,6 +19,9 @@ const (
 		"delete records, or raise the limit"
 )
 
+// DroppedEmbeddingMessage ends a shard's refusal of a request that was resolved with an outdated schema.
+const DroppedEmbeddingMessage = "the request uses an embedding that was just dropped"
+
 // WithReason returns a copy of e that has reason.
 func (e *Error) WithReason(reason Reason) *Error {
 	clone := *e

@@ -193,7 +193,11 @@ func TestEmbeddingNeedsBackfillOnlyIfTheIndexSkippedItsValues(t *testing.T) {
 	for _, hasSkippedValues := range []bool{false, true} {
 		fs := vfs.NewMem()
 		node, imageCount := startNodeWithSchema(t, fs, 0, 64<<20), 0
-		node.applyInBatches(newImagePatches(0, 100, 0))
+		patches := newImagePatches(0, 100, 0)
+		for i := range patches {
+			patches[i].Parts = nil // Even a removal may show the part's ID to the index.
+		}
+		node.applyInBatches(patches)
 		if hasSkippedValues {
 			imageCount = 10
 			node.applyInBatches(newImagePatches(0, imageCount, 1))

@@ -13,7 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
-var errDroppedEmbedding = apierror.New(apierror.InvalidArgument, "the request uses an embedding that was just dropped")
+var errDroppedEmbedding = apierror.New(apierror.InvalidArgument, apierror.DroppedEmbeddingMessage)
 
 // checkNotDropped keeps a coordinator with an older schema from waiting for an index that no replica will have.
 func (s *Service) checkNotDropped(ids ...record.PartID) error {

@@ -13,8 +13,7 @@ import (
 
 const dropEmbeddingsKind = 20
 
-var errDroppedEmbedding = apierror.New(apierror.InvalidArgument,
-	"the write has an embedding that was dropped while the write was on its way to the log")
+var errDroppedEmbedding = apierror.New(apierror.InvalidArgument, apierror.DroppedEmbeddingMessage)
 
 // DropEmbeddings makes a shard refuse the values of dropped embeddings, and then removes the stored ones. No reader
 // sees those any more, so a removal neither changes the record's version nor logs a change.

@@ -62,6 +62,10 @@ func TestDropRefusesValuesAndRemovesThemWithoutAChange(t *testing.T) {
 	result := s.write("", newEmbeddingUpsert("a", record.EmbeddingPart), newEmbeddingUpsert("b", droppedPart),
 		newEmbeddingUpsert("c", keptPart, laterPart))
 	require.Equal(t, map[int]apierror.Code{0: apierror.InvalidArgument, 1: apierror.InvalidArgument}, listErrorCodes(result))
+
+	// A refused operation and its successors may be encoded again under their idempotency key.
+	require.Len(t, s.write("key", newEmbeddingUpsert("d", droppedPart), newEmbeddingUpsert("d", droppedPart)).Errors, 2)
+	require.Empty(t, s.write("key", newEmbeddingUpsert("d", laterPart), newEmbeddingUpsert("d", laterPart)).Errors)
 }
 
 func TestDroppedValuesDoNotCountTowardThePartLimit(t *testing.T) {

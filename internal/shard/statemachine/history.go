@@ -134,6 +134,10 @@ func (h *history) applyOnce(t *transaction, i int) (outcome, *apierror.Error) {
 	}
 	var failure *apierror.Error
 	result.outcome, failure = h.applyInOrder(t, operation)
+	// The coordinator encodes these operations again with a newer schema, which changes their fingerprints.
+	if h.failures[operation.Key].cause == errDroppedEmbedding {
+		return result.outcome, failure
+	}
 	// A retry evaluates a failed operation again. It is saved only so that no other can take its position.
 	if failure == nil || write.savesFullResults && !result.isInOpenGeneration && !t.header.DiskFull {
 		h.addResult(t, id, result)
