@@ -31,7 +31,7 @@ func (f *workloadFixture) listBoostCases() []boostCase {
 	category := []record.Value{record.NewKeyword(f.generator.ComputeFields(getListing(0)).Category)}
 	newBoosts := func(scale float64) boost.List {
 		return boost.List{
-			{Kind: boost.Filter, Filter: record.Filter{newRangeCondition(expiresField, expiries[300], expiries[320])}, Weight: 0.5 * scale},
+			{Kind: boost.Filter, Filter: record.Filter{newRangeCondition(priceField, prices[500], prices[520])}, Weight: 0.5 * scale},
 			{Kind: boost.Decay, Field: expiresField, Origin: expiries[999], Scale: float64(expiries[999]-expiries[0]) / 30, Weight: scale},
 			{Kind: boost.Saturate, Field: priceField, Scale: float64(prices[900]), Weight: 0.2 * scale},
 		}

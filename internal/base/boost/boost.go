@@ -47,15 +47,25 @@ func (b *Boost) ComputeMatchFactor() float64 { return 1 + b.Weight }
 
 // ComputeValueFactor returns the factor of a stored value of Field.
 func (b *Boost) ComputeValueFactor(value int64) float64 {
-	var f float64
+	values, factors := [1]int64{value}, [1]float64{}
+	b.ComputeValueFactors(values[:], factors[:])
+	return factors[0]
+}
+
+// ComputeValueFactors is ComputeValueFactor for each of values. Its loops are short, so that their iterations overlap.
+func (b *Boost) ComputeValueFactors(values []int64, factors []float64) {
+	factors = factors[:len(values)]
 	if b.Kind == Decay {
-		f = b.computeDecay(value)
-	} else if value > 0 {
-		// Unlike v + Scale, this form cannot overflow to a wrong result.
-		f = 1 / (1 + b.Scale/b.convertNumber(value))
+		b.measureDistances(values, factors)
+		for i, distance := range factors {
+			factors[i] = 1 + b.Weight*computeHalving(min(distance/b.Scale, maxHalfLives))
+		}
+		return
 	}
-	// The conversion prevents a fused multiply-add, whose result would depend on the architecture.
-	return 1 + float64(b.Weight*f)
+	for i, value := range values {
+		// Unlike v + Scale, this form cannot overflow to a wrong result. For v = 0, the divisor is infinite.
+		factors[i] = 1 + b.Weight/(1+b.Scale/b.convertNumber(max(0, value)))
+	}
 }
 
 func (b *Boost) convertNumber(value int64) float64 {

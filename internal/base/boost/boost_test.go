@@ -60,3 +60,9 @@ func TestBoostedDistanceKeepsItsScore(t *testing.T) {
 	}
 	require.Zero(t, scorer.ConvertToScore(scorer.ConvertToDistance(scorer.ComputeBaseScore(2))))
 }
+
+func TestHalvingEqualsExp2(t *testing.T) {
+	for exponent := 0.0; exponent <= maxHalfLives; exponent += 0.00377 {
+		require.InEpsilon(t, math.Exp2(-exponent), computeHalving(exponent), 1e-13, "exponent %v", exponent)
+	}
+}

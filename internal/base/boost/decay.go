@@ -3,13 +3,15 @@ package boost
 import (
 	"math"
 
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 const (
-	microsecondsPerSecond = 1e6
+	secondsPerMicrosecond = 1e-6
 	// Beyond maxHalfLives, 1 + MaxWeight * f rounds to 1.
 	maxHalfLives = 64
+	halvingSteps = 1024
 )
 
 // HasDistance reports whether field can have a Decay.
@@ -17,19 +19,26 @@ func HasDistance(field record.Field) bool {
 	return field.Type == record.Int64 && field.LogicalType != record.Bool
 }
 
-// measureDistance returns the distance of a stored value from Origin, in the unit of the half-life.
-func (b *Boost) measureDistance(value int64) float64 {
-	// The unsigned difference is exact for any two values.
-	difference := uint64(max(value, b.Origin)) - uint64(min(value, b.Origin))
+// measureDistances sets the distance of each stored value from Origin, in the unit of the half-life.
+func (b *Boost) measureDistances(values []int64, distances []float64) {
 	switch b.LogicalType {
 	case record.Float64:
-		return math.Abs(b.convertNumber(value) - b.convertNumber(b.Origin))
+		for i, value := range values {
+			distances[i] = math.Abs(fieldtype.DecodeStoredFloat64(value) - fieldtype.DecodeStoredFloat64(b.Origin))
+		}
 	case record.Timestamp:
-		return float64(difference) / microsecondsPerSecond
+		for i, value := range values {
+			distances[i] = measureDifference(value, b.Origin) * secondsPerMicrosecond
+		}
 	default:
-		return float64(difference)
+		for i, value := range values {
+			distances[i] = measureDifference(value, b.Origin)
+		}
 	}
 }
+
+// measureDifference subtracts unsigned integers, which cannot overflow.
+func measureDifference(a, b int64) float64 { return float64(uint64(max(a, b)) - uint64(min(a, b))) }
 
 // findPeak returns the stored value with the highest f. hasPeak says that f never rises from there toward either end
 // of the stored values.
@@ -40,10 +49,20 @@ func (b *Boost) findPeak() (peak int64, hasPeak bool) {
 	return b.Origin, b.LogicalType == "" || b.LogicalType == record.Float64 || b.LogicalType == record.Timestamp
 }
 
-func (b *Boost) computeDecay(value int64) float64 {
-	halfLives := b.measureDistance(value) / b.Scale
-	if halfLives > maxHalfLives {
-		return 0
+// halvings holds 2^(-i / halvingSteps).
+var halvings = func() (table [halvingSteps]float64) {
+	for i := range table {
+		table[i] = math.Exp2(-float64(i) / halvingSteps)
 	}
-	return math.Exp(-math.Ln2 * halfLives)
+	return table
+}()
+
+// computeHalving returns 2^-exponent for an exponent from 0 to maxHalfLives, within a relative 1e-13. Unlike
+// math.Exp2, it is inlined.
+func computeHalving(exponent float64) float64 {
+	const exponentBias, mantissaBits = 1023, 52
+	steps := int64(exponent * halvingSteps)
+	x := (exponent*halvingSteps - float64(steps)) * (math.Ln2 / halvingSteps)
+	power := math.Float64frombits((exponentBias - uint64(steps)/halvingSteps) << mantissaBits)
+	return power * halvings[uint64(steps)%halvingSteps] * (1 - x + x*x*(1.0/2-x*(1.0/6)))
 }

@@ -20,8 +20,11 @@ func (m *Matcher) NewIntegerReader(field record.FieldID) (IntegerReader, error) 
 
 // GatherValues reads the values of rows in a loop whose cache misses overlap.
 func (r IntegerReader) GatherValues(rows []uint32, values []int64, isPresent []bool) {
+	codes, values, isPresent := r.column.codes.Items, values[:len(rows)], isPresent[:len(rows)]
 	for i, row := range rows {
-		stored := r.column.get(row)
-		values[i], isPresent[i] = decodeInt64(stored.code), stored.isPresent
+		values[i], isPresent[i] = decodeInt64(codes[row]), codes[row] != 0
+	}
+	for i := 0; r.column.usesMinimumRows && i < len(rows); i++ {
+		isPresent[i] = isPresent[i] || r.column.minimumRows.contains(rows[i])
 	}
 }

@@ -19,9 +19,10 @@ type Booster struct {
 	matchers [boost.MaxCount]*fieldindex.Matcher
 	columns  [boost.MaxCount]fieldindex.IntegerReader
 
-	matches   [boostBatchSize]uint32
-	values    [boostBatchSize]int64
-	isPresent [boostBatchSize]bool
+	matches      [boostBatchSize]uint32
+	values       [boostBatchSize]int64
+	valueFactors [boostBatchSize]float64
+	isPresent    [boostBatchSize]bool
 }
 
 // openBooster runs in Begin.
@@ -94,9 +95,10 @@ func (b *Booster) applyFilter(index int, rows []uint32, factors []float64) {
 
 func (b *Booster) applyValues(index int, rows []uint32, factors []float64) {
 	b.columns[index].GatherValues(rows, b.values[:], b.isPresent[:])
+	b.Boosts[index].ComputeValueFactors(b.values[:len(rows)], b.valueFactors[:])
 	for i := range rows {
 		if b.isPresent[i] {
-			factors[i] *= b.Boosts[index].ComputeValueFactor(b.values[i])
+			factors[i] *= b.valueFactors[i]
 		}
 	}
 }

@@ -23,6 +23,10 @@ type factorTier struct {
 	filter record.Filter
 	// share is the estimated share of the filter's matches that are in the tier.
 	share float64
+	// maxBaseScore bounds the base scores of the rows that earlier rounds have not offered.
+	maxBaseScore float64
+	// isEvaluatedLater leaves the test of floor to measureBoostedRows, which needs the factors anyway.
+	isEvaluatedLater bool
 }
 
 // tierRestriction implements fieldindex.Restriction.
@@ -36,6 +40,9 @@ type tierRestriction struct {
 func (r *tierRestriction) EstimateMatches() int { return int(math.Ceil(r.share * float64(r.rowCount))) }
 
 func (r *tierRestriction) FilterRows(rows []uint32) []uint32 {
+	if r.isEvaluatedLater {
+		return rows
+	}
 	r.factors = slices.Grow(r.factors[:0], len(rows))[:len(rows)]
 	r.booster.ComputeFactors(rows, r.factors)
 	kept := rows[:0]
@@ -98,8 +105,8 @@ func (s *factorSample) findQuantile(share float64) float64 {
 
 // newTier derives two kinds of conditions. A boost must supply what the others lack at their highest factors. And at
 // least one boost must exceed its threshold, for any thresholds whose product is at most floor.
-func (s *factorSample) newTier(floor float64) *factorTier {
-	tier := &factorTier{floor: floor, share: max(s.estimateShare(floor), minSampledShare/2)}
+func (s *factorSample) newTier(floor, maxBaseScore float64) *factorTier {
+	tier := &factorTier{floor: floor, maxBaseScore: maxBaseScore, share: max(s.estimateShare(floor), minSampledShare/2)}
 	if floor < 1 {
 		return tier
 	}

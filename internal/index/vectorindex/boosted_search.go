@@ -2,7 +2,6 @@ package vectorindex
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/boost"
@@ -17,6 +16,8 @@ const (
 	boostSampleBytes = 8 * (2*boost.MaxCount + 2) * factorSampleSize
 	// The first tier after that of all rows has about topRowsPerResult matches for each result.
 	topRowsPerResult = 24
+	// factorNanoseconds is the cost of one boost for a row that is not in the CPU cache.
+	factorNanoseconds = 10
 	// A round that would take more than maxNeighborCount rows measures its whole tier instead.
 	maxNeighborCount = 2 * planner.MaxBeamWidth
 )
@@ -52,13 +53,13 @@ func (x *Index) searchWithBoosts(ctx context.Context, request *SearchRequest) ([
 	top := b.sample.findQuantile(float64(topRowsPerResult*request.Limit) / float64(max(1, b.matchCount)))
 	if top < ceiling && b.sample.estimateShare(computeFloor()) > 4*b.sample.estimateShare(top)+minSampledShare {
 		var remainingScore float64
-		if remainingScore, err = b.runRound(ctx, b.sample.newTier(top), neighborCount); remainingScore == 0 {
+		if remainingScore, err = b.runRound(ctx, b.sample.newTier(top, maxBaseScore), neighborCount); remainingScore == 0 {
 			ceiling = top
 		}
 	}
 	for ; err == nil && maxBaseScore > 0 && computeFloor() < ceiling; neighborCount *= 2 {
 		var remainingScore float64
-		remainingScore, err = b.runRound(ctx, b.sample.newTier(computeFloor()), neighborCount)
+		remainingScore, err = b.runRound(ctx, b.sample.newTier(computeFloor(), maxBaseScore), neighborCount)
 		maxBaseScore = min(maxBaseScore, remainingScore)
 	}
 	return b.results, err
@@ -88,14 +89,18 @@ func (b *boostedSearch) runRound(ctx context.Context, tier *factorTier, neighbor
 		s.results.Add(candidate)
 	}
 	s.results.Compact()
+	s.plan.ListingNanoseconds += s.plan.MatchCount * len(request.Boosts) * factorNanoseconds
 	neighbors, err := s.findUnboostedNeighbors(neighborCount)
+	if tier != nil {
+		tier.isEvaluatedLater = true
+	}
 	if err == nil && len(neighbors) > 0 {
 		maxBaseScore, err = b.offerNeighbors(s, neighbors, neighborCount)
 	} else if err == nil {
 		err = s.collectMatches()
 	}
 	if b.results = s.results.Compact(); s.results.GetLast() != nil {
-		b.minScore = s.boosting.computeMinScore(s.getMaxDistance())
+		b.minScore = s.getMinScore()
 	}
 	request.Profile.AddWork("boost_rounds", 1)
 	s.reportWork()
@@ -124,7 +129,7 @@ func (s *search) findUnboostedNeighbors(count int) ([]Candidate, error) {
 // offerNeighbors offers the result of findUnboostedNeighbors to s, and returns the result of runRound.
 func (b *boostedSearch) offerNeighbors(s *search, neighbors []Candidate, neighborCount int) (maxBaseScore float64, err error) {
 	last := neighbors[len(neighbors)-1]
-	if len(neighbors) == neighborCount {
+	if len(neighbors) == neighborCount && last.Distance <= s.boosting.maxDistance {
 		maxBaseScore = b.scorer.ComputeBaseScore(vector.ExpandDistance(last.Distance))
 	}
 	err = s.RunSlice(func() {
@@ -136,37 +141,9 @@ func (b *boostedSearch) offerNeighbors(s *search, neighbors []Candidate, neighbo
 		}
 		*s.Rows = rows
 		s.offerRows(s.Matcher.Filter(rows))
-		if s.boosting.nearestOmittedDistance <= last.Distance {
-			maxBaseScore = 0
-		}
 		if b.sample == nil {
 			b.sample, b.matchCount = newFactorSample(b.index.table, s.Booster), s.plan.MatchCount
 		}
 	})
 	return maxBaseScore, err
-}
-
-// EstimateBoostedErrorMargin is EstimateErrorMargin for the boosted distances of request.
-func (x *Index) EstimateBoostedErrorMargin(request *SearchRequest, candidates []Candidate) (margin float32, _ error) {
-	scorer := request.Boosts.NewVectorScorer(x.Metric)
-	convert := func(distance float32) float64 {
-		return scorer.ConvertToDistance(scorer.ComputeBaseScore(float64(distance)))
-	}
-	err := x.rows.RunShortRead(func() error {
-		searcher := x.graph.AcquireSearcher(request.Embedding)
-		defer searcher.Release()
-		for _, candidate := range candidates[max(0, len(candidates)-marginSampleSize):] {
-			row := x.table.FindRow(candidate.Key)
-			if row == noRow || x.links.getSlot(row) == noSlot {
-				continue
-			}
-			slot, distances := x.links.getSlot(row), []float32{0}
-			searcher.ComputeDistances([]uint32{slot}, distances)
-			difference := convert(distances[0]) - convert(distances[0]-searcher.EstimateErrorMargin(slot, distances[0]))
-			rounding := math.Nextafter32(candidate.Distance, math.MaxFloat32) - candidate.Distance
-			margin = max(margin, vector.RoundDistance(difference), rounding)
-		}
-		return nil
-	})
-	return margin, err
 }
