@@ -327,12 +327,13 @@ func (m *boostModel) checkSearchesUnderWrites() {
 		}
 	})
 	boosts := []object{{"filter": object{"promoted": true}, "weight": 2.0}, newSaturate("likes", 20, 1)}
-	for range 30 {
+	missedCount := 0
+	for i := range 60 {
 		query, baseScores := m.generateEmbedding(), map[string]float64{}
 		for id, embedding := range m.embeddings {
 			_, baseScores[id] = m.measureEmbedding(query, embedding)
 		}
-		page := m.requireResponse("POST", "/v1/search", object{"embedding": query, "boosts": boosts, "k": 30, "exact": true})
+		page := m.requireResponse("POST", "/v1/search", object{"embedding": query, "boosts": boosts, "k": 30, "exact": i%2 == 0})
 		require.Len(m.t, page.Records, 30)
 		require.True(m.t, slices.IsSortedFunc(page.Records, func(a, b foundRecord) int { return cmp.Compare(b.Score, a.Score) }))
 		for _, found := range page.Records {
@@ -340,10 +341,14 @@ func (m *boostModel) checkSearchesUnderWrites() {
 		}
 		for _, listing := range m.rankListings(baseScores, boosts)[:30] {
 			if isEdited := len(listing.Fields["seller"].(string)) == 2; !isEdited && listing.Score > page.Records[29].Score*(1+1e-6) {
-				require.Contains(m.t, page.listIDs(), listing.ID)
+				if !slices.Contains(page.listIDs(), listing.ID) {
+					require.Equal(m.t, 1, i%2, "an exact search missed %s", listing.ID)
+					missedCount++
+				}
 			}
 		}
 	}
+	require.Less(m.t, missedCount, 30*30/50)
 }
 
 func (m *boostModel) checkGoClient() {

@@ -10,7 +10,7 @@ import (
 const (
 	// MaxCount limits the boosts of a search.
 	MaxCount = 8
-	// A weight is above MinWeight and at most MaxWeight.
+	// MinWeight is below every weight, and MaxWeight is the highest one.
 	MinWeight, MaxWeight = -1, 100
 )
 

@@ -30,9 +30,10 @@ func TestBoundsCoverEveryValue(t *testing.T) {
 		factor := b.ComputeValueFactor(value)
 		require.Positive(t, factor, "%+v of %d", b, value)
 		require.LessOrEqual(t, factor, b.ComputeMaxValueFactor(min(value, other), max(value, other)), "%+v of %d", b, value)
-		if threshold := max(1, b.ComputeValueFactor(other)); factor > threshold {
-			require.True(t, b.NewFilterAbove(threshold)[0].Matches(record.NewInt64(value)), "%+v of %d and %d", b, value, other)
-		}
+		threshold, fields := b.ComputeValueFactor(other), record.Fields{}.Append(b.Field, record.NewInt64(value))
+		filter := b.NewFilterAbove(threshold)
+		require.True(t, factor <= threshold || filter.MatchesFields(record.Key{}, fields), "%+v of %d and %d", b, value, other)
+		require.True(t, threshold >= 1 || filter.MatchesFields(record.Key{}, nil), "%+v of %d", b, other)
 	}
 }
 

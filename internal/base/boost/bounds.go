@@ -30,34 +30,45 @@ func (b *Boost) ComputeMaxValueFactor(minValue, maxValue int64) float64 {
 	}
 }
 
-// NewFilterAbove returns a filter that matches each record whose factor exceeds threshold, which is at least 1 and
-// below ComputeMaxFactor.
+// NewFilterAbove returns a filter that matches at least the records whose factor exceeds threshold. It is nil if it
+// could exclude none.
 func (b *Boost) NewFilterAbove(threshold float64) record.Filter {
-	if b.Kind == Filter {
+	peak, hasPeak := b.findPeak()
+	switch isRaising := b.Weight > 0; {
+	case isRaising != (threshold >= 1):
+		return nil
+	case isRaising && b.Kind == Filter:
 		return b.Filter
+	case isRaising && !hasPeak:
+		return record.Filter{{Field: b.Field, HasExists: true, Exists: true}}
+	case isRaising:
+		lower, upper := b.findBound(threshold, peak, math.MinInt64), b.findBound(threshold, peak, math.MaxInt64)
+		lower.Inclusive, upper.Inclusive = true, true
+		return record.Filter{{Field: b.Field, Lower: lower, Upper: upper}}
+	case b.Kind == Filter || !hasPeak || b.ComputeValueFactor(peak) > threshold:
+		return nil
+	default:
+		return record.Filter{{Field: record.OrField, Alternatives: []record.Filter{
+			{{Field: b.Field, Upper: b.findBound(threshold, peak, math.MinInt64)}},
+			{{Field: b.Field, Lower: b.findBound(threshold, peak, math.MaxInt64)}},
+			{{Field: b.Field, HasExists: true}},
+		}}}
 	}
-	condition := record.Condition{Field: b.Field}
-	if peak, hasPeak := b.findPeak(); hasPeak {
-		condition.Lower = record.Bound{Value: record.NewInt64(b.findLastAbove(threshold, peak, math.MinInt64)), Inclusive: true}
-		condition.Upper = record.Bound{Value: record.NewInt64(b.findLastAbove(threshold, peak, math.MaxInt64)), Inclusive: true}
-	} else {
-		condition.HasExists, condition.Exists = true, true
-	}
-	return record.Filter{condition}
 }
 
-// findLastAbove returns the last value from peak to end whose factor exceeds threshold, or peak. It bisects, so that
-// the formula needs no inverse.
-func (b *Boost) findLastAbove(threshold float64, peak, end int64) int64 {
-	if b.ComputeValueFactor(end) > threshold {
-		return end
+// findBound returns the last value from peak to end whose factor is on the same side of threshold as that of peak.
+// It bisects, so that the formula needs no inverse.
+func (b *Boost) findBound(threshold float64, peak, end int64) record.Bound {
+	isNearPeak := func(value int64) bool { return (b.ComputeValueFactor(value) > threshold) == (b.Weight > 0) }
+	if isNearPeak(end) {
+		return record.Bound{Value: record.NewInt64(end)}
 	}
 	for last := peak; ; {
 		middle := last&end + (last^end)>>1
 		switch {
 		case middle == last || middle == end:
-			return last
-		case b.ComputeValueFactor(middle) > threshold:
+			return record.Bound{Value: record.NewInt64(last)}
+		case isNearPeak(middle):
 			last = middle
 		default:
 			end = middle

@@ -107,20 +107,17 @@ func (s *factorSample) findQuantile(share float64) float64 {
 // least one boost must exceed its threshold, for any thresholds whose product is at most floor.
 func (s *factorSample) newTier(floor, maxBaseScore float64) *factorTier {
 	tier := &factorTier{floor: floor, maxBaseScore: maxBaseScore, share: max(s.estimateShare(floor), minSampledShare/2)}
-	if floor < 1 {
-		return tier
-	}
 	thresholds, maxProduct := s.chooseThresholds(floor), s.boosts.ComputeMaxFactor()
 	requirements, anyOf, isImplied := make([]float64, len(s.boosts)), record.Condition{Field: record.OrField}, false
 	for i := range s.boosts {
 		b := &s.boosts[i]
-		if requirements[i] = floor / (maxProduct / b.ComputeMaxFactor()); requirements[i] >= 1 && b.Weight > 0 {
+		requirement := floor / (maxProduct / b.ComputeMaxFactor())
+		if required := b.NewFilterAbove(requirement); required != nil {
 			// A disjunction of one alternative may repeat a field of the request's filter.
-			required := []record.Filter{b.NewFilterAbove(requirements[i])}
-			tier.filter = append(tier.filter, record.Condition{Field: record.OrField, Alternatives: required})
-			isImplied = isImplied || requirements[i] >= thresholds[i]
+			tier.filter = append(tier.filter, record.Condition{Field: record.OrField, Alternatives: []record.Filter{required}})
+			requirements[i], isImplied = requirement, isImplied || b.Weight > 0 && requirement >= thresholds[i]
 		}
-		if thresholds[i] < b.ComputeMaxFactor() {
+		if floor >= 1 && thresholds[i] < b.ComputeMaxFactor() {
 			anyOf.Alternatives = append(anyOf.Alternatives, b.NewFilterAbove(thresholds[i]))
 		}
 	}
@@ -137,7 +134,7 @@ func (s *factorSample) estimateFilterShare(requirements, thresholds []float64) f
 	for row := range s.products {
 		hasAll, hasAny := true, false
 		for i, factors := range s.factors {
-			hasAll = hasAll && (requirements[i] < 1 || factors[row] > requirements[i])
+			hasAll = hasAll && factors[row] > requirements[i]
 			hasAny = hasAny || factors[row] > thresholds[i]
 		}
 		if hasAll && hasAny {
@@ -147,10 +144,13 @@ func (s *factorSample) estimateFilterShare(requirements, thresholds []float64) f
 	return float64(count) / float64(max(1, len(s.products)))
 }
 
-// chooseThresholds returns a factor of at least 1 for each boost, whose product is at most floor. They start at the
-// highest quantile that all boosts can share, and each then takes what the others leave.
+// chooseThresholds returns a factor of at least 1 for each boost, whose product is at most floor, or zeros if there are
+// none. They start at the highest quantile that all boosts can share, and each then takes what the others leave.
 func (s *factorSample) chooseThresholds(floor float64) []float64 {
 	thresholds, sorted := make([]float64, len(s.boosts)), make([][]float64, len(s.boosts))
+	if floor < 1 {
+		return thresholds
+	}
 	for i, factors := range s.factors {
 		sorted[i] = append([]float64{1}, factors...)
 		slices.Sort(sorted[i][1:])
