@@ -10,8 +10,10 @@ import (
 const (
 	// MaxCount limits the boosts of a search.
 	MaxCount = 8
-	// MinWeight is below every weight, and MaxWeight is the highest one.
-	MinWeight, MaxWeight = -1, 100
+	// MinWeight is below every weight.
+	MinWeight = -1
+	// MaxWeight is the highest weight.
+	MaxWeight = 100
 )
 
 // Kind selects the function f of a boost, whose values are from 0 to 1.
