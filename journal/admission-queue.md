@@ -78,3 +78,30 @@ elastic batches of 1,000. One run each:
 | The queue alone | 56% at first, then 20% | 352 ms, 279 ms | 4,000 to 11,000 |
 | Their own share | 0 | 191 ms, 47 ms | 4,000 to 11,000 |
 | and the header | 0 | 60 ms, 66 ms | 2,000 to 10,000 |
+
+## Result, and the next bottleneck
+
+Three nodes of 8 cores on an idle 32-core AMD EPYC, 300,000 x 768, 32 writers of 250, with the default reads during `churn`. Three alternating runs:
+
+| | 0.5.0 | queue and slow start |
+|---|---|---|
+| Load, changes/s | 20,624; 23,658; 22,278 | 38,145; 40,173; 38,174 |
+| refused operations | 51,510; 33,065; 32,980 | 85; 0; 252 |
+| Closed-loop `churn`, changes/s | 48,088; 53,487; 50,861 | 63,207; 62,326; 61,726 |
+| CPU per change of `churn` | 336, 288, 300 µs | 292, 285, 291 µs |
+
+That is 1.7 times the load rate, against a target of 2.5. The nodes still use only 15 of their 24 cores in a load, and 18 under `churn`, but admission is no longer the cause:
+the builder is in a turn for 96% to 98% of the time. Single runs of a load of 400,000, on a host that withheld some CPU time, where the default made 35,100 to 35,900 changes/s:
+
+| change | changes/s | highest lag |
+|---|---|---|
+| Half the graph window | 34,190 | 94 ms |
+| Twice, and four times the window | 38,607; 40,272 | 323; 848 ms |
+| Four times the window, and 96 writers | 36,814 | 823 ms |
+| 8 index workers instead of 6, and 64 writers | 35,785 | 187 ms |
+| A third of the batch size | 34,824 | 245 ms |
+
+So a window that would break the bound gains 13%. By a profile on 8 shared cores, about 63% of the CPU time is the builder's, so its 6 workers are busy for about half of a turn.
+The next step is the turn's serial parts. The profile is otherwise flat: under `churn`, graph inserts take 26%, delete repair 13%, and apply 11%.
+
+Waiting 20 or 50 ms between turns instead of 4 did not lower the CPU time at 6,000 changes/s: 456-474 and 456-501 µs against 392-498, in two noisy runs each.

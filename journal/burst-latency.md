@@ -40,3 +40,19 @@ Three nodes on one core each of a busy machine, 6,000 or 8,000 changes/s and the
 
 Without a least share, a read overload would stop the index and so the writes. The builder now takes a sixth while its lag is below a fifth of the bound,
 and half as before once it is above that, or while a replica recovers. The lag that a burst may use thus buys short slices.
+
+## Result
+
+The six nodes of the first section, on a machine whose host withheld some CPU time. The three variants ran side by side, three times. Cells have one value per run.
+
+| the builder's least share | search p99 before | in the burst's first 2 s | in its other 8 s | changes/s in those | write p99 in those |
+|---|---|---|---|---|---|
+| 1/2 | 41, 43, 43 ms | 227, 162, 162 | 291, 227, 208 | 28,403; 31,094; 35,871 | 7.2, 4.2, 1.8 s |
+| **1/6** | 31, 43, 42 ms | 126, 76, 75 | 126, 100, 90 | 23,220; 25,321; 28,019 | 0.6 s in each |
+| 1/16 | 30, 42, 42 ms | 101, 92, 75 | 124, 113, 87 | 20,360; 22,947; 26,480 | 0.6 s in each |
+
+The target is missed: the ratio is 2.1 to 4.1, against 4.8 to 7.1. The gain costs a fifth of the goodput while the processors are saturated, so a burst that barely fitted is now refused in part.
+I did not find out why. Shorter slices probably mean smaller batches at every stage. At 4x the order was reversed, in one run: 20,674 changes/s against 17,537.
+Beside 8,000 searches/s, which saturate these nodes, 13,200 changes/s had no refusal with 1/2, 2% with 1/6, and over half with 1/16.
+
+A sixth stays, because it keeps the search p99 below 150 ms and the writes that are admitted fast. A smaller share gains nothing more.

@@ -43,8 +43,6 @@ type Report struct {
 	ApplyDelay, ScanDelay time.Duration
 }
 
-func (r Report) isServing() bool { return r.Serving && r.Age < ReportLifetime }
-
 func (r Report) getLimit() uint64 { return r.IndexedWeight + r.Window }
 
 func (r Report) getElasticLimit() uint64 { return r.IndexedWeight + r.Window/elasticWindowDivisor }

@@ -57,7 +57,8 @@ func TestWorkThatIsNotDueIsChargedOnlyAPartOfItsWait(t *testing.T) {
 		schedulerLoad.sampledAt = time.Time{}
 		go func() {
 			defer close(done)
-			for start := time.Now(); time.Since(start) < requestTime; {
+			for start, elapsed := time.Now(), time.Duration(0); elapsed < requestTime; {
+				elapsed = time.Since(start)
 			}
 		}()
 		start := time.Now()
