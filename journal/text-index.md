@@ -86,7 +86,7 @@ The largest run preceded the bitmap for any term (ff0982b0). A run with it, afte
 With batches of 12 and 200,000 listings, a create takes 25 µs and an edit 32.
 
 So memory meets its targets, and the times miss theirs. A third of a search is the lookup in Elias-Fano lists, and most of that is
-cache misses. [A later change](text-on-nodes.md#where-the-time-goes) made that lookup cheaper.
+cache misses. [A later change](text-on-nodes.md#where-the-time-goes) decodes dense lists instead.
 
 ## The kernels
 

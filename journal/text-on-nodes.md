@@ -72,6 +72,9 @@ In the index alone, at 8,000,000 listings, 30% of a search was the lookup of can
 | 8 | 400, 435, 336 | 571, 438, 499 |
 | **16** | **358, 340, 369** | **541, 519, 491** |
 
+One run at 20,000,000 listings, after one turnover and at a load average of 100, did not confirm that gain. Its means were 1,285 and 1,301 µs,
+or 5.6 and 4.6 floors, where [an earlier run](text-index.md#results) on a quieter machine had 4.5 and 5.1. It had 133.5 bytes a listing, and a purge added none.
+
 We also expected to skip most lookups by selecting on the impacts of the second list. A count showed that 70% to 90% of its postings would pass, so we did not build that.
 
 A create takes 36% in the text index, 17% in the other indexes, 14% in apply and 12% in JSON. [Performance](../docs/performance.md#text-search-against-opensearch) has the
