@@ -39,6 +39,7 @@ Three nodes on two cores each, 80,000 x 768, 32 writers of 250, two alternating 
 R85's script then had no refusal, B41's had a median lag of 15 ms instead of 390, and H184's batch completed in its first attempt.
 
 The cost is latency in an overload: admitted writes have waited for up to 500 ms, and the queue takes a moment to drain after a burst.
+Each part of a divided write waits anew, so with a bound of 100 ms an overload of large batches shows as latency, and only the request memory refuses it.
 
 ## The lag of 6.8 s
 

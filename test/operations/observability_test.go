@@ -157,16 +157,18 @@ func TestStatusWarnsOfFencedReplica(t *testing.T) {
 
 func TestRefusalsAreCountedByReason(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, localcluster.Config{NodeCount: 1, Secure: true})
+	c := newCluster(t, localcluster.Config{
+		NodeCount: 1, Secure: true, MemoryLimit: 4 << 30, Environment: []string{"GOMAXPROCS=2"},
+	})
 	require.NoError(t, c.StartNodes())
-	_, err := c.Init(newContext(t), &lagboundv1.InitRequest{Replicas: 1, LagBoundMs: 100})
+	_, err := c.Init(newContext(t), &lagboundv1.InitRequest{Replicas: 1})
 	require.NoError(t, err)
 	ctx, stopWriters := context.WithCancel(t.Context())
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	defer stopWriters()
-	// The waiting writes exceed the leader's queue or its memory, whichever is smaller on this machine.
-	for range 64 {
+	// These writes fit in the node's memory, but one index worker needs far longer for them than a write may wait.
+	for range 128 {
 		writers.Go(func() {
 			for ctx.Err() == nil {
 				_, _ = c.client.Write(ctx, newRandomWrite()) // It is meant to be refused.
@@ -177,7 +179,7 @@ func TestRefusalsAreCountedByReason(t *testing.T) {
 		status, err := c.client.Status(ctx, &lagboundv1.StatusRequest{})
 		require.NoError(collector, err)
 		counts := status.GetNodes()[0].GetRefusalCounts()
-		require.Positive(collector, counts["index_lag"]+counts["proposal_memory"])
+		require.Positive(collector, counts["index_lag"])
 		values, _ := c.scrapeMetrics(collector)
 		for reason, count := range counts {
 			require.GreaterOrEqual(collector, values[`lagbound_write_refusals_total{reason="`+reason+`"}`], float64(count))
