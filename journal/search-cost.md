@@ -58,13 +58,16 @@ Each rule was then disabled alone, on 483 cases. The work is the geometric mean 
 
 ## Results
 
-CPU ms per search in three runs with new queries. The builds alternated at 20,000,000 rows, and ran at the same time at 4,000,000, before the last changes to the check and the wide cells.
-The lower effort is half for the cells, and at 4,000,000 rows also for the graph.
+CPU ms per search in three runs with new queries. The builds alternated at 10,000,000 and 20,000,000 rows, and ran at the same time at 4,000,000, before the last changes to the check and the wide cells.
+The lower effort is half for the cells, and below 20,000,000 rows also for the graph.
+A variant of `BenchmarkClasses` took these: it times 1,500 or 2,000 distinct searches once each, and measures recall on 400 others.
 
 | data | 0.5.0 | default effort | lower effort | median gain | target |
 |---|---|---|---|---|---|
 | 20,000,000 clustered | 1.97, 2.29, 1.81 | 0.63, 0.76, 0.61 | 0.58, 0.60, 0.53 | 3.0x; 3.4x | 3.5x |
 | the same, shifted | 6.24, 5.93, 5.80 | 1.32, 1.27, 1.27 | 1.22, 1.15, 1.11 | 4.7x; 5.2x | 4.5x |
+| 10,000,000 hard | 1.32, 1.52, 1.62 | 1.22, 1.04, 1.12 | 0.92, 0.88, 0.96 | 1.4x; 1.7x | 1.6x |
+| the same, shifted | 2.08, 2.59, 2.39 | 1.49, 1.33, 1.34 | 1.28, 1.19, 1.19 | 1.8x; 2.0x | 1.6x |
 | 4,000,000 clustered | 0.85, 0.90, 0.85 | 0.48, 0.47, 0.53 | 0.39, 0.43, 0.43 | 1.8x; 2.0x | |
 | the same, shifted | 1.73, 1.78, 1.63 | 0.95, 0.91, 0.92 | 0.83, 0.76, 0.77 | 1.9x; 2.3x | |
 | 4,000,000 hard | 1.10, 1.07, 0.99 | 0.83, 0.75, 0.82 | 0.74, 0.59, 0.61 | 1.3x; 1.7x | 1.6x |
