@@ -1,4 +1,60 @@
 # Boosts inside each node's search
 
-A boost multiplies a score by up to 101, so a rerank of a fixed window of the unboosted order misses most results.
-Package `boost` has the formula once. The indexes apply it to their columns, and the coordinator to each validated record.
+A boost multiplies a score by up to 101, and under `cosine` an unrelated record still has half the base score of the nearest. With a weight of 1 on
+freshness, the results are the newest listings from anywhere, so a rerank of a fixed window of neighbors cannot find them.
+The targets were an exact text search, and a vector search with a recall of 0.95 at twice the cost of a plain one. The cost is missed in part.
+
+## One formula
+
+Package `boost` has the formula. `rowtable.Booster` applies it to the columns, and the coordinator to each validated record, which gives the returned
+score. The bounds need no second formula: the range of values whose factor exceeds a threshold comes from a bisection of the stored integers.
+A new type of field needs one case in `measureDistances`. Without one in `findPeak`, its decay only lacks those bounds.
+
+The text index already skipped segments by the range of a column, so it needed only an adapter.
+
+A vector search orders by the *boosted distance*, -ln(score / highest factor). It ascends like a distance, so the heaps, groups, pages and the
+coordinator's error margins stayed as they were. Mapping the score back to a distance of the metric would have done the same, but a float32 then
+cannot tell records apart once their factors are far below the highest.
+
+The cursor's fingerprint omits the boosts. A caller who sets `origin` to the current time for each page would otherwise be refused, and the cursor's
+list of keys prevents repeats in any order.
+
+## The vector search: rounds over tiers of factors
+
+1. A plain search offers twice the limit of neighbors. Every other row has a base score of at most B, that of the last neighbor.
+2. With T as the score of the last result, another row needs a factor above T / B. These rows are a *tier*. Conditions on the boosted fields
+   describe it, so the next round is an ordinary filtered search, or a walk of a field index if the tier is small.
+3. Each round raises T or lowers B. The search ends when a tier has been measured whole, or no factor suffices.
+
+A sample of 128 rows chooses the conditions, and a small top tier that is measured early to raise T. It affects only the cost. No step assumes that
+factors are independent of embeddings, so the recall is that of the filtered searches: at least 0.995 in all ten cases of `BenchmarkBoosts`, on clustered
+data of 128 and 768 dimensions, on hard data and on Fashion-MNIST.
+
+CPU time in µs of one index with 200,000 clustered rows of 128 dimensions, on an idle AMD EPYC, over three alternating runs:
+
+| boosts | first version | now | what changed |
+|---|---|---|---|
+| none | 148-174 | 111-146 | nothing: this is noise |
+| 2% promoted | 709-835 | 549-622 | |
+| decay | 372-460 | 295-360 | factors once per row, in batches, with a table for 2^-x |
+| saturate | 1,709-2,088 | 1,302-1,836 | the same |
+| promoted and decay | 1,252-1,327 | 629-875 | the same |
+| all three | 1,941-2,225 | 1,213-1,376 | the same |
+| all three, negative | 6,106-7,582 | 864-937 | conditions for negative weights, which alone cut the 1-bit codes from 112,058 to 9,619 |
+
+So the index does 2 to 13 times the work of a plain search, and 15 times for three boosts at 500,000 rows of 768 dimensions.
+A whole request costs [1.3 to 2.7 times](../docs/performance.md#boosts) as much. Part of this is inherent: the best promoted listings are the result of a
+search with a 2% filter, which measures about 4,000 codes where a plain search reads 900. The rest is the bound B, which treats every unseen row as
+if it lay just behind the last neighbor.
+
+## What failed
+
+Both were measured on a busy machine, so their counts say more than their times. Neither was committed.
+
+- **One scan of the cells, in which each row's factor sets the distance that it needs.** It ended by the planner's rule on late findings, and took B from
+  a quartile of the distances that it had reached. The guess was that it would cover thousands of rows for the price of a plain search. But a plain search
+  is cheap because it mostly avoids the cells, and a row of a cell misses the cache in each boosted column. For promoted and decay it screened 15,400 rows
+  in 3,150 µs, against 1,260 µs. Its recall for a boosted category fell to 0.96, and to 0.89 with the median in place of the quartile.
+- **Tighter tiers**, with separate alternatives for the rows with and without each filter boost, and a finer quantile for the top tier. At 768 dimensions
+  the rows tested fell from 11,400 to 3,000 for two boosts, and from 31,700 to 17,400 for three. But the codes rose from 7,200 to 18,200 for `saturate`,
+  and nothing improved at 128 dimensions. The three changes were measured only together, so the alternatives alone may still pay.

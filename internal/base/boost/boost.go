@@ -1,5 +1,5 @@
-// Package boost is the formula by which a search multiplies each score. The indexes apply it to their columns and the
-// coordinator to validated records, with equal results. journal/boosts.md explains the design.
+// Package boost is the formula by which a search multiplies each score. The indexes apply it to their columns, and the
+// coordinator to validated records. journal/boosts.md explains the design.
 package boost
 
 import (
