@@ -39,6 +39,11 @@ func Bool(value bool) *lagboundv1.Value { return fieldtype.NewBool(value) }
 // time.UnixMicro(value.GetTimestampMicros()) converts it back.
 func Timestamp(value time.Time) *lagboundv1.Value { return fieldtype.NewTimestamp(value.UnixMicro()) }
 
+// GeoPoint returns a value for a geo_point field.
+func GeoPoint(latitude, longitude float64) *lagboundv1.Value {
+	return fieldtype.NewGeoPoint(latitude, longitude)
+}
+
 // Text returns a value for a text field.
 func Text(value string) *lagboundv1.Value { return fieldtype.NewText(value) }
 
@@ -92,6 +97,16 @@ func All(keywords ...string) *lagboundv1.Condition {
 
 // Exists matches a field that has a value or, if exists is false, one that is absent or an empty list.
 func Exists(exists bool) *lagboundv1.Condition { return &lagboundv1.Condition{Exists: &exists} }
+
+// Within matches a geo_point that is at most radiusMeters from a center.
+func Within(latitude, longitude, radiusMeters float64) *lagboundv1.Condition {
+	return &lagboundv1.Condition{Within: &lagboundv1.Circle{Lat: latitude, Lon: longitude, RadiusMeters: radiusMeters}}
+}
+
+// OrderByDistance returns a key that sorts a geo_point field by its distance from a point, nearest first.
+func OrderByDistance(field string, latitude, longitude float64) *lagboundv1.OrderBy {
+	return &lagboundv1.OrderBy{Field: field, Near: &lagboundv1.GeoPoint{Lat: latitude, Lon: longitude}}
+}
 
 // AnyOf is the condition of "$or". It matches a record that matches at least one of filters.
 func AnyOf(filters ...Filter) *lagboundv1.Condition {

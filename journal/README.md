@@ -39,6 +39,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 ## Storage
 
 - [One record format for text, named embeddings and new field types](record-format.md)
+- [Locations and orders with several keys](geo-points.md)
 - [Base store: an append-only log instead of Pebble](base-store.md)
 - [Blob streams and packed floats](blob-streams.md)
 - [Disk growth, and an index that does not fit](disk-growth.md)

@@ -20,7 +20,7 @@ type indexCommand struct {
 
 type indexAddCommand struct {
 	Name       string   `arg:"" help:"The field's name."`
-	Type       string   `arg:"" enum:"keyword,keyword_list,int64,float64,bool,timestamp,text" help:"One of ${enum}."`
+	Type       string   `arg:"" enum:"keyword,keyword_list,int64,float64,bool,timestamp,geo_point,text" help:"One of ${enum}."`
 	Weight     *float64 `placeholder:"N" help:"The share of a text field in a score (default 1)."`
 	MeanLength *float64 `placeholder:"N" help:"The typical number of terms in a text field (default 100)."`
 	Wait       bool     `default:"true" negatable:"" help:"Return when the index answers queries. With --no-wait, return once it is being built."`

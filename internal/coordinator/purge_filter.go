@@ -27,6 +27,9 @@ func convertFilterPart(message protoreflect.Message) any {
 	if value, isValue := message.Interface().(*lagboundv1.Value); isValue {
 		return json.RawMessage(fieldtype.AppendJSON(nil, value))
 	}
+	if circle, isCircle := message.Interface().(*lagboundv1.Circle); isCircle {
+		return map[string]float64{"lat": circle.Lat, "lon": circle.Lon, "radius_meters": circle.RadiusMeters}
+	}
 	members := map[string]any{}
 	if filter, isFilter := message.Interface().(*lagboundv1.Filter); isFilter {
 		for name, condition := range filter.GetConditions() {

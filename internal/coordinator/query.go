@@ -7,6 +7,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
@@ -19,7 +20,7 @@ type queryRanking struct{ *request.Query }
 func (r queryRanking) newRequest(ranges []record.Range, plan scan) *peerpb.QueryRequest {
 	message := &peerpb.QueryRequest{Scope: newScope(&r.Selection, ranges), Descending: r.Order.Descending, Limit: uint32(plan.limit)}
 	if r.Order.HasField {
-		message.OrderField = new(uint32(r.Order.Field))
+		message.OrderField, message.OrderExtension = new(uint32(r.Order.Field)), r.Order.EncodeExtension()
 	}
 	if r.Cursor != nil {
 		message.After = r.Cursor.Position.Append(nil)
@@ -76,6 +77,11 @@ func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryReques
 	query, err := request.ParseQuery(session.schema, session.clusterID, message)
 	if err != nil {
 		return nil, err
+	}
+	if len(query.Order.TieBreakers) > 0 {
+		if err := c.router.GetTable().State.CheckActive(version.OrderLists); err != nil {
+			return nil, err
+		}
 	}
 	// Otherwise a record edited just before paging began could move behind the
 	// cursor when the index catches up.

@@ -234,6 +234,10 @@ func (m *model) requireSameAnswers(t *testing.T, x *Index, scopeCount int) {
 
 func (m *model) requireSamePages(t *testing.T, x *Index, scope Scope, matches []Change) {
 	order := record.Order{HasField: m.IntN(3) > 0, Field: record.FieldID(m.IntN(int(sizesField))), Descending: m.IntN(2) == 0}
+	m.requireSamePagesInOrder(t, x, scope, matches, order)
+}
+
+func (m *model) requireSamePagesInOrder(t *testing.T, x *Index, scope Scope, matches []Change, order record.Order) {
 	var expected []record.Position
 	for _, row := range matches {
 		expected = append(expected, order.GetPosition(row.Key, row.Fields))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"unsafe"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
@@ -15,7 +16,7 @@ import (
 const matchCost = 1
 
 // positionBytes covers one unit of a query's Limit: two positions, their ranks and a key.
-const positionBytes = 224
+const positionBytes = 240
 
 // QueryRequest asks for the first Limit rows of a scope that follow After.
 type QueryRequest struct {
@@ -101,7 +102,8 @@ func (q *query) plan(request *QueryRequest) (err error) {
 	q.results.Grow(min(2*min(request.Limit, record.MaxResultCount), matchCount))
 	q.collection = q.PlanCollection()
 	q.collection.Cost += matchCost * matchCount
-	if walk := q.Matcher.NewOrderedWalk(q.order, q.results.After, request.Limit, matchCount); walk.Length <= q.collection.Cost {
+	walk := q.Matcher.NewOrderedWalk(q.order, q.results.After, request.Limit, matchCount)
+	if walk != nil && walk.Length <= q.collection.Cost {
 		q.orderedWalk = walk
 	}
 	return nil
@@ -127,5 +129,6 @@ func (r *QueryRequest) estimateQueryBytes() int {
 	if r.Order.HasField {
 		resultBytes += 2 * record.MaxKeywordBytes
 	}
+	resultBytes += len(r.Order.TieBreakers) * 2 * (record.MaxKeywordBytes + int(unsafe.Sizeof(record.TieValues{})))
 	return r.EstimateScratchBytes() + r.Limit*resultBytes
 }

@@ -396,6 +396,8 @@ func TestNewFeatureIsRefusedUntilTheUpgradeIsFinalized(t *testing.T) {
 		{"POST", "/v1/count", `{"filter": {"$embedding": {"name": "default", "exists": false}}}`},
 		{"POST", "/v1/query", `{"filter": {"$or": [{"price": 1}, {"$embedding": {"name": "default", "exists": true}}]}}`},
 		{"POST", "/v1/purges", `{"filter": {"$embedding": {"name": "default", "exists": false}}}`},
+		{"POST", "/v1/query", `{"order_by": [{"field": "price"}, {"field": "seller"}]}`},
+		{"PUT", "/v1/indexes/location", `{"type": "geo_point"}`},
 	}
 	for _, request := range requests {
 		require.Contains(t, sendHTTP(request[0], request[1], request[2]), `"reason":"UPGRADE_NOT_FINALIZED"`)

@@ -636,6 +636,7 @@ type Value struct {
 	//	*Value_Float64
 	//	*Value_TimestampMicros
 	//	*Value_Text
+	//	*Value_GeoPoint
 	//	*Value_JsonNumber
 	Kind          isValue_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -742,6 +743,15 @@ func (x *Value) GetText() string {
 	return ""
 }
 
+func (x *Value) GetGeoPoint() *GeoPoint {
+	if x != nil {
+		if x, ok := x.Kind.(*Value_GeoPoint); ok {
+			return x.GeoPoint
+		}
+	}
+	return nil
+}
+
 func (x *Value) GetJsonNumber() string {
 	if x != nil {
 		if x, ok := x.Kind.(*Value_JsonNumber); ok {
@@ -786,6 +796,10 @@ type Value_Text struct {
 	Text string `protobuf:"bytes,7,opt,name=text,proto3,oneof"`
 }
 
+type Value_GeoPoint struct {
+	GeoPoint *GeoPoint `protobuf:"bytes,9,opt,name=geo_point,json=geoPoint,proto3,oneof"`
+}
+
 type Value_JsonNumber struct {
 	// In a request only: a float64 as the text of a JSON number, which an error quotes as it was written.
 	JsonNumber string `protobuf:"bytes,8,opt,name=json_number,json=jsonNumber,proto3,oneof"`
@@ -805,7 +819,126 @@ func (*Value_TimestampMicros) isValue_Kind() {}
 
 func (*Value_Text) isValue_Kind() {}
 
+func (*Value_GeoPoint) isValue_Kind() {}
+
 func (*Value_JsonNumber) isValue_Kind() {}
+
+// GeoPoint is a position in degrees, which is rounded to 6 decimal places.
+type GeoPoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From -90 to 90.
+	Lat float64 `protobuf:"fixed64,1,opt,name=lat,proto3" json:"lat,omitempty"`
+	// From -180 to 180.
+	Lon           float64 `protobuf:"fixed64,2,opt,name=lon,proto3" json:"lon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GeoPoint) Reset() {
+	*x = GeoPoint{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GeoPoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GeoPoint) ProtoMessage() {}
+
+func (x *GeoPoint) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GeoPoint.ProtoReflect.Descriptor instead.
+func (*GeoPoint) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GeoPoint) GetLat() float64 {
+	if x != nil {
+		return x.Lat
+	}
+	return 0
+}
+
+func (x *GeoPoint) GetLon() float64 {
+	if x != nil {
+		return x.Lon
+	}
+	return 0
+}
+
+// Circle holds the points within a distance of its center, on a sphere of radius 6,371,008.8 m.
+type Circle struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The center, as in GeoPoint.
+	Lat           float64 `protobuf:"fixed64,1,opt,name=lat,proto3" json:"lat,omitempty"`
+	Lon           float64 `protobuf:"fixed64,2,opt,name=lon,proto3" json:"lon,omitempty"`
+	RadiusMeters  float64 `protobuf:"fixed64,3,opt,name=radius_meters,json=radiusMeters,proto3" json:"radius_meters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Circle) Reset() {
+	*x = Circle{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Circle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Circle) ProtoMessage() {}
+
+func (x *Circle) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Circle.ProtoReflect.Descriptor instead.
+func (*Circle) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Circle) GetLat() float64 {
+	if x != nil {
+		return x.Lat
+	}
+	return 0
+}
+
+func (x *Circle) GetLon() float64 {
+	if x != nil {
+		return x.Lon
+	}
+	return 0
+}
+
+func (x *Circle) GetRadiusMeters() float64 {
+	if x != nil {
+		return x.RadiusMeters
+	}
+	return 0
+}
 
 // KeywordList holds up to 64 keywords.
 type KeywordList struct {
@@ -817,7 +950,7 @@ type KeywordList struct {
 
 func (x *KeywordList) Reset() {
 	*x = KeywordList{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[2]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +962,7 @@ func (x *KeywordList) String() string {
 func (*KeywordList) ProtoMessage() {}
 
 func (x *KeywordList) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[2]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +975,7 @@ func (x *KeywordList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeywordList.ProtoReflect.Descriptor instead.
 func (*KeywordList) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{2}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeywordList) GetKeywords() []string {
@@ -862,7 +995,7 @@ type Embedding struct {
 
 func (x *Embedding) Reset() {
 	*x = Embedding{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[3]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1007,7 @@ func (x *Embedding) String() string {
 func (*Embedding) ProtoMessage() {}
 
 func (x *Embedding) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[3]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1020,7 @@ func (x *Embedding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embedding.ProtoReflect.Descriptor instead.
 func (*Embedding) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{3}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Embedding) GetValues() []float32 {
@@ -923,7 +1056,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[4]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1068,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[4]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1081,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{4}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Record) GetId() string {
@@ -1051,7 +1184,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[5]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1196,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[5]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1209,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{5}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PutRequest) GetId() string {
@@ -1153,7 +1286,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[6]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1298,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[6]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1311,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{6}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PutResponse) GetVersion() uint64 {
@@ -1220,7 +1353,7 @@ type PatchRequest struct {
 
 func (x *PatchRequest) Reset() {
 	*x = PatchRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[7]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1365,7 @@ func (x *PatchRequest) String() string {
 func (*PatchRequest) ProtoMessage() {}
 
 func (x *PatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[7]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1378,7 @@ func (x *PatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchRequest.ProtoReflect.Descriptor instead.
 func (*PatchRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{7}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PatchRequest) GetId() string {
@@ -1351,7 +1484,7 @@ type PatchResponse struct {
 
 func (x *PatchResponse) Reset() {
 	*x = PatchResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[8]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1496,7 @@ func (x *PatchResponse) String() string {
 func (*PatchResponse) ProtoMessage() {}
 
 func (x *PatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[8]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1509,7 @@ func (x *PatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchResponse.ProtoReflect.Descriptor instead.
 func (*PatchResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{8}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PatchResponse) GetVersion() uint64 {
@@ -1413,7 +1546,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[9]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1558,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[9]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1571,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{9}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeleteRequest) GetId() string {
@@ -1481,7 +1614,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[10]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1626,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[10]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1639,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{10}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeleteResponse) GetVersion() uint64 {
@@ -1539,7 +1672,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[11]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1684,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[11]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1697,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{11}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetRequest) GetId() string {
@@ -1583,7 +1716,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[12]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1728,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[12]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1741,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{12}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetResponse) GetRecord() *Record {
@@ -1641,7 +1774,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[13]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1786,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[13]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1799,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{13}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Operation) GetOp() OperationKind {
@@ -1776,7 +1909,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[14]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1921,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[14]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1934,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{14}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriteRequest) GetOperations() []*Operation {
@@ -1841,7 +1974,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[15]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1986,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[15]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1999,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{15}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OperationResult) GetVersion() uint64 {
@@ -1913,7 +2046,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[16]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2058,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[16]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2071,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{16}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WriteResponse) GetResults() []*OperationResult {
@@ -1958,7 +2091,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[17]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2103,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[17]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2116,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{17}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadRequest) GetIds() []string {
@@ -2010,7 +2143,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[18]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2155,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[18]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2168,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{18}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadResult) GetRecord() *Record {
@@ -2054,7 +2187,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[19]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2199,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[19]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2212,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{19}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadResponse) GetRecords() []*ReadResult {
@@ -2098,7 +2231,7 @@ type ValueList struct {
 
 func (x *ValueList) Reset() {
 	*x = ValueList{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[20]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2243,7 @@ func (x *ValueList) String() string {
 func (*ValueList) ProtoMessage() {}
 
 func (x *ValueList) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[20]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2256,7 @@ func (x *ValueList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueList.ProtoReflect.Descriptor instead.
 func (*ValueList) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{20}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ValueList) GetValues() []*Value {
@@ -2151,6 +2284,8 @@ type Condition struct {
 	Exists *bool `protobuf:"varint,9,opt,name=exists,proto3,oneof" json:"exists,omitempty"`
 	// At least one of these 1 to 16 filters holds. It is the only part of the condition named "$or".
 	AnyOf []*Filter `protobuf:"bytes,10,rep,name=any_of,json=anyOf,proto3" json:"any_of,omitempty"`
+	// The geo_point is in this circle, or on its boundary.
+	Within *Circle `protobuf:"bytes,11,opt,name=within,proto3" json:"within,omitempty"`
 	// The record's text fields match this. It is the only part of the condition named "$text".
 	Text *TextQuery `protobuf:"bytes,30,opt,name=text,proto3" json:"text,omitempty"`
 	// The embedding that the condition named "$embedding" refers to. Its only other part is exists.
@@ -2161,7 +2296,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2308,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2321,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{21}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Condition) GetEq() *Value {
@@ -2259,6 +2394,13 @@ func (x *Condition) GetAnyOf() []*Filter {
 	return nil
 }
 
+func (x *Condition) GetWithin() *Circle {
+	if x != nil {
+		return x.Within
+	}
+	return nil
+}
+
 func (x *Condition) GetText() *TextQuery {
 	if x != nil {
 		return x.Text
@@ -2289,7 +2431,7 @@ type TextQuery struct {
 
 func (x *TextQuery) Reset() {
 	*x = TextQuery{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2443,7 @@ func (x *TextQuery) String() string {
 func (*TextQuery) ProtoMessage() {}
 
 func (x *TextQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2456,7 @@ func (x *TextQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextQuery.ProtoReflect.Descriptor instead.
 func (*TextQuery) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{22}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TextQuery) GetQuery() string {
@@ -2355,7 +2497,7 @@ type Filter struct {
 
 func (x *Filter) Reset() {
 	*x = Filter{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2509,7 @@ func (x *Filter) String() string {
 func (*Filter) ProtoMessage() {}
 
 func (x *Filter) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2522,7 @@ func (x *Filter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filter.ProtoReflect.Descriptor instead.
 func (*Filter) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{23}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Filter) GetConditions() map[string]*Condition {
@@ -2391,16 +2533,18 @@ func (x *Filter) GetConditions() map[string]*Condition {
 }
 
 type OrderBy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Field         string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
-	Descending    bool                   `protobuf:"varint,2,opt,name=descending,proto3" json:"descending,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Field      string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	Descending bool                   `protobuf:"varint,2,opt,name=descending,proto3" json:"descending,omitempty"`
+	// Required for a geo_point field, which sorts by its distance from this point.
+	Near          *GeoPoint `protobuf:"bytes,3,opt,name=near,proto3" json:"near,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OrderBy) Reset() {
 	*x = OrderBy{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2556,7 @@ func (x *OrderBy) String() string {
 func (*OrderBy) ProtoMessage() {}
 
 func (x *OrderBy) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2569,7 @@ func (x *OrderBy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderBy.ProtoReflect.Descriptor instead.
 func (*OrderBy) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{24}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OrderBy) GetField() string {
@@ -2442,10 +2586,19 @@ func (x *OrderBy) GetDescending() bool {
 	return false
 }
 
+func (x *OrderBy) GetNear() *GeoPoint {
+	if x != nil {
+		return x.Near
+	}
+	return nil
+}
+
 type QueryRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Filter  map[string]*Condition  `protobuf:"bytes,1,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	OrderBy *OrderBy               `protobuf:"bytes,2,opt,name=order_by,json=orderBy,proto3" json:"order_by,omitempty"`
+	// Up to two further keys, which order the ties of order_by. In JSON, order_by is a list of all keys.
+	ThenBy []*OrderBy `protobuf:"bytes,8,rep,name=then_by,json=thenBy,proto3" json:"then_by,omitempty"`
 	// Defaults to 100.
 	Limit         *uint32     `protobuf:"varint,3,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
 	Cursor        string      `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -2466,7 +2619,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2631,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2644,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{25}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *QueryRequest) GetFilter() map[string]*Condition {
@@ -2504,6 +2657,13 @@ func (x *QueryRequest) GetFilter() map[string]*Condition {
 func (x *QueryRequest) GetOrderBy() *OrderBy {
 	if x != nil {
 		return x.OrderBy
+	}
+	return nil
+}
+
+func (x *QueryRequest) GetThenBy() []*OrderBy {
+	if x != nil {
+		return x.ThenBy
 	}
 	return nil
 }
@@ -2603,7 +2763,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2775,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2788,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{26}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HashRange) GetFirstHash() uint64 {
@@ -2669,7 +2829,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2841,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2854,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{27}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *QueryResponse) GetRecords() []*Record {
@@ -2802,7 +2962,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2974,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2987,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{28}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CountRequest) GetFilter() map[string]*Condition {
@@ -2884,7 +3044,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +3056,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +3069,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{29}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CountResponse) GetCount() uint64 {
@@ -2985,7 +3145,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3157,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3170,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{30}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Facet) GetLimit() uint32 {
@@ -3057,7 +3217,7 @@ type FacetsRequest struct {
 
 func (x *FacetsRequest) Reset() {
 	*x = FacetsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3229,7 @@ func (x *FacetsRequest) String() string {
 func (*FacetsRequest) ProtoMessage() {}
 
 func (x *FacetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3242,7 @@ func (x *FacetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetsRequest.ProtoReflect.Descriptor instead.
 func (*FacetsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{31}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FacetsRequest) GetFilter() map[string]*Condition {
@@ -3145,7 +3305,7 @@ type FacetBucket struct {
 
 func (x *FacetBucket) Reset() {
 	*x = FacetBucket{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3317,7 @@ func (x *FacetBucket) String() string {
 func (*FacetBucket) ProtoMessage() {}
 
 func (x *FacetBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3330,7 @@ func (x *FacetBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetBucket.ProtoReflect.Descriptor instead.
 func (*FacetBucket) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{32}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FacetBucket) GetValue() string {
@@ -3232,7 +3392,7 @@ type FacetBuckets struct {
 
 func (x *FacetBuckets) Reset() {
 	*x = FacetBuckets{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3404,7 @@ func (x *FacetBuckets) String() string {
 func (*FacetBuckets) ProtoMessage() {}
 
 func (x *FacetBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3417,7 @@ func (x *FacetBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetBuckets.ProtoReflect.Descriptor instead.
 func (*FacetBuckets) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{33}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FacetBuckets) GetBuckets() []*FacetBucket {
@@ -3290,7 +3450,7 @@ type FacetsResponse struct {
 
 func (x *FacetsResponse) Reset() {
 	*x = FacetsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3462,7 @@ func (x *FacetsResponse) String() string {
 func (*FacetsResponse) ProtoMessage() {}
 
 func (x *FacetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3475,7 @@ func (x *FacetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetsResponse.ProtoReflect.Descriptor instead.
 func (*FacetsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{34}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FacetsResponse) GetCount() uint64 {
@@ -3401,7 +3561,7 @@ type GroupBy struct {
 
 func (x *GroupBy) Reset() {
 	*x = GroupBy{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3413,7 +3573,7 @@ func (x *GroupBy) String() string {
 func (*GroupBy) ProtoMessage() {}
 
 func (x *GroupBy) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3426,7 +3586,7 @@ func (x *GroupBy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupBy.ProtoReflect.Descriptor instead.
 func (*GroupBy) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{35}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GroupBy) GetField() string {
@@ -3488,7 +3648,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3660,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3673,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{36}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SearchRequest) GetEmbedding() []float32 {
@@ -3686,7 +3846,7 @@ type Boost struct {
 
 func (x *Boost) Reset() {
 	*x = Boost{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +3858,7 @@ func (x *Boost) String() string {
 func (*Boost) ProtoMessage() {}
 
 func (x *Boost) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +3871,7 @@ func (x *Boost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boost.ProtoReflect.Descriptor instead.
 func (*Boost) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{37}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Boost) GetWeight() float64 {
@@ -3755,7 +3915,7 @@ type Decay struct {
 
 func (x *Decay) Reset() {
 	*x = Decay{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3767,7 +3927,7 @@ func (x *Decay) String() string {
 func (*Decay) ProtoMessage() {}
 
 func (x *Decay) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,7 +3940,7 @@ func (x *Decay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decay.ProtoReflect.Descriptor instead.
 func (*Decay) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Decay) GetField() string {
@@ -3816,7 +3976,7 @@ type Saturate struct {
 
 func (x *Saturate) Reset() {
 	*x = Saturate{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3988,7 @@ func (x *Saturate) String() string {
 func (*Saturate) ProtoMessage() {}
 
 func (x *Saturate) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +4001,7 @@ func (x *Saturate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saturate.ProtoReflect.Descriptor instead.
 func (*Saturate) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Saturate) GetField() string {
@@ -3889,7 +4049,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3901,7 +4061,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3914,7 +4074,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SearchResponse) GetRecords() []*Record {
@@ -4021,7 +4181,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4033,7 +4193,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4046,7 +4206,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Profile) GetTotalUs() uint64 {
@@ -4078,7 +4238,7 @@ type NodeProfile struct {
 
 func (x *NodeProfile) Reset() {
 	*x = NodeProfile{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4090,7 +4250,7 @@ func (x *NodeProfile) String() string {
 func (*NodeProfile) ProtoMessage() {}
 
 func (x *NodeProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4103,7 +4263,7 @@ func (x *NodeProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProfile.ProtoReflect.Descriptor instead.
 func (*NodeProfile) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NodeProfile) GetNode() string {
@@ -4146,7 +4306,7 @@ type SuggestRequest struct {
 
 func (x *SuggestRequest) Reset() {
 	*x = SuggestRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4158,7 +4318,7 @@ func (x *SuggestRequest) String() string {
 func (*SuggestRequest) ProtoMessage() {}
 
 func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4171,7 +4331,7 @@ func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestRequest.ProtoReflect.Descriptor instead.
 func (*SuggestRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SuggestRequest) GetPrefix() string {
@@ -4198,7 +4358,7 @@ type SuggestResponse struct {
 
 func (x *SuggestResponse) Reset() {
 	*x = SuggestResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4210,7 +4370,7 @@ func (x *SuggestResponse) String() string {
 func (*SuggestResponse) ProtoMessage() {}
 
 func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4223,7 +4383,7 @@ func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestResponse.ProtoReflect.Descriptor instead.
 func (*SuggestResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SuggestResponse) GetSuggestions() []string {
@@ -4249,7 +4409,7 @@ type CreatePurgeRequest struct {
 
 func (x *CreatePurgeRequest) Reset() {
 	*x = CreatePurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4261,7 +4421,7 @@ func (x *CreatePurgeRequest) String() string {
 func (*CreatePurgeRequest) ProtoMessage() {}
 
 func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4274,7 +4434,7 @@ func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeRequest.ProtoReflect.Descriptor instead.
 func (*CreatePurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CreatePurgeRequest) GetFilter() map[string]*Condition {
@@ -4316,7 +4476,7 @@ type CreatePurgeResponse struct {
 
 func (x *CreatePurgeResponse) Reset() {
 	*x = CreatePurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4328,7 +4488,7 @@ func (x *CreatePurgeResponse) String() string {
 func (*CreatePurgeResponse) ProtoMessage() {}
 
 func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4341,7 +4501,7 @@ func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeResponse.ProtoReflect.Descriptor instead.
 func (*CreatePurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CreatePurgeResponse) GetPurgeId() string {
@@ -4367,7 +4527,7 @@ type GetPurgeRequest struct {
 
 func (x *GetPurgeRequest) Reset() {
 	*x = GetPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4379,7 +4539,7 @@ func (x *GetPurgeRequest) String() string {
 func (*GetPurgeRequest) ProtoMessage() {}
 
 func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4392,7 +4552,7 @@ func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeRequest.ProtoReflect.Descriptor instead.
 func (*GetPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetPurgeRequest) GetPurgeId() string {
@@ -4416,7 +4576,7 @@ type GetPurgeResponse struct {
 
 func (x *GetPurgeResponse) Reset() {
 	*x = GetPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4428,7 +4588,7 @@ func (x *GetPurgeResponse) String() string {
 func (*GetPurgeResponse) ProtoMessage() {}
 
 func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4441,7 +4601,7 @@ func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeResponse.ProtoReflect.Descriptor instead.
 func (*GetPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetPurgeResponse) GetState() PurgeState {
@@ -4481,7 +4641,7 @@ type CancelPurgeRequest struct {
 
 func (x *CancelPurgeRequest) Reset() {
 	*x = CancelPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4493,7 +4653,7 @@ func (x *CancelPurgeRequest) String() string {
 func (*CancelPurgeRequest) ProtoMessage() {}
 
 func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4506,7 +4666,7 @@ func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeRequest.ProtoReflect.Descriptor instead.
 func (*CancelPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CancelPurgeRequest) GetPurgeId() string {
@@ -4529,7 +4689,7 @@ type CancelPurgeResponse struct {
 
 func (x *CancelPurgeResponse) Reset() {
 	*x = CancelPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4541,7 +4701,7 @@ func (x *CancelPurgeResponse) String() string {
 func (*CancelPurgeResponse) ProtoMessage() {}
 
 func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4554,7 +4714,7 @@ func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeResponse.ProtoReflect.Descriptor instead.
 func (*CancelPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CancelPurgeResponse) GetState() PurgeState {
@@ -4599,7 +4759,7 @@ type CreateUpdateRequest struct {
 
 func (x *CreateUpdateRequest) Reset() {
 	*x = CreateUpdateRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4611,7 +4771,7 @@ func (x *CreateUpdateRequest) String() string {
 func (*CreateUpdateRequest) ProtoMessage() {}
 
 func (x *CreateUpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4624,7 +4784,7 @@ func (x *CreateUpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUpdateRequest.ProtoReflect.Descriptor instead.
 func (*CreateUpdateRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CreateUpdateRequest) GetFilter() map[string]*Condition {
@@ -4666,7 +4826,7 @@ type CreateUpdateResponse struct {
 
 func (x *CreateUpdateResponse) Reset() {
 	*x = CreateUpdateResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4678,7 +4838,7 @@ func (x *CreateUpdateResponse) String() string {
 func (*CreateUpdateResponse) ProtoMessage() {}
 
 func (x *CreateUpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4691,7 +4851,7 @@ func (x *CreateUpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUpdateResponse.ProtoReflect.Descriptor instead.
 func (*CreateUpdateResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CreateUpdateResponse) GetUpdateId() string {
@@ -4717,7 +4877,7 @@ type GetUpdateRequest struct {
 
 func (x *GetUpdateRequest) Reset() {
 	*x = GetUpdateRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4729,7 +4889,7 @@ func (x *GetUpdateRequest) String() string {
 func (*GetUpdateRequest) ProtoMessage() {}
 
 func (x *GetUpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4742,7 +4902,7 @@ func (x *GetUpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpdateRequest.ProtoReflect.Descriptor instead.
 func (*GetUpdateRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetUpdateRequest) GetUpdateId() string {
@@ -4767,7 +4927,7 @@ type GetUpdateResponse struct {
 
 func (x *GetUpdateResponse) Reset() {
 	*x = GetUpdateResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4779,7 +4939,7 @@ func (x *GetUpdateResponse) String() string {
 func (*GetUpdateResponse) ProtoMessage() {}
 
 func (x *GetUpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4792,7 +4952,7 @@ func (x *GetUpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpdateResponse.ProtoReflect.Descriptor instead.
 func (*GetUpdateResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetUpdateResponse) GetState() PurgeState {
@@ -4839,7 +4999,7 @@ type CancelUpdateRequest struct {
 
 func (x *CancelUpdateRequest) Reset() {
 	*x = CancelUpdateRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4851,7 +5011,7 @@ func (x *CancelUpdateRequest) String() string {
 func (*CancelUpdateRequest) ProtoMessage() {}
 
 func (x *CancelUpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4864,7 +5024,7 @@ func (x *CancelUpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelUpdateRequest.ProtoReflect.Descriptor instead.
 func (*CancelUpdateRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CancelUpdateRequest) GetUpdateId() string {
@@ -4888,7 +5048,7 @@ type CancelUpdateResponse struct {
 
 func (x *CancelUpdateResponse) Reset() {
 	*x = CancelUpdateResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4900,7 +5060,7 @@ func (x *CancelUpdateResponse) String() string {
 func (*CancelUpdateResponse) ProtoMessage() {}
 
 func (x *CancelUpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4913,7 +5073,7 @@ func (x *CancelUpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelUpdateResponse.ProtoReflect.Descriptor instead.
 func (*CancelUpdateResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CancelUpdateResponse) GetState() PurgeState {
@@ -4966,7 +5126,7 @@ type UpdateStatus struct {
 
 func (x *UpdateStatus) Reset() {
 	*x = UpdateStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4978,7 +5138,7 @@ func (x *UpdateStatus) String() string {
 func (*UpdateStatus) ProtoMessage() {}
 
 func (x *UpdateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4991,7 +5151,7 @@ func (x *UpdateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateStatus.ProtoReflect.Descriptor instead.
 func (*UpdateStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *UpdateStatus) GetUpdateId() string {
@@ -5044,7 +5204,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5056,7 +5216,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5069,7 +5229,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
 }
 
 // record_count counts records. The other counts are summed over replicas.
@@ -5088,7 +5248,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5100,7 +5260,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5113,7 +5273,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *VerifyResponse) GetConsistent() bool {
@@ -5202,7 +5362,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5214,7 +5374,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5227,7 +5387,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -5369,7 +5529,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5381,7 +5541,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5394,7 +5554,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -5437,7 +5597,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5449,7 +5609,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5462,7 +5622,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ShardStatus) GetId() uint64 {
@@ -5506,7 +5666,7 @@ type EmbeddingParameters struct {
 
 func (x *EmbeddingParameters) Reset() {
 	*x = EmbeddingParameters{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5518,7 +5678,7 @@ func (x *EmbeddingParameters) String() string {
 func (*EmbeddingParameters) ProtoMessage() {}
 
 func (x *EmbeddingParameters) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5531,7 +5691,7 @@ func (x *EmbeddingParameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddingParameters.ProtoReflect.Descriptor instead.
 func (*EmbeddingParameters) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *EmbeddingParameters) GetDimensions() uint32 {
@@ -5578,7 +5738,7 @@ type Schema struct {
 
 func (x *Schema) Reset() {
 	*x = Schema{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5590,7 +5750,7 @@ func (x *Schema) String() string {
 func (*Schema) ProtoMessage() {}
 
 func (x *Schema) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5603,7 +5763,7 @@ func (x *Schema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schema.ProtoReflect.Descriptor instead.
 func (*Schema) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Schema) GetDimensions() uint32 {
@@ -5675,7 +5835,7 @@ type FieldOptions struct {
 
 func (x *FieldOptions) Reset() {
 	*x = FieldOptions{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5687,7 +5847,7 @@ func (x *FieldOptions) String() string {
 func (*FieldOptions) ProtoMessage() {}
 
 func (x *FieldOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5700,7 +5860,7 @@ func (x *FieldOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldOptions.ProtoReflect.Descriptor instead.
 func (*FieldOptions) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *FieldOptions) GetWeight() float64 {
@@ -5729,7 +5889,7 @@ type TextSettings struct {
 
 func (x *TextSettings) Reset() {
 	*x = TextSettings{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5741,7 +5901,7 @@ func (x *TextSettings) String() string {
 func (*TextSettings) ProtoMessage() {}
 
 func (x *TextSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5754,7 +5914,7 @@ func (x *TextSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextSettings.ProtoReflect.Descriptor instead.
 func (*TextSettings) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *TextSettings) GetLanguage() string {
@@ -5780,7 +5940,7 @@ type SynonymGroup struct {
 
 func (x *SynonymGroup) Reset() {
 	*x = SynonymGroup{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5792,7 +5952,7 @@ func (x *SynonymGroup) String() string {
 func (*SynonymGroup) ProtoMessage() {}
 
 func (x *SynonymGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5805,7 +5965,7 @@ func (x *SynonymGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SynonymGroup.ProtoReflect.Descriptor instead.
 func (*SynonymGroup) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *SynonymGroup) GetPhrases() []string {
@@ -5829,7 +5989,7 @@ type PurgeStatus struct {
 
 func (x *PurgeStatus) Reset() {
 	*x = PurgeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5841,7 +6001,7 @@ func (x *PurgeStatus) String() string {
 func (*PurgeStatus) ProtoMessage() {}
 
 func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5854,7 +6014,7 @@ func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeStatus.ProtoReflect.Descriptor instead.
 func (*PurgeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *PurgeStatus) GetPurgeId() string {
@@ -5903,7 +6063,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5915,7 +6075,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5928,7 +6088,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *StatusRequest) GetLinearizable() bool {
@@ -5980,7 +6140,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5992,7 +6152,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6005,7 +6165,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *StatusResponse) GetRecordCount() uint64 {
@@ -6149,7 +6309,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6161,7 +6321,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6174,7 +6334,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
 }
 
 // Route covers the ids whose SHA-256 digest starts with a big-endian uint64
@@ -6190,7 +6350,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6202,7 +6362,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6215,7 +6375,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -6246,7 +6406,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6258,7 +6418,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6271,7 +6431,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -6316,7 +6476,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6328,7 +6488,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6341,7 +6501,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *InitRequest) GetSchema() *Schema {
@@ -6403,7 +6563,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6415,7 +6575,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6428,7 +6588,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *InitResponse) GetCreated() bool {
@@ -6448,7 +6608,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6460,7 +6620,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6473,7 +6633,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ResumeRequest) GetWithout() []string {
@@ -6495,7 +6655,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6507,7 +6667,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6520,7 +6680,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ResumeResponse) GetResumedNodes() []string {
@@ -6546,7 +6706,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6558,7 +6718,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6571,7 +6731,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *DecommissionRequest) GetName() string {
@@ -6589,7 +6749,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6601,7 +6761,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6614,7 +6774,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -6625,7 +6785,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6637,7 +6797,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6650,7 +6810,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -6663,7 +6823,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6675,7 +6835,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6688,7 +6848,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() string {
@@ -6714,7 +6874,7 @@ type PendingUpgrade struct {
 
 func (x *PendingUpgrade) Reset() {
 	*x = PendingUpgrade{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6726,7 +6886,7 @@ func (x *PendingUpgrade) String() string {
 func (*PendingUpgrade) ProtoMessage() {}
 
 func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6739,7 +6899,7 @@ func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingUpgrade.ProtoReflect.Descriptor instead.
 func (*PendingUpgrade) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *PendingUpgrade) GetRelease() string {
@@ -6782,7 +6942,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6794,7 +6954,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6807,7 +6967,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -6842,7 +7002,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6854,7 +7014,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6867,7 +7027,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *RecoverResponse) GetRecovered() bool {
@@ -6919,7 +7079,7 @@ type RecoveredShard struct {
 
 func (x *RecoveredShard) Reset() {
 	*x = RecoveredShard{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6931,7 +7091,7 @@ func (x *RecoveredShard) String() string {
 func (*RecoveredShard) ProtoMessage() {}
 
 func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6944,7 +7104,7 @@ func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredShard.ProtoReflect.Descriptor instead.
 func (*RecoveredShard) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *RecoveredShard) GetId() uint64 {
@@ -6985,7 +7145,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6997,7 +7157,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7010,7 +7170,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ForkRequest) GetWithout() []string {
@@ -7028,7 +7188,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7040,7 +7200,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7053,7 +7213,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
 }
 
 // Partition is one of count equal ranges of key hashes. count is from 1 to 1,024.
@@ -7067,7 +7227,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7079,7 +7239,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7092,7 +7252,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Partition) GetIndex() uint32 {
@@ -7130,7 +7290,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7142,7 +7302,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7155,7 +7315,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ReadChangesRequest) GetCursor() string {
@@ -7237,7 +7397,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7249,7 +7409,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7262,7 +7422,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Change) GetRecord() *Record {
@@ -7353,7 +7513,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7365,7 +7525,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7378,7 +7538,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{91}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*Change {
@@ -7433,7 +7593,7 @@ type ReadBackupRequest struct {
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7445,7 +7605,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7458,7 +7618,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{92}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ReadBackupRequest) GetFirstHash() uint64 {
@@ -7499,7 +7659,7 @@ type BackupEmbeddings struct {
 
 func (x *BackupEmbeddings) Reset() {
 	*x = BackupEmbeddings{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7511,7 +7671,7 @@ func (x *BackupEmbeddings) String() string {
 func (*BackupEmbeddings) ProtoMessage() {}
 
 func (x *BackupEmbeddings) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7524,7 +7684,7 @@ func (x *BackupEmbeddings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupEmbeddings.ProtoReflect.Descriptor instead.
 func (*BackupEmbeddings) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{93}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *BackupEmbeddings) GetSchemaVersion() uint64 {
@@ -7573,7 +7733,7 @@ type ReadBackupResponse struct {
 
 func (x *ReadBackupResponse) Reset() {
 	*x = ReadBackupResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7585,7 +7745,7 @@ func (x *ReadBackupResponse) String() string {
 func (*ReadBackupResponse) ProtoMessage() {}
 
 func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7598,7 +7758,7 @@ func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{94}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ReadBackupResponse) GetRecords() []*Record {
@@ -7649,7 +7809,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7661,7 +7821,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7674,7 +7834,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{95}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *BeginRestoreRequest) GetBackupId() string {
@@ -7710,7 +7870,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7722,7 +7882,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7735,7 +7895,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{96}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *BeginRestoreResponse) GetDone() bool {
@@ -7763,7 +7923,7 @@ type RestoreRecordsRequest struct {
 
 func (x *RestoreRecordsRequest) Reset() {
 	*x = RestoreRecordsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7775,7 +7935,7 @@ func (x *RestoreRecordsRequest) String() string {
 func (*RestoreRecordsRequest) ProtoMessage() {}
 
 func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7788,7 +7948,7 @@ func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{97}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *RestoreRecordsRequest) GetBackupId() string {
@@ -7813,7 +7973,7 @@ type RestoreRecordsResponse struct {
 
 func (x *RestoreRecordsResponse) Reset() {
 	*x = RestoreRecordsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7825,7 +7985,7 @@ func (x *RestoreRecordsResponse) String() string {
 func (*RestoreRecordsResponse) ProtoMessage() {}
 
 func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7838,7 +7998,7 @@ func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{98}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{100}
 }
 
 type FinishRestoreRequest struct {
@@ -7852,7 +8012,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7864,7 +8024,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7877,7 +8037,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{99}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *FinishRestoreRequest) GetBackupId() string {
@@ -7903,7 +8063,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7915,7 +8075,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7928,7 +8088,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{100}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *FinishRestoreResponse) GetRecordCount() uint64 {
@@ -7950,7 +8110,7 @@ type AbortRestoreRequest struct {
 
 func (x *AbortRestoreRequest) Reset() {
 	*x = AbortRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7962,7 +8122,7 @@ func (x *AbortRestoreRequest) String() string {
 func (*AbortRestoreRequest) ProtoMessage() {}
 
 func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7975,7 +8135,7 @@ func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AbortRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{101}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *AbortRestoreRequest) GetBackupId() string {
@@ -8002,7 +8162,7 @@ type AbortRestoreResponse struct {
 
 func (x *AbortRestoreResponse) Reset() {
 	*x = AbortRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8014,7 +8174,7 @@ func (x *AbortRestoreResponse) String() string {
 func (*AbortRestoreResponse) ProtoMessage() {}
 
 func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8027,7 +8187,7 @@ func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AbortRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{102}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *AbortRestoreResponse) GetAborted() bool {
@@ -8053,7 +8213,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8065,7 +8225,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8078,7 +8238,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{103}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *IndexStatus) GetField() string {
@@ -8130,7 +8290,7 @@ type AddIndexRequest struct {
 
 func (x *AddIndexRequest) Reset() {
 	*x = AddIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8142,7 +8302,7 @@ func (x *AddIndexRequest) String() string {
 func (*AddIndexRequest) ProtoMessage() {}
 
 func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8155,7 +8315,7 @@ func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
 func (*AddIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{104}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *AddIndexRequest) GetField() string {
@@ -8194,7 +8354,7 @@ type AddIndexResponse struct {
 
 func (x *AddIndexResponse) Reset() {
 	*x = AddIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8206,7 +8366,7 @@ func (x *AddIndexResponse) String() string {
 func (*AddIndexResponse) ProtoMessage() {}
 
 func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8219,7 +8379,7 @@ func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
 func (*AddIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{105}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{107}
 }
 
 type DropIndexRequest struct {
@@ -8231,7 +8391,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8243,7 +8403,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8256,7 +8416,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{106}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *DropIndexRequest) GetField() string {
@@ -8274,7 +8434,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8286,7 +8446,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8299,7 +8459,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{107}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{109}
 }
 
 // The other fields are those of EmbeddingParameters.
@@ -8315,7 +8475,7 @@ type AddEmbeddingRequest struct {
 
 func (x *AddEmbeddingRequest) Reset() {
 	*x = AddEmbeddingRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8327,7 +8487,7 @@ func (x *AddEmbeddingRequest) String() string {
 func (*AddEmbeddingRequest) ProtoMessage() {}
 
 func (x *AddEmbeddingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8340,7 +8500,7 @@ func (x *AddEmbeddingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEmbeddingRequest.ProtoReflect.Descriptor instead.
 func (*AddEmbeddingRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{108}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *AddEmbeddingRequest) GetName() string {
@@ -8379,7 +8539,7 @@ type AddEmbeddingResponse struct {
 
 func (x *AddEmbeddingResponse) Reset() {
 	*x = AddEmbeddingResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8391,7 +8551,7 @@ func (x *AddEmbeddingResponse) String() string {
 func (*AddEmbeddingResponse) ProtoMessage() {}
 
 func (x *AddEmbeddingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8404,7 +8564,7 @@ func (x *AddEmbeddingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEmbeddingResponse.ProtoReflect.Descriptor instead.
 func (*AddEmbeddingResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{109}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{111}
 }
 
 type DropEmbeddingRequest struct {
@@ -8416,7 +8576,7 @@ type DropEmbeddingRequest struct {
 
 func (x *DropEmbeddingRequest) Reset() {
 	*x = DropEmbeddingRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8428,7 +8588,7 @@ func (x *DropEmbeddingRequest) String() string {
 func (*DropEmbeddingRequest) ProtoMessage() {}
 
 func (x *DropEmbeddingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8441,7 +8601,7 @@ func (x *DropEmbeddingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropEmbeddingRequest.ProtoReflect.Descriptor instead.
 func (*DropEmbeddingRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{110}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *DropEmbeddingRequest) GetName() string {
@@ -8459,7 +8619,7 @@ type DropEmbeddingResponse struct {
 
 func (x *DropEmbeddingResponse) Reset() {
 	*x = DropEmbeddingResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8471,7 +8631,7 @@ func (x *DropEmbeddingResponse) String() string {
 func (*DropEmbeddingResponse) ProtoMessage() {}
 
 func (x *DropEmbeddingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8484,7 +8644,7 @@ func (x *DropEmbeddingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropEmbeddingResponse.ProtoReflect.Descriptor instead.
 func (*DropEmbeddingResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{111}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{113}
 }
 
 // Synonyms apply at once. A new language is built online, and the old index answers until it is ready.
@@ -8497,7 +8657,7 @@ type SetTextRequest struct {
 
 func (x *SetTextRequest) Reset() {
 	*x = SetTextRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8509,7 +8669,7 @@ func (x *SetTextRequest) String() string {
 func (*SetTextRequest) ProtoMessage() {}
 
 func (x *SetTextRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8522,7 +8682,7 @@ func (x *SetTextRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTextRequest.ProtoReflect.Descriptor instead.
 func (*SetTextRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{112}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *SetTextRequest) GetText() *TextSettings {
@@ -8540,7 +8700,7 @@ type SetTextResponse struct {
 
 func (x *SetTextResponse) Reset() {
 	*x = SetTextResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8552,7 +8712,7 @@ func (x *SetTextResponse) String() string {
 func (*SetTextResponse) ProtoMessage() {}
 
 func (x *SetTextResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8565,7 +8725,7 @@ func (x *SetTextResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTextResponse.ProtoReflect.Descriptor instead.
 func (*SetTextResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{113}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{115}
 }
 
 // Each purge deletes the records whose field is from 1 to the current Unix time.
@@ -8588,7 +8748,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8600,7 +8760,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8613,7 +8773,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{114}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *SetExpiryRequest) GetField() string {
@@ -8668,7 +8828,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[115]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8680,7 +8840,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[115]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8693,7 +8853,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{115}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *Expiry) GetField() string {
@@ -8747,7 +8907,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[116]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8759,7 +8919,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[116]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8772,7 +8932,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{116}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *SetExpiryResponse) GetExpiry() *Expiry {
@@ -8790,7 +8950,7 @@ type ClearExpiryRequest struct {
 
 func (x *ClearExpiryRequest) Reset() {
 	*x = ClearExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[117]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8802,7 +8962,7 @@ func (x *ClearExpiryRequest) String() string {
 func (*ClearExpiryRequest) ProtoMessage() {}
 
 func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[117]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8815,7 +8975,7 @@ func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{117}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{119}
 }
 
 type ClearExpiryResponse struct {
@@ -8826,7 +8986,7 @@ type ClearExpiryResponse struct {
 
 func (x *ClearExpiryResponse) Reset() {
 	*x = ClearExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[118]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8838,7 +8998,7 @@ func (x *ClearExpiryResponse) String() string {
 func (*ClearExpiryResponse) ProtoMessage() {}
 
 func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[118]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8851,7 +9011,7 @@ func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{118}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{120}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -8864,7 +9024,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x1b\n" +
 	"\tnode_time\x18\x04 \x01(\tR\bnodeTime\x120\n" +
-	"\x06reason\x18\x05 \x01(\x0e2\x18.lagbound.v1.ErrorReasonR\x06reason\"\x9a\x02\n" +
+	"\x06reason\x18\x05 \x01(\x0e2\x18.lagbound.v1.ErrorReasonR\x06reason\"\xd0\x02\n" +
 	"\x05Value\x12\x1a\n" +
 	"\akeyword\x18\x01 \x01(\tH\x00R\akeyword\x12\x16\n" +
 	"\x05int64\x18\x02 \x01(\x03H\x00R\x05int64\x12=\n" +
@@ -8872,10 +9032,18 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x04bool\x18\x04 \x01(\bH\x00R\x04bool\x12\x1a\n" +
 	"\afloat64\x18\x05 \x01(\x01H\x00R\afloat64\x12+\n" +
 	"\x10timestamp_micros\x18\x06 \x01(\x03H\x00R\x0ftimestampMicros\x12\x14\n" +
-	"\x04text\x18\a \x01(\tH\x00R\x04text\x12!\n" +
+	"\x04text\x18\a \x01(\tH\x00R\x04text\x124\n" +
+	"\tgeo_point\x18\t \x01(\v2\x15.lagbound.v1.GeoPointH\x00R\bgeoPoint\x12!\n" +
 	"\vjson_number\x18\b \x01(\tH\x00R\n" +
 	"jsonNumberB\x06\n" +
-	"\x04kind\")\n" +
+	"\x04kind\".\n" +
+	"\bGeoPoint\x12\x10\n" +
+	"\x03lat\x18\x01 \x01(\x01R\x03lat\x12\x10\n" +
+	"\x03lon\x18\x02 \x01(\x01R\x03lon\"Q\n" +
+	"\x06Circle\x12\x10\n" +
+	"\x03lat\x18\x01 \x01(\x01R\x03lat\x12\x10\n" +
+	"\x03lon\x18\x02 \x01(\x01R\x03lon\x12#\n" +
+	"\rradius_meters\x18\x03 \x01(\x01R\fradiusMeters\")\n" +
 	"\vKeywordList\x12\x1a\n" +
 	"\bkeywords\x18\x01 \x03(\tR\bkeywords\"#\n" +
 	"\tEmbedding\x12\x16\n" +
@@ -9035,7 +9203,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\fReadResponse\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.lagbound.v1.ReadResultR\arecords\"7\n" +
 	"\tValueList\x12*\n" +
-	"\x06values\x18\x01 \x03(\v2\x12.lagbound.v1.ValueR\x06values\"\xd8\x03\n" +
+	"\x06values\x18\x01 \x03(\v2\x12.lagbound.v1.ValueR\x06values\"\x85\x04\n" +
 	"\tCondition\x12\"\n" +
 	"\x02eq\x18\x01 \x01(\v2\x12.lagbound.v1.ValueR\x02eq\x12&\n" +
 	"\x02in\x18\x02 \x01(\v2\x16.lagbound.v1.ValueListR\x02in\x12-\n" +
@@ -9047,7 +9215,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x03all\x18\b \x01(\v2\x16.lagbound.v1.ValueListR\x03all\x12\x1b\n" +
 	"\x06exists\x18\t \x01(\bH\x00R\x06exists\x88\x01\x01\x12*\n" +
 	"\x06any_of\x18\n" +
-	" \x03(\v2\x13.lagbound.v1.FilterR\x05anyOf\x12*\n" +
+	" \x03(\v2\x13.lagbound.v1.FilterR\x05anyOf\x12+\n" +
+	"\x06within\x18\v \x01(\v2\x13.lagbound.v1.CircleR\x06within\x12*\n" +
 	"\x04text\x18\x1e \x01(\v2\x16.lagbound.v1.TextQueryR\x04text\x12\x12\n" +
 	"\x04name\x18F \x01(\tR\x04nameB\t\n" +
 	"\a_exists\"\x8c\x01\n" +
@@ -9063,15 +9232,17 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"conditions\x1aU\n" +
 	"\x0fConditionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\"?\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.ConditionR\x05value:\x028\x01\"j\n" +
 	"\aOrderBy\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x1e\n" +
 	"\n" +
 	"descending\x18\x02 \x01(\bR\n" +
-	"descending\"\xb1\x06\n" +
+	"descending\x12)\n" +
+	"\x04near\x18\x03 \x01(\v2\x15.lagbound.v1.GeoPointR\x04near\"\xe0\x06\n" +
 	"\fQueryRequest\x12=\n" +
 	"\x06filter\x18\x01 \x03(\v2%.lagbound.v1.QueryRequest.FilterEntryR\x06filter\x12/\n" +
-	"\border_by\x18\x02 \x01(\v2\x14.lagbound.v1.OrderByR\aorderBy\x12\x19\n" +
+	"\border_by\x18\x02 \x01(\v2\x14.lagbound.v1.OrderByR\aorderBy\x12-\n" +
+	"\athen_by\x18\b \x03(\v2\x14.lagbound.v1.OrderByR\x06thenBy\x12\x19\n" +
 	"\x05limit\x18\x03 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12:\n" +
 	"\vconsistency\x18\x05 \x01(\x0e2\x18.lagbound.v1.ConsistencyR\vconsistency\x12#\n" +
@@ -9805,7 +9976,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 158)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 160)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                  // 0: lagbound.v1.ErrorCode
 	(ErrorReason)(0),                // 1: lagbound.v1.ErrorReason
@@ -9818,405 +9989,411 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(IndexState)(0),                 // 8: lagbound.v1.IndexState
 	(*Error)(nil),                   // 9: lagbound.v1.Error
 	(*Value)(nil),                   // 10: lagbound.v1.Value
-	(*KeywordList)(nil),             // 11: lagbound.v1.KeywordList
-	(*Embedding)(nil),               // 12: lagbound.v1.Embedding
-	(*Record)(nil),                  // 13: lagbound.v1.Record
-	(*PutRequest)(nil),              // 14: lagbound.v1.PutRequest
-	(*PutResponse)(nil),             // 15: lagbound.v1.PutResponse
-	(*PatchRequest)(nil),            // 16: lagbound.v1.PatchRequest
-	(*PatchResponse)(nil),           // 17: lagbound.v1.PatchResponse
-	(*DeleteRequest)(nil),           // 18: lagbound.v1.DeleteRequest
-	(*DeleteResponse)(nil),          // 19: lagbound.v1.DeleteResponse
-	(*GetRequest)(nil),              // 20: lagbound.v1.GetRequest
-	(*GetResponse)(nil),             // 21: lagbound.v1.GetResponse
-	(*Operation)(nil),               // 22: lagbound.v1.Operation
-	(*WriteRequest)(nil),            // 23: lagbound.v1.WriteRequest
-	(*OperationResult)(nil),         // 24: lagbound.v1.OperationResult
-	(*WriteResponse)(nil),           // 25: lagbound.v1.WriteResponse
-	(*ReadRequest)(nil),             // 26: lagbound.v1.ReadRequest
-	(*ReadResult)(nil),              // 27: lagbound.v1.ReadResult
-	(*ReadResponse)(nil),            // 28: lagbound.v1.ReadResponse
-	(*ValueList)(nil),               // 29: lagbound.v1.ValueList
-	(*Condition)(nil),               // 30: lagbound.v1.Condition
-	(*TextQuery)(nil),               // 31: lagbound.v1.TextQuery
-	(*Filter)(nil),                  // 32: lagbound.v1.Filter
-	(*OrderBy)(nil),                 // 33: lagbound.v1.OrderBy
-	(*QueryRequest)(nil),            // 34: lagbound.v1.QueryRequest
-	(*HashRange)(nil),               // 35: lagbound.v1.HashRange
-	(*QueryResponse)(nil),           // 36: lagbound.v1.QueryResponse
-	(*CountRequest)(nil),            // 37: lagbound.v1.CountRequest
-	(*CountResponse)(nil),           // 38: lagbound.v1.CountResponse
-	(*Facet)(nil),                   // 39: lagbound.v1.Facet
-	(*FacetsRequest)(nil),           // 40: lagbound.v1.FacetsRequest
-	(*FacetBucket)(nil),             // 41: lagbound.v1.FacetBucket
-	(*FacetBuckets)(nil),            // 42: lagbound.v1.FacetBuckets
-	(*FacetsResponse)(nil),          // 43: lagbound.v1.FacetsResponse
-	(*GroupBy)(nil),                 // 44: lagbound.v1.GroupBy
-	(*SearchRequest)(nil),           // 45: lagbound.v1.SearchRequest
-	(*Boost)(nil),                   // 46: lagbound.v1.Boost
-	(*Decay)(nil),                   // 47: lagbound.v1.Decay
-	(*Saturate)(nil),                // 48: lagbound.v1.Saturate
-	(*SearchResponse)(nil),          // 49: lagbound.v1.SearchResponse
-	(*Profile)(nil),                 // 50: lagbound.v1.Profile
-	(*NodeProfile)(nil),             // 51: lagbound.v1.NodeProfile
-	(*SuggestRequest)(nil),          // 52: lagbound.v1.SuggestRequest
-	(*SuggestResponse)(nil),         // 53: lagbound.v1.SuggestResponse
-	(*CreatePurgeRequest)(nil),      // 54: lagbound.v1.CreatePurgeRequest
-	(*CreatePurgeResponse)(nil),     // 55: lagbound.v1.CreatePurgeResponse
-	(*GetPurgeRequest)(nil),         // 56: lagbound.v1.GetPurgeRequest
-	(*GetPurgeResponse)(nil),        // 57: lagbound.v1.GetPurgeResponse
-	(*CancelPurgeRequest)(nil),      // 58: lagbound.v1.CancelPurgeRequest
-	(*CancelPurgeResponse)(nil),     // 59: lagbound.v1.CancelPurgeResponse
-	(*CreateUpdateRequest)(nil),     // 60: lagbound.v1.CreateUpdateRequest
-	(*CreateUpdateResponse)(nil),    // 61: lagbound.v1.CreateUpdateResponse
-	(*GetUpdateRequest)(nil),        // 62: lagbound.v1.GetUpdateRequest
-	(*GetUpdateResponse)(nil),       // 63: lagbound.v1.GetUpdateResponse
-	(*CancelUpdateRequest)(nil),     // 64: lagbound.v1.CancelUpdateRequest
-	(*CancelUpdateResponse)(nil),    // 65: lagbound.v1.CancelUpdateResponse
-	(*UpdateStatus)(nil),            // 66: lagbound.v1.UpdateStatus
-	(*VerifyRequest)(nil),           // 67: lagbound.v1.VerifyRequest
-	(*VerifyResponse)(nil),          // 68: lagbound.v1.VerifyResponse
-	(*NodeStatus)(nil),              // 69: lagbound.v1.NodeStatus
-	(*ReplicaStatus)(nil),           // 70: lagbound.v1.ReplicaStatus
-	(*ShardStatus)(nil),             // 71: lagbound.v1.ShardStatus
-	(*EmbeddingParameters)(nil),     // 72: lagbound.v1.EmbeddingParameters
-	(*Schema)(nil),                  // 73: lagbound.v1.Schema
-	(*FieldOptions)(nil),            // 74: lagbound.v1.FieldOptions
-	(*TextSettings)(nil),            // 75: lagbound.v1.TextSettings
-	(*SynonymGroup)(nil),            // 76: lagbound.v1.SynonymGroup
-	(*PurgeStatus)(nil),             // 77: lagbound.v1.PurgeStatus
-	(*StatusRequest)(nil),           // 78: lagbound.v1.StatusRequest
-	(*StatusResponse)(nil),          // 79: lagbound.v1.StatusResponse
-	(*GetRoutesRequest)(nil),        // 80: lagbound.v1.GetRoutesRequest
-	(*Route)(nil),                   // 81: lagbound.v1.Route
-	(*GetRoutesResponse)(nil),       // 82: lagbound.v1.GetRoutesResponse
-	(*InitRequest)(nil),             // 83: lagbound.v1.InitRequest
-	(*InitResponse)(nil),            // 84: lagbound.v1.InitResponse
-	(*ResumeRequest)(nil),           // 85: lagbound.v1.ResumeRequest
-	(*ResumeResponse)(nil),          // 86: lagbound.v1.ResumeResponse
-	(*DecommissionRequest)(nil),     // 87: lagbound.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),    // 88: lagbound.v1.DecommissionResponse
-	(*FinalizeUpgradeRequest)(nil),  // 89: lagbound.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil), // 90: lagbound.v1.FinalizeUpgradeResponse
-	(*PendingUpgrade)(nil),          // 91: lagbound.v1.PendingUpgrade
-	(*RecoverRequest)(nil),          // 92: lagbound.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 93: lagbound.v1.RecoverResponse
-	(*RecoveredShard)(nil),          // 94: lagbound.v1.RecoveredShard
-	(*ForkRequest)(nil),             // 95: lagbound.v1.ForkRequest
-	(*ForkResponse)(nil),            // 96: lagbound.v1.ForkResponse
-	(*Partition)(nil),               // 97: lagbound.v1.Partition
-	(*ReadChangesRequest)(nil),      // 98: lagbound.v1.ReadChangesRequest
-	(*Change)(nil),                  // 99: lagbound.v1.Change
-	(*ReadChangesResponse)(nil),     // 100: lagbound.v1.ReadChangesResponse
-	(*ReadBackupRequest)(nil),       // 101: lagbound.v1.ReadBackupRequest
-	(*BackupEmbeddings)(nil),        // 102: lagbound.v1.BackupEmbeddings
-	(*ReadBackupResponse)(nil),      // 103: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),     // 104: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),    // 105: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),   // 106: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil),  // 107: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),    // 108: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),   // 109: lagbound.v1.FinishRestoreResponse
-	(*AbortRestoreRequest)(nil),     // 110: lagbound.v1.AbortRestoreRequest
-	(*AbortRestoreResponse)(nil),    // 111: lagbound.v1.AbortRestoreResponse
-	(*IndexStatus)(nil),             // 112: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),         // 113: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),        // 114: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),        // 115: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),       // 116: lagbound.v1.DropIndexResponse
-	(*AddEmbeddingRequest)(nil),     // 117: lagbound.v1.AddEmbeddingRequest
-	(*AddEmbeddingResponse)(nil),    // 118: lagbound.v1.AddEmbeddingResponse
-	(*DropEmbeddingRequest)(nil),    // 119: lagbound.v1.DropEmbeddingRequest
-	(*DropEmbeddingResponse)(nil),   // 120: lagbound.v1.DropEmbeddingResponse
-	(*SetTextRequest)(nil),          // 121: lagbound.v1.SetTextRequest
-	(*SetTextResponse)(nil),         // 122: lagbound.v1.SetTextResponse
-	(*SetExpiryRequest)(nil),        // 123: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                  // 124: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),       // 125: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),      // 126: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),     // 127: lagbound.v1.ClearExpiryResponse
-	nil,                             // 128: lagbound.v1.Record.FieldsEntry
-	nil,                             // 129: lagbound.v1.Record.EmbeddingsEntry
-	nil,                             // 130: lagbound.v1.PutRequest.FieldsEntry
-	nil,                             // 131: lagbound.v1.PutRequest.EmbeddingsEntry
-	nil,                             // 132: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                             // 133: lagbound.v1.PatchRequest.EmbeddingsEntry
-	nil,                             // 134: lagbound.v1.PatchRequest.IncrementEntry
-	nil,                             // 135: lagbound.v1.PatchResponse.FieldsEntry
-	nil,                             // 136: lagbound.v1.Operation.FieldsEntry
-	nil,                             // 137: lagbound.v1.Operation.EmbeddingsEntry
-	nil,                             // 138: lagbound.v1.Operation.IncrementEntry
-	nil,                             // 139: lagbound.v1.OperationResult.FieldsEntry
-	nil,                             // 140: lagbound.v1.Filter.ConditionsEntry
-	nil,                             // 141: lagbound.v1.QueryRequest.FilterEntry
-	nil,                             // 142: lagbound.v1.QueryRequest.FacetsEntry
-	nil,                             // 143: lagbound.v1.QueryResponse.CorrectionsEntry
-	nil,                             // 144: lagbound.v1.QueryResponse.FacetsEntry
-	nil,                             // 145: lagbound.v1.CountRequest.FilterEntry
-	nil,                             // 146: lagbound.v1.CountResponse.CorrectionsEntry
-	nil,                             // 147: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                             // 148: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                             // 149: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                             // 150: lagbound.v1.FacetsResponse.CorrectionsEntry
-	nil,                             // 151: lagbound.v1.SearchRequest.FilterEntry
-	nil,                             // 152: lagbound.v1.SearchRequest.FacetsEntry
-	nil,                             // 153: lagbound.v1.SearchResponse.CorrectionsEntry
-	nil,                             // 154: lagbound.v1.SearchResponse.FacetsEntry
-	nil,                             // 155: lagbound.v1.NodeProfile.WorkEntry
-	nil,                             // 156: lagbound.v1.NodeProfile.StageUsEntry
-	nil,                             // 157: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                             // 158: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	nil,                             // 159: lagbound.v1.CreateUpdateRequest.FilterEntry
-	nil,                             // 160: lagbound.v1.CreateUpdateRequest.FieldsEntry
-	nil,                             // 161: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                             // 162: lagbound.v1.Schema.FieldsEntry
-	nil,                             // 163: lagbound.v1.Schema.FieldOptionsEntry
-	nil,                             // 164: lagbound.v1.Schema.EmbeddingsEntry
-	nil,                             // 165: lagbound.v1.BackupEmbeddings.DeclaredEntry
-	nil,                             // 166: lagbound.v1.BackupEmbeddings.SerialsEntry
+	(*GeoPoint)(nil),                // 11: lagbound.v1.GeoPoint
+	(*Circle)(nil),                  // 12: lagbound.v1.Circle
+	(*KeywordList)(nil),             // 13: lagbound.v1.KeywordList
+	(*Embedding)(nil),               // 14: lagbound.v1.Embedding
+	(*Record)(nil),                  // 15: lagbound.v1.Record
+	(*PutRequest)(nil),              // 16: lagbound.v1.PutRequest
+	(*PutResponse)(nil),             // 17: lagbound.v1.PutResponse
+	(*PatchRequest)(nil),            // 18: lagbound.v1.PatchRequest
+	(*PatchResponse)(nil),           // 19: lagbound.v1.PatchResponse
+	(*DeleteRequest)(nil),           // 20: lagbound.v1.DeleteRequest
+	(*DeleteResponse)(nil),          // 21: lagbound.v1.DeleteResponse
+	(*GetRequest)(nil),              // 22: lagbound.v1.GetRequest
+	(*GetResponse)(nil),             // 23: lagbound.v1.GetResponse
+	(*Operation)(nil),               // 24: lagbound.v1.Operation
+	(*WriteRequest)(nil),            // 25: lagbound.v1.WriteRequest
+	(*OperationResult)(nil),         // 26: lagbound.v1.OperationResult
+	(*WriteResponse)(nil),           // 27: lagbound.v1.WriteResponse
+	(*ReadRequest)(nil),             // 28: lagbound.v1.ReadRequest
+	(*ReadResult)(nil),              // 29: lagbound.v1.ReadResult
+	(*ReadResponse)(nil),            // 30: lagbound.v1.ReadResponse
+	(*ValueList)(nil),               // 31: lagbound.v1.ValueList
+	(*Condition)(nil),               // 32: lagbound.v1.Condition
+	(*TextQuery)(nil),               // 33: lagbound.v1.TextQuery
+	(*Filter)(nil),                  // 34: lagbound.v1.Filter
+	(*OrderBy)(nil),                 // 35: lagbound.v1.OrderBy
+	(*QueryRequest)(nil),            // 36: lagbound.v1.QueryRequest
+	(*HashRange)(nil),               // 37: lagbound.v1.HashRange
+	(*QueryResponse)(nil),           // 38: lagbound.v1.QueryResponse
+	(*CountRequest)(nil),            // 39: lagbound.v1.CountRequest
+	(*CountResponse)(nil),           // 40: lagbound.v1.CountResponse
+	(*Facet)(nil),                   // 41: lagbound.v1.Facet
+	(*FacetsRequest)(nil),           // 42: lagbound.v1.FacetsRequest
+	(*FacetBucket)(nil),             // 43: lagbound.v1.FacetBucket
+	(*FacetBuckets)(nil),            // 44: lagbound.v1.FacetBuckets
+	(*FacetsResponse)(nil),          // 45: lagbound.v1.FacetsResponse
+	(*GroupBy)(nil),                 // 46: lagbound.v1.GroupBy
+	(*SearchRequest)(nil),           // 47: lagbound.v1.SearchRequest
+	(*Boost)(nil),                   // 48: lagbound.v1.Boost
+	(*Decay)(nil),                   // 49: lagbound.v1.Decay
+	(*Saturate)(nil),                // 50: lagbound.v1.Saturate
+	(*SearchResponse)(nil),          // 51: lagbound.v1.SearchResponse
+	(*Profile)(nil),                 // 52: lagbound.v1.Profile
+	(*NodeProfile)(nil),             // 53: lagbound.v1.NodeProfile
+	(*SuggestRequest)(nil),          // 54: lagbound.v1.SuggestRequest
+	(*SuggestResponse)(nil),         // 55: lagbound.v1.SuggestResponse
+	(*CreatePurgeRequest)(nil),      // 56: lagbound.v1.CreatePurgeRequest
+	(*CreatePurgeResponse)(nil),     // 57: lagbound.v1.CreatePurgeResponse
+	(*GetPurgeRequest)(nil),         // 58: lagbound.v1.GetPurgeRequest
+	(*GetPurgeResponse)(nil),        // 59: lagbound.v1.GetPurgeResponse
+	(*CancelPurgeRequest)(nil),      // 60: lagbound.v1.CancelPurgeRequest
+	(*CancelPurgeResponse)(nil),     // 61: lagbound.v1.CancelPurgeResponse
+	(*CreateUpdateRequest)(nil),     // 62: lagbound.v1.CreateUpdateRequest
+	(*CreateUpdateResponse)(nil),    // 63: lagbound.v1.CreateUpdateResponse
+	(*GetUpdateRequest)(nil),        // 64: lagbound.v1.GetUpdateRequest
+	(*GetUpdateResponse)(nil),       // 65: lagbound.v1.GetUpdateResponse
+	(*CancelUpdateRequest)(nil),     // 66: lagbound.v1.CancelUpdateRequest
+	(*CancelUpdateResponse)(nil),    // 67: lagbound.v1.CancelUpdateResponse
+	(*UpdateStatus)(nil),            // 68: lagbound.v1.UpdateStatus
+	(*VerifyRequest)(nil),           // 69: lagbound.v1.VerifyRequest
+	(*VerifyResponse)(nil),          // 70: lagbound.v1.VerifyResponse
+	(*NodeStatus)(nil),              // 71: lagbound.v1.NodeStatus
+	(*ReplicaStatus)(nil),           // 72: lagbound.v1.ReplicaStatus
+	(*ShardStatus)(nil),             // 73: lagbound.v1.ShardStatus
+	(*EmbeddingParameters)(nil),     // 74: lagbound.v1.EmbeddingParameters
+	(*Schema)(nil),                  // 75: lagbound.v1.Schema
+	(*FieldOptions)(nil),            // 76: lagbound.v1.FieldOptions
+	(*TextSettings)(nil),            // 77: lagbound.v1.TextSettings
+	(*SynonymGroup)(nil),            // 78: lagbound.v1.SynonymGroup
+	(*PurgeStatus)(nil),             // 79: lagbound.v1.PurgeStatus
+	(*StatusRequest)(nil),           // 80: lagbound.v1.StatusRequest
+	(*StatusResponse)(nil),          // 81: lagbound.v1.StatusResponse
+	(*GetRoutesRequest)(nil),        // 82: lagbound.v1.GetRoutesRequest
+	(*Route)(nil),                   // 83: lagbound.v1.Route
+	(*GetRoutesResponse)(nil),       // 84: lagbound.v1.GetRoutesResponse
+	(*InitRequest)(nil),             // 85: lagbound.v1.InitRequest
+	(*InitResponse)(nil),            // 86: lagbound.v1.InitResponse
+	(*ResumeRequest)(nil),           // 87: lagbound.v1.ResumeRequest
+	(*ResumeResponse)(nil),          // 88: lagbound.v1.ResumeResponse
+	(*DecommissionRequest)(nil),     // 89: lagbound.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),    // 90: lagbound.v1.DecommissionResponse
+	(*FinalizeUpgradeRequest)(nil),  // 91: lagbound.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 92: lagbound.v1.FinalizeUpgradeResponse
+	(*PendingUpgrade)(nil),          // 93: lagbound.v1.PendingUpgrade
+	(*RecoverRequest)(nil),          // 94: lagbound.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 95: lagbound.v1.RecoverResponse
+	(*RecoveredShard)(nil),          // 96: lagbound.v1.RecoveredShard
+	(*ForkRequest)(nil),             // 97: lagbound.v1.ForkRequest
+	(*ForkResponse)(nil),            // 98: lagbound.v1.ForkResponse
+	(*Partition)(nil),               // 99: lagbound.v1.Partition
+	(*ReadChangesRequest)(nil),      // 100: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                  // 101: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),     // 102: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),       // 103: lagbound.v1.ReadBackupRequest
+	(*BackupEmbeddings)(nil),        // 104: lagbound.v1.BackupEmbeddings
+	(*ReadBackupResponse)(nil),      // 105: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),     // 106: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),    // 107: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),   // 108: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil),  // 109: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),    // 110: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),   // 111: lagbound.v1.FinishRestoreResponse
+	(*AbortRestoreRequest)(nil),     // 112: lagbound.v1.AbortRestoreRequest
+	(*AbortRestoreResponse)(nil),    // 113: lagbound.v1.AbortRestoreResponse
+	(*IndexStatus)(nil),             // 114: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),         // 115: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),        // 116: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),        // 117: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),       // 118: lagbound.v1.DropIndexResponse
+	(*AddEmbeddingRequest)(nil),     // 119: lagbound.v1.AddEmbeddingRequest
+	(*AddEmbeddingResponse)(nil),    // 120: lagbound.v1.AddEmbeddingResponse
+	(*DropEmbeddingRequest)(nil),    // 121: lagbound.v1.DropEmbeddingRequest
+	(*DropEmbeddingResponse)(nil),   // 122: lagbound.v1.DropEmbeddingResponse
+	(*SetTextRequest)(nil),          // 123: lagbound.v1.SetTextRequest
+	(*SetTextResponse)(nil),         // 124: lagbound.v1.SetTextResponse
+	(*SetExpiryRequest)(nil),        // 125: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                  // 126: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),       // 127: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),      // 128: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),     // 129: lagbound.v1.ClearExpiryResponse
+	nil,                             // 130: lagbound.v1.Record.FieldsEntry
+	nil,                             // 131: lagbound.v1.Record.EmbeddingsEntry
+	nil,                             // 132: lagbound.v1.PutRequest.FieldsEntry
+	nil,                             // 133: lagbound.v1.PutRequest.EmbeddingsEntry
+	nil,                             // 134: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                             // 135: lagbound.v1.PatchRequest.EmbeddingsEntry
+	nil,                             // 136: lagbound.v1.PatchRequest.IncrementEntry
+	nil,                             // 137: lagbound.v1.PatchResponse.FieldsEntry
+	nil,                             // 138: lagbound.v1.Operation.FieldsEntry
+	nil,                             // 139: lagbound.v1.Operation.EmbeddingsEntry
+	nil,                             // 140: lagbound.v1.Operation.IncrementEntry
+	nil,                             // 141: lagbound.v1.OperationResult.FieldsEntry
+	nil,                             // 142: lagbound.v1.Filter.ConditionsEntry
+	nil,                             // 143: lagbound.v1.QueryRequest.FilterEntry
+	nil,                             // 144: lagbound.v1.QueryRequest.FacetsEntry
+	nil,                             // 145: lagbound.v1.QueryResponse.CorrectionsEntry
+	nil,                             // 146: lagbound.v1.QueryResponse.FacetsEntry
+	nil,                             // 147: lagbound.v1.CountRequest.FilterEntry
+	nil,                             // 148: lagbound.v1.CountResponse.CorrectionsEntry
+	nil,                             // 149: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                             // 150: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                             // 151: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                             // 152: lagbound.v1.FacetsResponse.CorrectionsEntry
+	nil,                             // 153: lagbound.v1.SearchRequest.FilterEntry
+	nil,                             // 154: lagbound.v1.SearchRequest.FacetsEntry
+	nil,                             // 155: lagbound.v1.SearchResponse.CorrectionsEntry
+	nil,                             // 156: lagbound.v1.SearchResponse.FacetsEntry
+	nil,                             // 157: lagbound.v1.NodeProfile.WorkEntry
+	nil,                             // 158: lagbound.v1.NodeProfile.StageUsEntry
+	nil,                             // 159: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                             // 160: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	nil,                             // 161: lagbound.v1.CreateUpdateRequest.FilterEntry
+	nil,                             // 162: lagbound.v1.CreateUpdateRequest.FieldsEntry
+	nil,                             // 163: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                             // 164: lagbound.v1.Schema.FieldsEntry
+	nil,                             // 165: lagbound.v1.Schema.FieldOptionsEntry
+	nil,                             // 166: lagbound.v1.Schema.EmbeddingsEntry
+	nil,                             // 167: lagbound.v1.BackupEmbeddings.DeclaredEntry
+	nil,                             // 168: lagbound.v1.BackupEmbeddings.SerialsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
 	1,   // 1: lagbound.v1.Error.reason:type_name -> lagbound.v1.ErrorReason
-	11,  // 2: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
-	128, // 3: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	129, // 4: lagbound.v1.Record.embeddings:type_name -> lagbound.v1.Record.EmbeddingsEntry
-	130, // 5: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	131, // 6: lagbound.v1.PutRequest.embeddings:type_name -> lagbound.v1.PutRequest.EmbeddingsEntry
-	132, // 7: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
-	133, // 8: lagbound.v1.PatchRequest.embeddings:type_name -> lagbound.v1.PatchRequest.EmbeddingsEntry
-	134, // 9: lagbound.v1.PatchRequest.increment:type_name -> lagbound.v1.PatchRequest.IncrementEntry
-	135, // 10: lagbound.v1.PatchResponse.fields:type_name -> lagbound.v1.PatchResponse.FieldsEntry
-	13,  // 11: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
-	2,   // 12: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	136, // 13: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
-	137, // 14: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
-	138, // 15: lagbound.v1.Operation.increment:type_name -> lagbound.v1.Operation.IncrementEntry
-	22,  // 16: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
-	9,   // 17: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
-	139, // 18: lagbound.v1.OperationResult.fields:type_name -> lagbound.v1.OperationResult.FieldsEntry
-	24,  // 19: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
-	13,  // 20: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
-	27,  // 21: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
-	10,  // 22: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
-	10,  // 23: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
-	29,  // 24: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
-	29,  // 25: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
-	10,  // 26: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
-	10,  // 27: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
-	10,  // 28: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
-	10,  // 29: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
-	29,  // 30: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
-	32,  // 31: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
-	31,  // 32: lagbound.v1.Condition.text:type_name -> lagbound.v1.TextQuery
-	3,   // 33: lagbound.v1.TextQuery.match:type_name -> lagbound.v1.TextMatch
-	140, // 34: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
-	141, // 35: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
-	33,  // 36: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
-	4,   // 37: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
-	142, // 38: lagbound.v1.QueryRequest.facets:type_name -> lagbound.v1.QueryRequest.FacetsEntry
-	11,  // 39: lagbound.v1.QueryRequest.with_fields:type_name -> lagbound.v1.KeywordList
-	13,  // 40: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
-	35,  // 41: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 42: lagbound.v1.QueryResponse.text_match:type_name -> lagbound.v1.TextMatch
-	143, // 43: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
-	144, // 44: lagbound.v1.QueryResponse.facets:type_name -> lagbound.v1.QueryResponse.FacetsEntry
-	50,  // 45: lagbound.v1.QueryResponse.profile:type_name -> lagbound.v1.Profile
-	145, // 46: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
-	4,   // 47: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
-	35,  // 48: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 49: lagbound.v1.CountResponse.text_match:type_name -> lagbound.v1.TextMatch
-	146, // 50: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
-	10,  // 51: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
-	147, // 52: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	148, // 53: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
-	4,   // 54: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
-	10,  // 55: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
-	10,  // 56: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
-	10,  // 57: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
-	41,  // 58: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	149, // 59: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
-	35,  // 60: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 61: lagbound.v1.FacetsResponse.text_match:type_name -> lagbound.v1.TextMatch
-	150, // 62: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
-	151, // 63: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
-	4,   // 64: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
-	44,  // 65: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
-	31,  // 66: lagbound.v1.SearchRequest.text:type_name -> lagbound.v1.TextQuery
-	152, // 67: lagbound.v1.SearchRequest.facets:type_name -> lagbound.v1.SearchRequest.FacetsEntry
-	11,  // 68: lagbound.v1.SearchRequest.with_fields:type_name -> lagbound.v1.KeywordList
-	46,  // 69: lagbound.v1.SearchRequest.boosts:type_name -> lagbound.v1.Boost
-	32,  // 70: lagbound.v1.Boost.filter:type_name -> lagbound.v1.Filter
-	47,  // 71: lagbound.v1.Boost.decay:type_name -> lagbound.v1.Decay
-	48,  // 72: lagbound.v1.Boost.saturate:type_name -> lagbound.v1.Saturate
-	10,  // 73: lagbound.v1.Decay.origin:type_name -> lagbound.v1.Value
-	13,  // 74: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	35,  // 75: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 76: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
-	153, // 77: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
-	154, // 78: lagbound.v1.SearchResponse.facets:type_name -> lagbound.v1.SearchResponse.FacetsEntry
-	50,  // 79: lagbound.v1.SearchResponse.profile:type_name -> lagbound.v1.Profile
-	51,  // 80: lagbound.v1.Profile.nodes:type_name -> lagbound.v1.NodeProfile
-	155, // 81: lagbound.v1.NodeProfile.work:type_name -> lagbound.v1.NodeProfile.WorkEntry
-	156, // 82: lagbound.v1.NodeProfile.stage_us:type_name -> lagbound.v1.NodeProfile.StageUsEntry
-	157, // 83: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	158, // 84: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	5,   // 85: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 86: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	159, // 87: lagbound.v1.CreateUpdateRequest.filter:type_name -> lagbound.v1.CreateUpdateRequest.FilterEntry
-	160, // 88: lagbound.v1.CreateUpdateRequest.fields:type_name -> lagbound.v1.CreateUpdateRequest.FieldsEntry
-	5,   // 89: lagbound.v1.GetUpdateResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 90: lagbound.v1.CancelUpdateResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 91: lagbound.v1.UpdateStatus.state:type_name -> lagbound.v1.PurgeState
-	6,   // 92: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	161, // 93: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
-	7,   // 94: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
-	70,  // 95: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	162, // 96: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
-	75,  // 97: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
-	163, // 98: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
-	164, // 99: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
-	76,  // 100: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
-	5,   // 101: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
-	69,  // 102: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
-	71,  // 103: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
-	73,  // 104: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	112, // 105: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	124, // 106: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
-	77,  // 107: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	91,  // 108: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
-	66,  // 109: lagbound.v1.StatusResponse.updates:type_name -> lagbound.v1.UpdateStatus
-	81,  // 110: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	73,  // 111: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	94,  // 112: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	97,  // 113: lagbound.v1.ReadChangesRequest.partition:type_name -> lagbound.v1.Partition
-	13,  // 114: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	99,  // 115: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	35,  // 116: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	165, // 117: lagbound.v1.BackupEmbeddings.declared:type_name -> lagbound.v1.BackupEmbeddings.DeclaredEntry
-	166, // 118: lagbound.v1.BackupEmbeddings.serials:type_name -> lagbound.v1.BackupEmbeddings.SerialsEntry
-	13,  // 119: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	102, // 120: lagbound.v1.ReadBackupResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
-	73,  // 121: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	13,  // 122: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	8,   // 123: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	75,  // 124: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
-	124, // 125: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	10,  // 126: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 127: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 128: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 129: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 130: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 131: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 132: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
-	10,  // 133: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	12,  // 134: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 135: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
-	30,  // 136: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
-	30,  // 137: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	39,  // 138: lagbound.v1.QueryRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	11,  // 139: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	42,  // 140: lagbound.v1.QueryResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	30,  // 141: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	11,  // 142: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 143: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	39,  // 144: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	42,  // 145: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	11,  // 146: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	30,  // 147: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	39,  // 148: lagbound.v1.SearchRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	11,  // 149: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	42,  // 150: lagbound.v1.SearchResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	30,  // 151: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	30,  // 152: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
-	30,  // 153: lagbound.v1.CreateUpdateRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	10,  // 154: lagbound.v1.CreateUpdateRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	74,  // 155: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
-	72,  // 156: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	72,  // 157: lagbound.v1.BackupEmbeddings.DeclaredEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	14,  // 158: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	16,  // 159: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	18,  // 160: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	20,  // 161: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	23,  // 162: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	26,  // 163: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	34,  // 164: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	37,  // 165: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	40,  // 166: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	45,  // 167: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	52,  // 168: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
-	54,  // 169: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	56,  // 170: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	58,  // 171: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	60,  // 172: lagbound.v1.Lagbound.CreateUpdate:input_type -> lagbound.v1.CreateUpdateRequest
-	62,  // 173: lagbound.v1.Lagbound.GetUpdate:input_type -> lagbound.v1.GetUpdateRequest
-	64,  // 174: lagbound.v1.Lagbound.CancelUpdate:input_type -> lagbound.v1.CancelUpdateRequest
-	67,  // 175: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	78,  // 176: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	80,  // 177: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	83,  // 178: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	85,  // 179: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
-	87,  // 180: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	89,  // 181: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
-	92,  // 182: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	95,  // 183: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
-	98,  // 184: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	101, // 185: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	104, // 186: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	106, // 187: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	108, // 188: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	110, // 189: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	113, // 190: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	115, // 191: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	121, // 192: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
-	117, // 193: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
-	119, // 194: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
-	123, // 195: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	126, // 196: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	15,  // 197: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	17,  // 198: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	19,  // 199: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	21,  // 200: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	25,  // 201: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	28,  // 202: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	36,  // 203: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	38,  // 204: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	43,  // 205: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	49,  // 206: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	53,  // 207: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
-	55,  // 208: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	57,  // 209: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	59,  // 210: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	61,  // 211: lagbound.v1.Lagbound.CreateUpdate:output_type -> lagbound.v1.CreateUpdateResponse
-	63,  // 212: lagbound.v1.Lagbound.GetUpdate:output_type -> lagbound.v1.GetUpdateResponse
-	65,  // 213: lagbound.v1.Lagbound.CancelUpdate:output_type -> lagbound.v1.CancelUpdateResponse
-	68,  // 214: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	79,  // 215: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	82,  // 216: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	84,  // 217: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	86,  // 218: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
-	88,  // 219: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	90,  // 220: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
-	93,  // 221: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	96,  // 222: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
-	100, // 223: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	103, // 224: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	105, // 225: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	107, // 226: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	109, // 227: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	111, // 228: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	114, // 229: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	116, // 230: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	122, // 231: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
-	118, // 232: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
-	120, // 233: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
-	125, // 234: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	127, // 235: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	197, // [197:236] is the sub-list for method output_type
-	158, // [158:197] is the sub-list for method input_type
-	158, // [158:158] is the sub-list for extension type_name
-	158, // [158:158] is the sub-list for extension extendee
-	0,   // [0:158] is the sub-list for field type_name
+	13,  // 2: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
+	11,  // 3: lagbound.v1.Value.geo_point:type_name -> lagbound.v1.GeoPoint
+	130, // 4: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	131, // 5: lagbound.v1.Record.embeddings:type_name -> lagbound.v1.Record.EmbeddingsEntry
+	132, // 6: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	133, // 7: lagbound.v1.PutRequest.embeddings:type_name -> lagbound.v1.PutRequest.EmbeddingsEntry
+	134, // 8: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	135, // 9: lagbound.v1.PatchRequest.embeddings:type_name -> lagbound.v1.PatchRequest.EmbeddingsEntry
+	136, // 10: lagbound.v1.PatchRequest.increment:type_name -> lagbound.v1.PatchRequest.IncrementEntry
+	137, // 11: lagbound.v1.PatchResponse.fields:type_name -> lagbound.v1.PatchResponse.FieldsEntry
+	15,  // 12: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
+	2,   // 13: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
+	138, // 14: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	139, // 15: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
+	140, // 16: lagbound.v1.Operation.increment:type_name -> lagbound.v1.Operation.IncrementEntry
+	24,  // 17: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
+	9,   // 18: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
+	141, // 19: lagbound.v1.OperationResult.fields:type_name -> lagbound.v1.OperationResult.FieldsEntry
+	26,  // 20: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
+	15,  // 21: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
+	29,  // 22: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
+	10,  // 23: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
+	10,  // 24: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
+	31,  // 25: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
+	31,  // 26: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
+	10,  // 27: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
+	10,  // 28: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
+	10,  // 29: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
+	10,  // 30: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
+	31,  // 31: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
+	34,  // 32: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
+	12,  // 33: lagbound.v1.Condition.within:type_name -> lagbound.v1.Circle
+	33,  // 34: lagbound.v1.Condition.text:type_name -> lagbound.v1.TextQuery
+	3,   // 35: lagbound.v1.TextQuery.match:type_name -> lagbound.v1.TextMatch
+	142, // 36: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	11,  // 37: lagbound.v1.OrderBy.near:type_name -> lagbound.v1.GeoPoint
+	143, // 38: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	35,  // 39: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
+	35,  // 40: lagbound.v1.QueryRequest.then_by:type_name -> lagbound.v1.OrderBy
+	4,   // 41: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
+	144, // 42: lagbound.v1.QueryRequest.facets:type_name -> lagbound.v1.QueryRequest.FacetsEntry
+	13,  // 43: lagbound.v1.QueryRequest.with_fields:type_name -> lagbound.v1.KeywordList
+	15,  // 44: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
+	37,  // 45: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 46: lagbound.v1.QueryResponse.text_match:type_name -> lagbound.v1.TextMatch
+	145, // 47: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
+	146, // 48: lagbound.v1.QueryResponse.facets:type_name -> lagbound.v1.QueryResponse.FacetsEntry
+	52,  // 49: lagbound.v1.QueryResponse.profile:type_name -> lagbound.v1.Profile
+	147, // 50: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	4,   // 51: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
+	37,  // 52: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 53: lagbound.v1.CountResponse.text_match:type_name -> lagbound.v1.TextMatch
+	148, // 54: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
+	10,  // 55: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
+	149, // 56: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	150, // 57: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	4,   // 58: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
+	10,  // 59: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
+	10,  // 60: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
+	10,  // 61: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
+	43,  // 62: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
+	151, // 63: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	37,  // 64: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 65: lagbound.v1.FacetsResponse.text_match:type_name -> lagbound.v1.TextMatch
+	152, // 66: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
+	153, // 67: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	4,   // 68: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
+	46,  // 69: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
+	33,  // 70: lagbound.v1.SearchRequest.text:type_name -> lagbound.v1.TextQuery
+	154, // 71: lagbound.v1.SearchRequest.facets:type_name -> lagbound.v1.SearchRequest.FacetsEntry
+	13,  // 72: lagbound.v1.SearchRequest.with_fields:type_name -> lagbound.v1.KeywordList
+	48,  // 73: lagbound.v1.SearchRequest.boosts:type_name -> lagbound.v1.Boost
+	34,  // 74: lagbound.v1.Boost.filter:type_name -> lagbound.v1.Filter
+	49,  // 75: lagbound.v1.Boost.decay:type_name -> lagbound.v1.Decay
+	50,  // 76: lagbound.v1.Boost.saturate:type_name -> lagbound.v1.Saturate
+	10,  // 77: lagbound.v1.Decay.origin:type_name -> lagbound.v1.Value
+	15,  // 78: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
+	37,  // 79: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 80: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
+	155, // 81: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
+	156, // 82: lagbound.v1.SearchResponse.facets:type_name -> lagbound.v1.SearchResponse.FacetsEntry
+	52,  // 83: lagbound.v1.SearchResponse.profile:type_name -> lagbound.v1.Profile
+	53,  // 84: lagbound.v1.Profile.nodes:type_name -> lagbound.v1.NodeProfile
+	157, // 85: lagbound.v1.NodeProfile.work:type_name -> lagbound.v1.NodeProfile.WorkEntry
+	158, // 86: lagbound.v1.NodeProfile.stage_us:type_name -> lagbound.v1.NodeProfile.StageUsEntry
+	159, // 87: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	160, // 88: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	5,   // 89: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 90: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	161, // 91: lagbound.v1.CreateUpdateRequest.filter:type_name -> lagbound.v1.CreateUpdateRequest.FilterEntry
+	162, // 92: lagbound.v1.CreateUpdateRequest.fields:type_name -> lagbound.v1.CreateUpdateRequest.FieldsEntry
+	5,   // 93: lagbound.v1.GetUpdateResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 94: lagbound.v1.CancelUpdateResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 95: lagbound.v1.UpdateStatus.state:type_name -> lagbound.v1.PurgeState
+	6,   // 96: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
+	163, // 97: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	7,   // 98: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
+	72,  // 99: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
+	164, // 100: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	77,  // 101: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
+	165, // 102: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
+	166, // 103: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
+	78,  // 104: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
+	5,   // 105: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
+	71,  // 106: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
+	73,  // 107: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
+	75,  // 108: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
+	114, // 109: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	126, // 110: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	79,  // 111: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
+	93,  // 112: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
+	68,  // 113: lagbound.v1.StatusResponse.updates:type_name -> lagbound.v1.UpdateStatus
+	83,  // 114: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	75,  // 115: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	96,  // 116: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	99,  // 117: lagbound.v1.ReadChangesRequest.partition:type_name -> lagbound.v1.Partition
+	15,  // 118: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	101, // 119: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	37,  // 120: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	167, // 121: lagbound.v1.BackupEmbeddings.declared:type_name -> lagbound.v1.BackupEmbeddings.DeclaredEntry
+	168, // 122: lagbound.v1.BackupEmbeddings.serials:type_name -> lagbound.v1.BackupEmbeddings.SerialsEntry
+	15,  // 123: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	104, // 124: lagbound.v1.ReadBackupResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
+	75,  // 125: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	15,  // 126: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	8,   // 127: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	77,  // 128: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
+	126, // 129: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	10,  // 130: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	14,  // 131: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 132: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	14,  // 133: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 134: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	14,  // 135: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 136: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
+	10,  // 137: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	14,  // 138: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 139: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
+	32,  // 140: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	32,  // 141: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	41,  // 142: lagbound.v1.QueryRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	13,  // 143: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	44,  // 144: lagbound.v1.QueryResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	32,  // 145: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	13,  // 146: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	32,  // 147: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	41,  // 148: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	44,  // 149: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	13,  // 150: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	32,  // 151: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	41,  // 152: lagbound.v1.SearchRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	13,  // 153: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	44,  // 154: lagbound.v1.SearchResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	32,  // 155: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	32,  // 156: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
+	32,  // 157: lagbound.v1.CreateUpdateRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	10,  // 158: lagbound.v1.CreateUpdateRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	76,  // 159: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
+	74,  // 160: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	74,  // 161: lagbound.v1.BackupEmbeddings.DeclaredEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	16,  // 162: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	18,  // 163: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	20,  // 164: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	22,  // 165: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	25,  // 166: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	28,  // 167: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	36,  // 168: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	39,  // 169: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	42,  // 170: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	47,  // 171: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	54,  // 172: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
+	56,  // 173: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	58,  // 174: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	60,  // 175: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	62,  // 176: lagbound.v1.Lagbound.CreateUpdate:input_type -> lagbound.v1.CreateUpdateRequest
+	64,  // 177: lagbound.v1.Lagbound.GetUpdate:input_type -> lagbound.v1.GetUpdateRequest
+	66,  // 178: lagbound.v1.Lagbound.CancelUpdate:input_type -> lagbound.v1.CancelUpdateRequest
+	69,  // 179: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	80,  // 180: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	82,  // 181: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	85,  // 182: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	87,  // 183: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
+	89,  // 184: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	91,  // 185: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
+	94,  // 186: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	97,  // 187: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
+	100, // 188: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	103, // 189: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	106, // 190: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	108, // 191: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	110, // 192: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	112, // 193: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	115, // 194: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	117, // 195: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	123, // 196: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
+	119, // 197: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
+	121, // 198: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
+	125, // 199: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	128, // 200: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	17,  // 201: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	19,  // 202: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	21,  // 203: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	23,  // 204: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	27,  // 205: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	30,  // 206: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	38,  // 207: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	40,  // 208: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	45,  // 209: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	51,  // 210: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	55,  // 211: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
+	57,  // 212: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	59,  // 213: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	61,  // 214: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	63,  // 215: lagbound.v1.Lagbound.CreateUpdate:output_type -> lagbound.v1.CreateUpdateResponse
+	65,  // 216: lagbound.v1.Lagbound.GetUpdate:output_type -> lagbound.v1.GetUpdateResponse
+	67,  // 217: lagbound.v1.Lagbound.CancelUpdate:output_type -> lagbound.v1.CancelUpdateResponse
+	70,  // 218: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	81,  // 219: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	84,  // 220: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	86,  // 221: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	88,  // 222: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
+	90,  // 223: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	92,  // 224: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
+	95,  // 225: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	98,  // 226: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
+	102, // 227: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	105, // 228: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	107, // 229: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	109, // 230: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	111, // 231: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	113, // 232: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	116, // 233: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	118, // 234: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	124, // 235: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
+	120, // 236: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
+	122, // 237: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
+	127, // 238: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	129, // 239: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	201, // [201:240] is the sub-list for method output_type
+	162, // [162:201] is the sub-list for method input_type
+	162, // [162:162] is the sub-list for extension type_name
+	162, // [162:162] is the sub-list for extension extendee
+	0,   // [0:162] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -10232,42 +10409,43 @@ func file_lagbound_v1_lagbound_proto_init() {
 		(*Value_Float64)(nil),
 		(*Value_TimestampMicros)(nil),
 		(*Value_Text)(nil),
+		(*Value_GeoPoint)(nil),
 		(*Value_JsonNumber)(nil),
 	}
-	file_lagbound_v1_lagbound_proto_msgTypes[4].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[5].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[6].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[7].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[9].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[13].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[21].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[22].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[25].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[11].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[15].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[23].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[24].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[27].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[28].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[29].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[30].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[31].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[32].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[35].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[36].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[33].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[34].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[37].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[40].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[43].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[38].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[39].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[42].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[45].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[51].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[60].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[65].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[70].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[85].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[89].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[103].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[104].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[47].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[53].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[62].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[67].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[72].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[87].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[91].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[105].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[106].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   158,
+			NumMessages:   160,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

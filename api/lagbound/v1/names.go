@@ -44,6 +44,8 @@ func (v *Value) GetTypeName() string {
 		return "bool"
 	case *Value_TimestampMicros:
 		return "timestamp"
+	case *Value_GeoPoint:
+		return "geo_point"
 	case *Value_Text:
 		return "text"
 	}

@@ -1,4 +1,4 @@
-"""Floats, booleans, timestamps and text."""
+"""Floats, booleans, timestamps, points and text."""
 
 import json
 from collections.abc import Iterator
@@ -9,12 +9,13 @@ import numpy as np
 import pytest
 from conftest import start_cluster
 
-from lagbound import Client, InvalidArgumentError
+from lagbound import Client, InvalidArgumentError, OrderKey
 
 
 @pytest.fixture
 def client(binary: str, tmp_path: Path) -> Iterator[Client]:
     fields = {"rating": "float64", "promoted": "bool", "listed_at": "timestamp", "title": "text"}
+    fields["location"] = "geo_point"
     schema_path = tmp_path / "schema.json"
     schema_path.write_text(json.dumps({"fields": fields}))
     with (
@@ -52,3 +53,22 @@ def test_field_types_are_written_filtered_and_backed_up(client: Client) -> None:
         client.patch("a", fields={"listed_at": noon.replace(tzinfo=None)})
     with pytest.raises(InvalidArgumentError, match="NaN"):
         client.patch("a", fields={"rating": float("nan")})
+
+
+def test_geo_points_are_filtered_and_sorted(client: Client) -> None:
+    berlin, munich = {"lat": 52.52, "lon": 13.405}, {"lat": 48.137, "lon": 11.575}
+    client.put("a", fields={"location": berlin, "promoted": False})
+    client.put("b", fields={"location": munich, "promoted": True})
+    client.put("c", fields={"location": {"lat": 48.0, "lon": 11.0}, "promoted": False})
+    client.put("d", fields={"promoted": False})
+    client.put("a", fields=client.get("a").fields)
+    assert client.get("a").fields["location"] == berlin
+
+    circle = {"location": {"within": {**berlin, "radius_meters": 10_000}}}
+    assert client.query(circle, consistency="strong").ids == ["a"]
+    nearest: OrderKey = {"field": "location", "near": berlin}
+    assert client.query(order_by=nearest).ids == ["a", "b", "c", "d"]
+    records = client.iterate_records(order_by=["promoted", nearest], page_size=1)
+    assert [record.id for record in records] == ["a", "c", "d", "b"]
+    with pytest.raises(InvalidArgumentError, match="requires order_by to be a field name"):
+        client.query(order_by=[nearest], descending=True)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/geo"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 )
@@ -41,6 +42,17 @@ func TestFilterAboveIsTight(t *testing.T) {
 	b := Boost{Kind: Decay, Weight: 1, Origin: 100, Scale: 10}
 	condition := b.NewFilterAbove(1.49)[0]
 	require.Equal(t, []int64{90, 110}, []int64{condition.Lower.Value.Int64, condition.Upper.Value.Int64})
+}
+
+func TestFilterAboveADecayOfPointsIsACircle(t *testing.T) {
+	b := Boost{Kind: Decay, LogicalType: record.GeoPoint, Weight: 2, Origin: int64(geo.NewPoint(0, 180)), Scale: 1000}
+	for step := range 1000 {
+		point := int64(geo.NewPoint(0, -180+float64(step)/1000))
+		factor := b.ComputeValueFactor(point)
+		require.InEpsilon(t, 1+2*math.Exp2(-0.11119508*float64(step)), factor, 1e-6)
+		require.Equal(t, factor > 1.5, b.NewFilterAbove(1.5)[0].Matches(record.NewInt64(point)), "step %d", step)
+		require.True(t, factor == 1 || b.NewFilterAbove(math.Nextafter(factor, 0))[0].Matches(record.NewInt64(point)))
+	}
 }
 
 func TestDecodeReversesEncode(t *testing.T) {

@@ -40,7 +40,7 @@ func (b *Boost) NewFilterAbove(threshold float64) record.Filter {
 	case isRaising && b.Kind == Filter:
 		return b.Filter
 	case isRaising && !hasPeak:
-		return record.Filter{{Field: b.Field, HasExists: true, Exists: true}}
+		return record.Filter{{Field: b.Field, Within: new(b.findCircleAbove(threshold))}}
 	case isRaising:
 		lower, upper := b.findBound(threshold, peak, math.MinInt64), b.findBound(threshold, peak, math.MaxInt64)
 		lower.Inclusive, upper.Inclusive = true, true

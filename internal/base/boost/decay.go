@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/lagbound/lagbound/internal/base/fieldtype"
+	"github.com/lagbound/lagbound/internal/base/geo"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -30,6 +31,10 @@ func (b *Boost) measureDistances(values []int64, distances []float64) {
 		for i, value := range values {
 			distances[i] = measureDifference(value, b.Origin) * secondsPerMicrosecond
 		}
+	case record.GeoPoint:
+		for i, value := range values {
+			distances[i] = geo.Point(b.Origin).MeasureMeters(geo.Point(value))
+		}
 	default:
 		for i, value := range values {
 			distances[i] = measureDifference(value, b.Origin)
@@ -41,12 +46,20 @@ func (b *Boost) measureDistances(values []int64, distances []float64) {
 func measureDifference(a, b int64) float64 { return float64(uint64(max(a, b)) - uint64(min(a, b))) }
 
 // findPeak returns the stored value with the highest f. hasPeak says that f never rises from there toward either end
-// of the stored values.
+// of the stored values, which is so for every type but a point.
 func (b *Boost) findPeak() (peak int64, hasPeak bool) {
 	if b.Kind == Saturate {
 		return math.MaxInt64, true
 	}
-	return b.Origin, b.LogicalType == "" || b.LogicalType == record.Float64 || b.LogicalType == record.Timestamp
+	return b.Origin, b.LogicalType != record.GeoPoint
+}
+
+// findCircleAbove returns a circle that contains each point whose factor exceeds threshold. Weight must be positive.
+func (b *Boost) findCircleAbove(threshold float64) geo.Circle {
+	// The margins exceed the rounding errors of a factor and of a distance.
+	const factorMargin, marginMeters = 1e-12, 1
+	halfLives := min(maxHalfLives, math.Log2(b.Weight/max(0, threshold-1-factorMargin)))
+	return geo.NewCircle(geo.Point(b.Origin), max(0, halfLives)*b.Scale+marginMeters)
 }
 
 // halvings holds 2^(-i / halvingSteps).

@@ -46,6 +46,8 @@ func Find(name string) *Type {
 		return Bool
 	case record.Timestamp:
 		return Timestamp
+	case record.GeoPoint:
+		return GeoPoint
 	case record.Text:
 		return Text
 	}

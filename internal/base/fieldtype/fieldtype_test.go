@@ -18,6 +18,7 @@ func TestEveryTypeRestoresItsValues(t *testing.T) {
 	for expectedJSON, message := range map[string]*lagboundv1.Value{
 		`"a\""`: NewKeyword(`a"`), `["b","a"]`: NewKeywordList([]string{"b", "a"}), `-7`: NewInt64(-7), `-4.0`: NewFloat64(-4),
 		`false`: NewBool(false), `"1969-12-31T23:59:59.999999Z"`: NewTimestamp(-1), `"a\nb"`: NewText("a\nb"),
+		`{"lat":-0.000001,"lon":180.0}`: NewGeoPoint(-1e-6, 180),
 	} {
 		samples[message.GetTypeName()] = message
 		require.Equal(t, expectedJSON, string(AppendJSON(nil, message))) //nolint:testifylint // The text must be exact.

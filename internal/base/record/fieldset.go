@@ -23,12 +23,16 @@ func (f Filter) GetFieldSet() (set FieldSet) {
 	return set
 }
 
-// GetFieldSet returns the field that o sorts by, if it has one.
+// GetFieldSet returns the fields that o sorts by.
 func (o Order) GetFieldSet() FieldSet {
 	if !o.HasField {
 		return 0
 	}
-	return NewFieldSet(o.Field)
+	set := NewFieldSet(o.Field)
+	for _, tieBreaker := range o.TieBreakers {
+		set |= NewFieldSet(tieBreaker.Field)
+	}
+	return set
 }
 
 // ListIndexedFields returns the fields whose column is ready or being built. A Text field has none.

@@ -1,6 +1,10 @@
 package record
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/geo"
+)
 
 // These values of Condition.Field name no declared field.
 const (
@@ -58,6 +62,8 @@ type Condition struct {
 	// In, NotIn and All are sorted and free of duplicates. For a list they hold Keyword values.
 	In, NotIn, All []Value
 	Lower, Upper   Bound
+	// Within, if not nil, is the only part of a condition on a GeoPoint.
+	Within *geo.Circle
 	// Alternatives are the filters of which a disjunction needs one.
 	Alternatives []Filter
 }
@@ -72,6 +78,8 @@ func (c *Condition) CountValues() int { return len(c.In) + len(c.NotIn) + len(c.
 // value satisfies only NotIn, an empty All, and a false Exists.
 func (c *Condition) Matches(value Value) bool {
 	switch {
+	case c.Within != nil:
+		return value.Type == Int64 && c.Within.Contains(geo.Point(value.Int64))
 	case c.HasExists && c.Exists == value.IsAbsent():
 		return false
 	case value.IsAbsent():

@@ -2,8 +2,10 @@ package record
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/base/geo"
 	"github.com/lagbound/lagbound/internal/base/wire"
 )
 
@@ -13,6 +15,7 @@ const (
 	version2Flag
 	hasExistsFlag
 	existsFlag
+	hasWithinFlag
 	conditionFlagLimit
 )
 
@@ -20,7 +23,9 @@ const (
 // hasInFlag, but reject this byte as a value of an unknown type.
 const version2Marker = 3
 
-func (c *Condition) needsVersion2() bool { return c.Field >= KeyField || c.HasExists || len(c.All) > 0 }
+func (c *Condition) needsVersion2() bool {
+	return c.Field >= KeyField || c.HasExists || len(c.All) > 0 || c.Within != nil
+}
 
 // Encode returns the bytes that DecodeFilter reads. Each condition has the oldest version that can hold it.
 func (f Filter) Encode() []byte {
@@ -58,12 +63,17 @@ func getFlag(isSet bool, flag byte) byte {
 func (c *Condition) appendTo(buffer Fields) Fields {
 	isVersion2 := c.needsVersion2()
 	buffer = append(buffer, getFlag(c.HasIn, hasInFlag)|getFlag(isVersion2, version2Flag)|
-		getFlag(c.HasExists, hasExistsFlag)|getFlag(c.HasExists && c.Exists, existsFlag))
+		getFlag(c.HasExists, hasExistsFlag)|getFlag(c.HasExists && c.Exists, existsFlag)|
+		getFlag(c.Within != nil, hasWithinFlag))
 	if isVersion2 {
 		buffer = append(buffer, version2Marker)
 	}
 	for _, bound := range []Bound{c.Lower, c.Upper} {
 		buffer = wire.AppendBool(buffer.Append(c.Field, bound.Value), bound.Inclusive)
+	}
+	if c.Within != nil {
+		buffer = binary.AppendVarint(buffer, int64(c.Within.Center))
+		buffer = binary.BigEndian.AppendUint64(buffer, math.Float64bits(c.Within.MaxHaversine))
 	}
 	buffer = appendValues(appendValues(buffer, c.In), c.NotIn)
 	if isVersion2 {
@@ -122,6 +132,12 @@ func readCondition(decoder *wire.Decoder, depth int) Condition {
 	for _, bound := range []*Bound{&c.Lower, &c.Upper} {
 		c.Field, bound.Value = readField(decoder)
 		bound.Inclusive = decoder.ReadBool()
+	}
+	if flags&hasWithinFlag != 0 {
+		c.Within = &geo.Circle{Center: geo.Point(decoder.ReadVarint()), MaxHaversine: math.Float64frombits(decoder.ReadUint64())}
+		if isValid := c.Within.MaxHaversine >= 0 && c.Within.MaxHaversine <= 1; !isValid {
+			decoder.Fail()
+		}
 	}
 	c.In, c.NotIn = readValues(decoder), readValues(decoder)
 	if isVersion2 {

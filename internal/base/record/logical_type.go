@@ -14,6 +14,8 @@ const (
 	Float64   LogicalType = "float64"
 	Bool      LogicalType = "bool"
 	Timestamp LogicalType = "timestamp"
+	// GeoPoint has no order of its own: see Condition.Within and Order.Near.
+	GeoPoint LogicalType = "geo_point"
 	// The values of Text are in the record's TextPart instead of its Fields.
 	Text LogicalType = "text"
 )
@@ -25,6 +27,7 @@ var declarableTypes = []Field{
 	{Type: Int64, LogicalType: Float64},
 	{Type: Int64, LogicalType: Bool},
 	{Type: Int64, LogicalType: Timestamp},
+	{Type: Int64, LogicalType: GeoPoint},
 	{Type: Keyword, LogicalType: Text},
 }
 

@@ -45,6 +45,9 @@ var (
 	// Boosts multiplies the scores of a search.
 	Boosts = Feature{"boosts", Current}
 
+	// OrderLists sorts a query by several fields.
+	OrderLists = Feature{"several keys in order_by", Current}
+
 	// EmbeddingConditions lets a filter test whether a record has an embedding.
 	EmbeddingConditions = Feature{"$embedding in a filter", Current}
 )

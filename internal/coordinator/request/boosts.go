@@ -68,7 +68,7 @@ func parseDecay(schema *record.Schema, message *lagboundv1.Decay) (parsed boost.
 	}
 	if !boost.HasDistance(field) {
 		return parsed, newInvalidError(".decay.field names the %s field %q, expected one with a distance, "+
-			"such as a timestamp, int64 or float64", field.GetTypeName(), field.Name)
+			"such as a timestamp, geo_point, int64 or float64", field.GetTypeName(), field.Name)
 	}
 	origin, err := fieldtype.Get(field).DecodeMessage(message.Origin, nil)
 	if err != nil {

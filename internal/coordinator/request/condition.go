@@ -1,11 +1,13 @@
 package request
 
 import (
+	"math"
 	"slices"
 	"strings"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/fieldtype"
+	"github.com/lagbound/lagbound/internal/base/geo"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -25,15 +27,17 @@ const (
 	anyOfOperator
 	nameOperator
 	textOperator
+	withinOperator
 
 	idOperators     = eqOperator | inOperator | notInOperator
 	boolOperators   = idOperators | existsOperator
+	pointOperators  = withinOperator | existsOperator
 	listOperators   = idOperators | allOperator | existsOperator
 	scalarOperators = idOperators | gtOperator | gteOperator | ltOperator | lteOperator | existsOperator
 )
 
 var operatorNames = [...]string{
-	"a value", "in", "not_in", "gt", "gte", "lt", "lte", "all", "exists", "any_of", "name", "text",
+	"a value", "in", "not_in", "gt", "gte", "lt", "lte", "all", "exists", "any_of", "name", "text", "within",
 }
 
 // idField stands for the id in a condition.
@@ -46,7 +50,7 @@ func collectOperators(message *lagboundv1.Condition) (set operatorSet) {
 	for i, isSet := range [len(operatorNames)]bool{
 		message.Eq != nil, message.In != nil, message.NotIn != nil, message.Gt != nil, message.Gte != nil,
 		message.Lt != nil, message.Lte != nil, message.All != nil, message.Exists != nil, len(message.AnyOf) > 0,
-		message.Name != "", message.Text != nil,
+		message.Name != "", message.Text != nil, message.Within != nil,
 	} {
 		if isSet {
 			set |= 1 << i
@@ -82,6 +86,8 @@ func checkFieldOperators(field record.Field, message *lagboundv1.Condition) erro
 		return checkOperators(message, idOperators, "the id")
 	case field.Type == record.KeywordList:
 		return checkOperators(message, listOperators, field.Type.String())
+	case field.LogicalType == record.GeoPoint:
+		return checkOperators(message, pointOperators, field.GetTypeName())
 	case field.LogicalType == record.Bool:
 		return checkOperators(message, boolOperators, field.GetTypeName())
 	}
@@ -92,6 +98,9 @@ func parseCondition(field record.Field, message *lagboundv1.Condition) (record.C
 	err := checkFieldOperators(field, message)
 	if err != nil {
 		return record.Condition{}, err
+	}
+	if message.Within != nil {
+		return parseWithin(field, message)
 	}
 	condition := record.Condition{
 		Field: field.ID, HasIn: message.In != nil, HasExists: message.Exists != nil, Exists: message.GetExists(),
@@ -122,6 +131,21 @@ func parseCondition(field record.Field, message *lagboundv1.Condition) (record.C
 		addComparison(&condition, field.Type, operators[i], value)
 	}
 	return condition, nil
+}
+
+func parseWithin(field record.Field, message *lagboundv1.Condition) (record.Condition, error) {
+	center, err := fieldtype.DecodeDegrees(message.Within.Lat, message.Within.Lon)
+	switch radius := message.Within.RadiusMeters; {
+	case err != nil:
+		return record.Condition{}, addParameter(err, ".within")
+	case radius < 0 || math.IsNaN(radius) || math.IsInf(radius, 0):
+		return record.Condition{}, newInvalidError(".within.radius_meters is %v, expected a finite number of at least 0", radius)
+	case message.Exists != nil && !*message.Exists:
+		// No absent value is in a circle.
+		return record.Condition{Field: field.ID, HasIn: true}, nil
+	default:
+		return record.Condition{Field: field.ID, Within: new(geo.NewCircle(center, radius))}, nil
+	}
 }
 
 func addComparison(condition *record.Condition, fieldType record.FieldType, operator operatorSet, value record.Value) {

@@ -33,6 +33,7 @@ func (q *Query) computeFingerprint() uint64 {
 	header = binary.BigEndian.AppendUint16(header, uint16(q.Order.Field))
 	hash := fnv.New64a()
 	hash.Write(wire.AppendBool(wire.AppendBool(header, q.Order.HasField), q.Order.Descending))
+	hash.Write(q.Order.EncodeExtension())
 	hash.Write(q.EncodedFilter)
 	hash.Write(q.TextFilter.appendIdentity(nil, lagboundv1.TextKey))
 	return hash.Sum64()
@@ -50,7 +51,7 @@ func (q *Query) EncodeCursor(cursor Cursor) string {
 	return encodeWithChecksum(data)
 }
 
-func (q *Query) decodeCursor(schema *record.Schema, text string, orderType record.FieldType) (*Cursor, error) {
+func (q *Query) decodeCursor(schema *record.Schema, text string) (*Cursor, error) {
 	if len(text) > maxCursorBytes {
 		return nil, newTooLargeError("cursor", len(text), maxCursorBytes)
 	}
@@ -71,7 +72,7 @@ func (q *Query) decodeCursor(schema *record.Schema, text string, orderType recor
 		keyRange := &peerpb.Range{First: decoder.ReadUint64(), Last: decoder.ReadUint64()}
 		cursor.Watermarks = append(cursor.Watermarks, &peerpb.Watermark{Range: keyRange, Sequence: decoder.ReadUvarint()})
 	}
-	if valueType := cursor.Position.Value.Type; decoder.Err() != nil || valueType != record.Null && valueType != orderType {
+	if decoder.Err() != nil || !hasOrderTypes(schema, q.Order, cursor.Position) {
 		return nil, newMalformedCursorError(text)
 	}
 	return cursor, nil

@@ -55,6 +55,9 @@ func parseFacet(field record.Field, message *lagboundv1.Facet) (facet Facet, err
 		message = &lagboundv1.Facet{}
 	}
 	facet.Field, facet.ExcludesOwnFilter = field, message.ExcludeOwnFilter
+	if field.LogicalType == record.GeoPoint {
+		return facet, newInvalidError(" names a geo_point field, expected a field of another type")
+	}
 	if field.Type == record.Int64 && field.LogicalType != record.Bool {
 		if message.Limit != nil {
 			return facet, newInvalidError(" has a limit, expected only boundaries for a field of type %s", field.GetTypeName())

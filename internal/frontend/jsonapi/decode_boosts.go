@@ -55,7 +55,7 @@ func (d *decoder) readDecay() (*lagboundv1.Decay, error) {
 		case "field":
 			decay.Field, err = d.readString()
 		case "origin":
-			decay.Origin, err = d.readValue()
+			decay.Origin, err = d.readValueOrPoint()
 		case "half_life":
 			decay.HalfLife, err = d.readFloat64()
 		}

@@ -6,7 +6,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
-var operatorKeys = []string{"in", "not_in", "gt", "gte", "lt", "lte", "all", "exists"}
+var operatorKeys = []string{"in", "not_in", "gt", "gte", "lt", "lte", "all", "exists", "within"}
 
 // DecodeFilter decodes a filter. Empty data is the filter that matches everything.
 func DecodeFilter(data []byte) (map[string]*lagboundv1.Condition, error) {
@@ -88,6 +88,8 @@ func (d *decoder) readCondition() (condition *lagboundv1.Condition, err error) {
 		case "exists":
 			condition.Exists = new(bool)
 			*condition.Exists, err = d.readBool()
+		case "within":
+			condition.Within, err = d.readCircle()
 		case "gt":
 			condition.Gt, err = d.readValue()
 		case "gte":

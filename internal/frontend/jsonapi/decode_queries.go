@@ -9,7 +9,7 @@ import (
 
 var (
 	readKeys  = []string{"ids", "with_embedding"}
-	orderKeys = []string{"field", "descending"}
+	orderKeys = []string{"field", "descending", "near"}
 	queryKeys = slices.Concat(
 		[]string{"filter", "order_by", "limit", "cursor", "consistency", "allow_partial", "with_embedding"}, pageKeys)
 	countKeys  = slices.Concat([]string{"filter", "consistency", "allow_partial", "with_embedding"}, summaryKeys)
@@ -72,7 +72,7 @@ func DecodeQueryRequest(input Input) (*lagboundv1.QueryRequest, error) {
 		err := d.readOptions(queryKeys, func(key string) (err error) {
 			switch key {
 			case "order_by":
-				request.OrderBy, err = d.readOrderBy()
+				err = d.readOrder(request)
 			case "limit":
 				request.Limit, err = readOptionalUnsigned[uint32](d)
 			case "cursor":
@@ -91,12 +91,28 @@ func DecodeQueryRequest(input Input) (*lagboundv1.QueryRequest, error) {
 	})
 }
 
-func (d *decoder) readOrderBy() (*lagboundv1.OrderBy, error) {
+// readOrder reads one key, or a list of keys.
+func (d *decoder) readOrder(request *lagboundv1.QueryRequest) (err error) {
+	if d.tokens.PeekKind() != '[' {
+		request.OrderBy, err = d.readOrderKey()
+		return err
+	}
+	return d.readArray(record.MaxOrderLength, func() error {
+		key, err := d.readOrderKey()
+		request.AddOrderKey(key)
+		return err
+	})
+}
+
+func (d *decoder) readOrderKey() (*lagboundv1.OrderBy, error) {
 	order := &lagboundv1.OrderBy{}
 	return order, d.readOptions(orderKeys, func(key string) (err error) {
-		if key == "field" {
+		switch key {
+		case "field":
 			order.Field, err = d.readString()
-		} else {
+		case "near":
+			order.Near, err = d.readGeoPoint()
+		default:
 			order.Descending, err = d.readBool()
 		}
 		return err

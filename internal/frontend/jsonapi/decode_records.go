@@ -200,7 +200,7 @@ func (d *decoder) readNullableValue() (*lagboundv1.Value, error) {
 	case d.tokens.PeekKind() == '[':
 		return d.readKeywordList()
 	default:
-		return d.readValue()
+		return d.readValueOrPoint()
 	}
 }
 

@@ -74,7 +74,7 @@ func TestInvalidPutNamesPathAndValue(t *testing.T) {
 		`{"field":{}}`:                       "field is an unknown key, expected one of: fields,",
 		`{"payload":1,"p\u0061yload":2}`:     "payload is a duplicate key",
 		`{"fields":{"a":1,"a":null}}`:        "fields.a is a duplicate key",
-		`{"fields":{"price":{}}}`:            "fields.price is an object, expected a string, a number, true or false",
+		`{"fields":{"price":{}}}`:            "fields.price is an object without lat, expected a number for each of: lat, lon",
 		`{"fields":[]}`:                      "fields is an array, expected an object",
 		"{\"fields\":{\"a\":\"\xff\"}}":      "invalid UTF-8",
 		"{\"payload\":[\"\xff\"]}":           "invalid JSON in payload at byte offset 11: invalid UTF-8",

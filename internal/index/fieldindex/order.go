@@ -2,9 +2,11 @@ package fieldindex
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"runtime"
 
+	"github.com/lagbound/lagbound/internal/base/geo"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -15,14 +17,27 @@ type Order struct {
 	table  *Table
 	column *column // nil for key order
 	buffer keywordBuffer
+	// tieBreakers binds TieBreakers, and tieValues backs the last result of GetPosition.
+	tieBreakers []*Order
+	tieValues   record.TieValues
 }
 
 // NewOrder returns ErrNotIndexed for an order on a field that has no column.
 func (m *Matcher) NewOrder(order record.Order) (*Order, error) {
 	bound := &Order{Order: order, table: m.table}
+	if !order.HasField {
+		return bound, nil
+	}
 	var err error
-	if order.HasField {
-		bound.column, err = m.requireSingleValues(order.Field)
+	if bound.column, err = m.requireSingleValues(order.Field); err != nil {
+		return nil, err
+	}
+	if order.Near != nil && bound.column.codes == nil {
+		return nil, fmt.Errorf("the order on field %q has Near, which requires a geo_point", bound.column.field.Name)
+	}
+	bound.tieBreakers = make([]*Order, len(order.TieBreakers))
+	for i := 0; err == nil && i < len(order.TieBreakers); i++ {
+		bound.tieBreakers[i], err = m.NewOrder(order.TieBreakers[i])
 	}
 	return bound, err
 }
@@ -52,6 +67,9 @@ func (o *Order) GetRank(position record.Position) uint64 {
 // DropRowsAfter removes from live rows most of those that sort after end, by a
 // comparison of prefixes. It prefetches what GetPosition reads for the rest.
 func (o *Order) DropRowsAfter(rows []uint32, end *record.Position) []uint32 {
+	if o.Near != nil {
+		return o.dropFartherRows(rows, end)
+	}
 	var prefixes [filterBatchSize]uint64
 	// Inverting the prefixes of a descending order makes smaller ones sort first.
 	inversion, maxPrefix, count := -uint64(convertToInt(o.Descending)), ^uint64(0), 0
@@ -74,6 +92,15 @@ func (o *Order) DropRowsAfter(rows []uint32, end *record.Position) []uint32 {
 	return rows[:count]
 }
 
+// dropFartherRows is DropRowsAfter for an order with Near.
+func (o *Order) dropFartherRows(rows []uint32, end *record.Position) []uint32 {
+	if end == nil || end.Value.Type == record.Null || o.Descending {
+		return rows
+	}
+	box := geo.NewBox(o.GetCircle(end.Value))
+	return filterPoints(o.column, rows, box.Contains)
+}
+
 func (o *Order) gatherPrefixes(rows []uint32, prefixes []uint64) {
 	if o.column == nil {
 		for i, row := range rows {
@@ -89,18 +116,31 @@ func (o *Order) gatherPrefixes(rows []uint32, prefixes []uint64) {
 	}
 }
 
-// GetPosition returns the position of a live row. Its keyword is valid until the
+// GetPosition returns the position of a live row. Its keywords and TieValues are valid until the
 // next call or the next change of the table: see ClonePosition.
 func (o *Order) GetPosition(row uint32) record.Position {
 	position := record.Position{Key: o.table.GetKey(row)}
 	if o.column != nil {
-		position.Value = o.column.getValue(row, &o.buffer)
+		position.Value = o.getSortValue(row)
+	}
+	for i, tieBreaker := range o.tieBreakers {
+		position.TieValues, o.tieValues[i] = &o.tieValues, tieBreaker.getSortValue(row)
 	}
 	return position
 }
 
-// ClonePosition returns a copy of position that owns its keyword.
+func (o *Order) getSortValue(row uint32) record.Value {
+	return o.ComputeSortValue(o.column.getValue(row, &o.buffer))
+}
+
+// ClonePosition returns a copy of position that owns its keywords and TieValues.
 func ClonePosition(position record.Position) record.Position {
 	position.Value.Keyword = bytes.Clone(position.Value.Keyword)
+	if position.TieValues != nil {
+		position.TieValues = new(*position.TieValues)
+		for i, value := range position.TieValues {
+			position.TieValues[i].Keyword = bytes.Clone(value.Keyword)
+		}
+	}
 	return position
 }

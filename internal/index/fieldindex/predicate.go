@@ -5,8 +5,9 @@ import (
 	"github.com/lagbound/lagbound/internal/index/tags"
 )
 
-// predicate is one compiled condition: a *valuePredicate, *listPredicate, *keyPredicate, *partPredicate or
-// *disjunction. The methods that take rows are called through type switches, so that those rows can stay on the stack.
+// predicate is one compiled condition: a *valuePredicate, *listPredicate, *keyPredicate, *partPredicate,
+// *circlePredicate or *disjunction. The methods that take rows are called through type switches, so that those rows can
+// stay on the stack.
 type predicate interface {
 	// refresh follows the changes of the table since the last call.
 	refresh()
@@ -58,6 +59,8 @@ func (m *Matcher) compileCondition(condition *record.Condition) (predicate, erro
 	switch {
 	case err != nil:
 		return nil, err
+	case condition.Within != nil:
+		return newCirclePredicate(c, condition)
 	case c.lists != nil:
 		return newListPredicate(c, condition)
 	default:
@@ -86,6 +89,8 @@ func (c conjunction) compactRows(rows []uint32, satisfied predicate) int {
 			count = len(p.filter(rows[:count]))
 		case *keyPredicate:
 			count = len(p.filter(rows[:count]))
+		case *circlePredicate:
+			count = len(p.filter(rows[:count]))
 		case *partPredicate:
 			count = len(p.filter(rows[:count]))
 		case *disjunction:
@@ -103,6 +108,8 @@ func (c conjunction) narrowSelection(selected *rowSelection, start int) {
 		case *valuePredicate:
 			p.narrowSelection(selected, start)
 		case *listPredicate:
+			p.narrowSelection(selected, start)
+		case *circlePredicate:
 			p.narrowSelection(selected, start)
 		case *disjunction:
 			p.narrowSelection(selected, start)

@@ -14,6 +14,8 @@ func (c conjunction) estimateRowNanoseconds() (total int) {
 			if p.needsBlocks {
 				total += p.lists.estimateRowNanoseconds()
 			}
+		case *circlePredicate:
+			total += circleNanoseconds
 		case *disjunction:
 			for _, alternative := range p.alternatives {
 				total += alternative.estimateRowNanoseconds()

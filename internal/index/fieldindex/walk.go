@@ -28,7 +28,9 @@ type Walk struct {
 	segments     []segment
 	isOrdered    bool
 	isDescending bool
-	start, end   *record.Position
+	// hasTieBreakers means that the index does not have the order of the rows with equal values.
+	hasTieBreakers bool
+	start, end     *record.Position
 	// cursorKeyword backs the moving bound of segments[0].
 	cursorKeyword keywordBuffer
 }
@@ -66,9 +68,15 @@ func (m *Matcher) NewCandidateWalk(other *Walk) *Walk {
 
 // NewOrderedWalk returns a walk over the rows after start (nil for all) that can
 // stop early through SetEnd. Its Length is for the first limit of matchCount
-// evenly spread matches.
+// evenly spread matches. It returns nil for an order by distance, which no index has.
 func (m *Matcher) NewOrderedWalk(order *Order, start *record.Position, limit, matchCount int) *Walk {
-	w := &Walk{isOrdered: true, isDescending: order.Descending, start: start}
+	if order.Near != nil {
+		return nil
+	}
+	w := &Walk{isOrdered: true, isDescending: order.Descending, hasTieBreakers: len(order.TieBreakers) > 0}
+	if start != nil {
+		w.start = w.includeTies(*start, w.isDescending)
+	}
 	share := min(1, float64(limit)/float64(max(1, matchCount)))
 	if order.column != nil {
 		m.addFieldSegments(w, order.column, share)
@@ -151,8 +159,19 @@ func (m *Matcher) clipToRanges(sources []source) []source {
 // SetEnd lets an ordered walk skip the rows that sort after end.
 func (w *Walk) SetEnd(end record.Position) {
 	if w.isOrdered {
-		w.end = &end
+		w.end = w.includeTies(end, !w.isDescending)
 	}
+}
+
+// includeTies returns position. With tie breakers, it has the lowest key, or if isUpper the highest,
+// so that the walk reads every row with its value.
+func (w *Walk) includeTies(position record.Position, isUpper bool) *record.Position {
+	if w.hasTieBreakers {
+		if position.Key = (record.Key{}); isUpper {
+			position.Key = record.FullRange.GetLastKey()
+		}
+	}
+	return &position
 }
 
 // IsDone reports whether the walk has no more rows.

@@ -19,7 +19,7 @@ from lagbound._errors import (
 )
 from lagbound._facets import Facet, Facets, RangeCount
 from lagbound._operations import Delete, Operation, Patch, Put
-from lagbound._page import Boost, PageOptions, TextQuery
+from lagbound._page import Boost, OrderKey, PageOptions, TextQuery
 from lagbound._results import (
     Change,
     ChangePage,
@@ -61,6 +61,7 @@ __all__ = [
     "LagboundError",
     "NotFoundError",
     "Operation",
+    "OrderKey",
     "OutcomeUnknownError",
     "OverloadedError",
     "PageOptions",

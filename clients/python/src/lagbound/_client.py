@@ -14,9 +14,11 @@ from lagbound._operations import Delete, Operation, Patch, Put
 from lagbound._page import (
     Boost,
     CountOptions,
+    OrderBy,
     PageOptions,
     TextQuery,
     decode_page,
+    encode_order,
     encode_page_options,
 )
 from lagbound._results import (
@@ -264,7 +266,7 @@ class Client(Updates):
         self,
         filter: Filter | None = None,
         *,
-        order_by: str | None = None,
+        order_by: OrderBy | None = None,
         descending: bool = False,
         limit: int = 100,
         cursor: str | None = None,
@@ -274,12 +276,10 @@ class Client(Updates):
         **options: Unpack[PageOptions],
     ) -> Records:
         """Return one page of the records that match `filter`, after `cursor` if it is given."""
-        if descending and order_by is None:
-            raise InvalidArgumentError("descending is True, which requires order_by")
         response = self._post(
             "/v1/query",
             filter=filter,
-            order_by=None if order_by is None else {"field": order_by, "descending": descending},
+            order_by=encode_order(order_by, descending),
             limit=limit,
             cursor=cursor,
             consistency=consistency,
@@ -293,7 +293,7 @@ class Client(Updates):
         self,
         filter: Filter | None = None,
         *,
-        order_by: str | None = None,
+        order_by: OrderBy | None = None,
         descending: bool = False,
         page_size: int = 1000,
         consistency: Consistency = "bounded",

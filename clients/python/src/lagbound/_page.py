@@ -1,11 +1,12 @@
 """The options and the response that queries and searches share."""
 
 from collections.abc import Mapping, Sequence
-from typing import Any, Literal, Required, TypedDict
+from typing import Any, Literal, Required, TypeAlias, TypedDict
 
+from lagbound._errors import InvalidArgumentError
 from lagbound._facets import Facet, decode_facets
 from lagbound._results import Records, decode_missing_shards, decode_records, decode_text_match
-from lagbound._values import UNCHANGED, Filter
+from lagbound._values import UNCHANGED, Filter, GeoPoint
 
 
 class TextQuery(TypedDict, total=False):
@@ -20,8 +21,33 @@ class TextQuery(TypedDict, total=False):
     prefix: bool
 
 
+class OrderKey(TypedDict, total=False):
+    """One key of `order_by`. A geo_point field sorts by its distance from `near`."""
+
+    field: Required[str]
+    descending: bool
+    near: GeoPoint
+
+
+OrderBy: TypeAlias = str | OrderKey | Sequence[str | OrderKey]
+
+
+def encode_order(order_by: OrderBy | None, descending: bool) -> object:
+    """Return the JSON form of `order_by`. `descending` applies to a single field name."""
+    if isinstance(order_by, str):
+        return {"field": order_by, "descending": descending}
+    if descending:
+        raise InvalidArgumentError("descending is True, which requires order_by to be a field name")
+    if isinstance(order_by, Sequence):
+        return [{"field": key} if isinstance(key, str) else key for key in order_by]
+    return order_by
+
+
 class Decay(TypedDict):
-    """2^(-d / `half_life`), where d is the distance from `origin`, in seconds for a timestamp."""
+    """2^(-d / `half_life`), where d is the distance from `origin`.
+
+    It is in seconds for a timestamp, and in meters for a geo_point.
+    """
 
     field: str
     origin: object

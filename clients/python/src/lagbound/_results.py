@@ -35,7 +35,7 @@ class Record:
 
     id: str
     version: int
-    fields: dict[str, str | int | float | list[str]]
+    fields: dict[str, str | int | float | list[str] | dict[str, float]]
     embedding: NDArray[np.float32] | None = None
     payload: Any = None
     distance: float | None = None

@@ -20,9 +20,10 @@ from lagbound._errors import InvalidArgumentError
 
 Keywords: TypeAlias = list[str] | tuple[str, ...] | set[str] | frozenset[str] | NDArray[Any]
 Scalar: TypeAlias = str | float | datetime | np.integer[Any] | np.floating[Any] | np.bool_
-Fields: TypeAlias = Mapping[str, Scalar | Keywords | None]
+GeoPoint: TypeAlias = Mapping[str, float]
+Fields: TypeAlias = Mapping[str, Scalar | Keywords | GeoPoint | None]
 FieldType: TypeAlias = Literal[
-    "keyword", "keyword_list", "int64", "float64", "bool", "timestamp", "text"
+    "keyword", "keyword_list", "int64", "float64", "bool", "timestamp", "geo_point", "text"
 ]
 Embeddings: TypeAlias = Mapping[str, ArrayLike | None]
 Metric: TypeAlias = Literal["cosine", "l2", "dot"]
@@ -334,6 +335,8 @@ def convert_fields(fields: Fields) -> Fields:
             continue
         if isinstance(value, datetime) and value.tzinfo is not None:
             converted[name] = value.isoformat()
+        elif isinstance(value, Mapping) and value.keys() == {"lat", "lon"}:
+            converted[name] = dict(value)
         elif isinstance(value, (list, tuple, set, frozenset)) or (
             isinstance(value, np.ndarray) and value.ndim == 1
         ):
@@ -341,7 +344,7 @@ def convert_fields(fields: Fields) -> Fields:
         else:
             raise InvalidArgumentError(
                 f"fields.{name} is {value!r}, expected a str, a number, a bool, "
-                "a datetime with a time zone, a list of str or None"
+                "a datetime with a time zone, a dict of lat and lon, a list of str or None"
             )
     return converted
 

@@ -21,6 +21,7 @@ var parquetNodes = map[*fieldtype.Type]parquet.Node{
 	fieldtype.Float64:     parquet.Leaf(parquet.DoubleType),
 	fieldtype.Bool:        parquet.Leaf(parquet.BooleanType),
 	fieldtype.Timestamp:   parquet.Timestamp(parquet.Microsecond),
+	fieldtype.GeoPoint:    parquet.String(),
 	fieldtype.Text:        parquet.String(),
 }
 

@@ -1,0 +1,49 @@
+# Locations and orders with several keys
+
+A marketplace shows listings near a buyer, often with promoted ones first. That needs a point type, a circle filter, an order by distance, and an order with several keys.
+Times are from one run each on 8 shared cores of an AMD EPYC, while other tests ran, so they show magnitudes only.
+
+## The stored form
+
+| option | result |
+|---|---|
+| Two integer columns | A circle is a band of latitudes, which holds much of a country. One field would need two IDs. Not built. |
+| A spatial index of its own, such as S2 cells or a k-d tree | It needs its own checkpoint, verification and memory accounting. An S2 cell does not return the decimal degrees that were written. Not built. |
+| Microdegrees in Z-order, in one `int64` | Chosen. The store, backups, the feed, `verify` and the ordered index need no change, and 52.52 is returned as 52.52. |
+
+## Circles
+
+A circle's bounding box is covered with at most 16 aligned squares, each of which is one range of the ordered index. The planner treats these like the ranges of any
+condition, so it walks them or scans. Each row in them is then tested against the box and the circle. The box has two parts at the antimeridian, and every longitude at a pole.
+The squares of such a polar box are 34 degrees wide, so a small circle at a pole reads far more rows than it matches.
+
+`BenchmarkGeoQueries` has 1,000,000 points that are uniform in a square of 10 degrees:
+
+| request | time |
+|---|---|
+| Count within 1 km | 0.02 ms |
+| Count within 10 km | 0.07 ms |
+| Count within 100 km | 6 ms |
+| Count within 1,000 km, which is every point | 57 ms |
+| The nearest 48, without a filter | 12 and 19 ms in two runs |
+
+An order by distance reads every match, and drops the rows outside the box of its last result before it computes a distance. A search in growing circles would avoid that scan. It is not built.
+
+## Equal distances on every node
+
+Nodes compare their distances in merges and cursors, and a purge's filter is evaluated on several nodes. `math.Sin` can differ in its last bit between architectures, because Go
+fuses multiplications and additions on arm64. The haversine therefore uses a Taylor series whose products are rounded explicitly. Orders and circles compare the haversine itself,
+so they need no inverse sine. This follows the language specification, and was not run on arm64.
+
+Four series in sequence took 53 ns per point. One loop that evaluates all four takes 31 ns, because their latencies overlap.
+Distances are within 10^-5 m of a formula with vectors, except within 15 km of the antipode, where the haversine is flat and the test allows 0.5 m.
+
+The center of a circle is rounded like a stored point. Otherwise a radius of 0 around the coordinates of a write would miss that record.
+
+## Several keys
+
+A position has its later values behind a pointer, so that a search's candidates, which embed a position, grow by 8 bytes instead of 80.
+The ordered walk uses the first key's index, and reads all rows that tie with the cursor or with the last result. With a first key of few values, the walk
+is abandoned at twice the cost of collecting every match, as for a filter that correlates with the order.
+
+An order of one key without `near` keeps the peer message and the cursor of 0.5.0. A node of 0.5.0 would ignore further keys, so they are refused until the upgrade is finalized.
