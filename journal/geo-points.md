@@ -1,7 +1,7 @@
 # Locations and orders with several keys
 
 A marketplace shows listings near a buyer, often with promoted ones first. That needs a point type, a circle filter, an order by distance, and an order with several keys.
-Times are from one run each on 8 shared cores of an AMD EPYC, while other tests ran, so they show magnitudes only.
+Times are from 8 shared cores of an AMD EPYC, while other tests ran, so they show magnitudes only. Each is from one run, unless it says otherwise.
 
 ## The stored form
 
@@ -25,9 +25,18 @@ The squares of such a polar box are 34 degrees wide, so a small circle at a pole
 | Count within 10 km | 0.07 ms |
 | Count within 100 km | 6 ms |
 | Count within 1,000 km, which is every point | 57 ms |
-| The nearest 48, without a filter | 12 and 19 ms in two runs |
 
-An order by distance reads every match, and drops the rows outside the box of its last result before it computes a distance. A search in growing circles would avoid that scan. It is not built.
+## The nearest records
+
+The first version read every match, and dropped the rows outside the box of its last result before it computed a distance. That is still the fallback.
+Now a query first walks circles from 200 m on, each with four times the radius, until one holds the whole page or their cost reaches half of that of the fallback.
+
+| the nearest 48 of the same points | three alternating runs |
+|---|---|
+| Every match | 10.1, 9.8 and 13.9 ms |
+| Growing circles | 0.33, 0.29 and 0.25 ms |
+
+A later page reads the circle of the earlier pages again, so its cost grows with its depth.
 
 ## Equal distances on every node
 
@@ -45,5 +54,8 @@ The center of a circle is rounded like a stored point. Otherwise a radius of 0 a
 A position has its later values behind a pointer, so that a search's candidates, which embed a position, grow by 8 bytes instead of 80.
 The ordered walk uses the first key's index, and reads all rows that tie with the cursor or with the last result. With a first key of few values, the walk
 is abandoned at twice the cost of collecting every match, as for a filter that correlates with the order.
+
+Queries with one key were timed before and after in three alternating runs. One seller's listings by price took 87, 95 and 100 µs before, and 97, 101 and 105 µs after.
+For all listings by price, and for pages in key order, the ranges of the runs overlapped widely.
 
 An order of one key without `near` keeps the peer message and the cursor of 0.5.0. A node of 0.5.0 would ignore further keys, so they are refused until the upgrade is finalized.

@@ -68,15 +68,19 @@ func TestCirclesAndDistanceOrdersMatchTheModel(t *testing.T) {
 	}
 }
 
-// newPointIndex returns an index of points that are uniform in a square of 10 degrees.
-func newPointIndex(t testing.TB, rowCount int) *Index {
-	x, random := newIndex(t, newConfig(t, 4, 1<<30)), rand.New(rand.NewPCG(1, 2))
-	changes := make([]Change, rowCount)
+// generatePointChanges returns points that are uniform in a square of 10 degrees.
+func generatePointChanges(rowCount int) []Change {
+	changes, random := make([]Change, rowCount), rand.New(rand.NewPCG(1, 2))
 	for i := range changes {
 		point := record.NewInt64(int64(geo.NewPoint(45+10*random.Float64(), 5+10*random.Float64())))
 		changes[i] = Change{Key: getKey(i), Version: 1, Fields: record.Fields(nil).Append(locationField, point)}
 	}
-	for batch := range slices.Chunk(changes, 1000) {
+	return changes
+}
+
+func newPointIndex(t testing.TB, rowCount int) *Index {
+	x := newIndex(t, newConfig(t, 4, 1<<30))
+	for batch := range slices.Chunk(generatePointChanges(rowCount), 1000) {
 		require.NoError(t, x.Apply(batch))
 	}
 	return x
@@ -95,6 +99,27 @@ func TestSmallCircleIsReadFromTheOrderedIndex(t *testing.T) {
 		require.Less(t, plan.Walk.Length, rowCount/25)
 		return nil
 	}))
+}
+
+// The index is large enough for the walks of circles to cost less than a scan.
+func TestNearestPagesEqualThoseOfAFullSort(t *testing.T) {
+	x, random := newPointIndex(t, 60_000), rand.New(rand.NewPCG(5, 6))
+	for range 6 {
+		center := geo.NewPoint(44.5+11*random.Float64(), 4.5+11*random.Float64())
+		request := QueryRequest{Scope: fullScope, Order: record.Order{HasField: true, Field: locationField, Near: &center}}
+		var expected []record.Position
+		for _, change := range generatePointChanges(60_000) {
+			expected = append(expected, request.Order.GetPosition(change.Key, change.Fields))
+		}
+		slices.SortFunc(expected, request.Order.Compare)
+		for range 12 {
+			request.Limit = 1 << random.IntN(8)
+			page, err := x.Query(t.Context(), request)
+			require.NoError(t, err)
+			require.Equal(t, expected[:request.Limit], page)
+			request.After, expected = &page[len(page)-1], expected[len(page):]
+		}
+	}
 }
 
 func BenchmarkGeoQueries(b *testing.B) {

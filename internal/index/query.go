@@ -61,6 +61,8 @@ func (x *Index) Query(ctx context.Context, request QueryRequest) ([]record.Posit
 	if err == nil && q.orderedWalk != nil {
 		// A filter that correlates with the order makes the walk run long.
 		complete, err = q.WalkRows(q.orderedWalk, 2*q.collection.Cost, request.Limit, q.offerRows)
+	} else if err == nil && request.Order.Near != nil && !request.Order.Descending {
+		complete, err = q.walkCircles()
 	}
 	if err == nil && !complete {
 		err = q.CollectRows(q.collection, q.offerRows)

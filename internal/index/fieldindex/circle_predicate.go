@@ -20,13 +20,24 @@ type circlePredicate struct {
 	ranges []geo.Range
 }
 
-func newCirclePredicate(c *column, condition *record.Condition) (*circlePredicate, error) {
+func compileWithin(c *column, condition *record.Condition) (*circlePredicate, error) {
 	if c.codes == nil {
 		return nil, fmt.Errorf("a condition on field %q has Within, which requires a geo_point", c.field.Name)
 	}
-	p := &circlePredicate{column: c, circle: *condition.Within, box: geo.NewBox(*condition.Within)}
-	p.ranges = p.box.ListRanges()
-	return p, nil
+	return newCirclePredicate(c, *condition.Within), nil
+}
+
+func newCirclePredicate(c *column, circle geo.Circle) *circlePredicate {
+	box := geo.NewBox(circle)
+	return &circlePredicate{column: c, circle: circle, box: box, ranges: box.ListRanges()}
+}
+
+// NewCircleWalk returns a walk over the rows in circle. The order must have Near.
+func (o *Order) NewCircleWalk(circle geo.Circle) *Walk {
+	t := newCirclePredicate(o.column, circle).buildTerm()
+	w := &Walk{Length: t.getWalkLength(1)}
+	w.addSegments(t.sources, nil)
+	return w
 }
 
 func (p *circlePredicate) refresh() {}

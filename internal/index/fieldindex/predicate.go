@@ -60,7 +60,7 @@ func (m *Matcher) compileCondition(condition *record.Condition) (predicate, erro
 	case err != nil:
 		return nil, err
 	case condition.Within != nil:
-		return newCirclePredicate(c, condition)
+		return compileWithin(c, condition)
 	case c.lists != nil:
 		return newListPredicate(c, condition)
 	default:
