@@ -159,7 +159,7 @@ func (a *analysis) checkCodes() {
 		if write.requiresRecord() {
 			allowed = append(allowed, NotFound)
 		}
-		// On a full disk, a delete of an absent id has no space for its source version.
+		// On a full disk, a delete of an absent id has no space for its source version. listMutations checks the absence.
 		if write.Kind != Delete || write.SourceVersion != 0 {
 			allowed = append(allowed, CapacityExceeded)
 		}
@@ -189,9 +189,11 @@ func (a *analysis) checkCodes() {
 // isNewerCursorRefusal reports whether an outdated node has refused a cursor of a format that its release lacks.
 func (a *analysis) isNewerCursorRefusal(query *Query) bool {
 	call := query.GetLastPage().Call
-	since, isOutdated := a.history.OutdatedSince[call.Node]
-	return isOutdated && call.End > since && query.LikeID != "" && len(query.Pages) > 1 &&
-		call.Code == InvalidArgument && strings.HasPrefix(call.Message, "cursor is ")
+	return query.LikeID != "" && len(query.Pages) > 1 && call.Code == InvalidArgument &&
+		strings.HasPrefix(call.Message, "cursor is ") &&
+		slices.ContainsFunc(a.history.OutdatedRuns, func(run OutdatedRun) bool {
+			return run.Node == call.Node && run.Start < call.End && call.Start < run.End
+		})
 }
 
 // isIndexRefusal reports whether call was refused for an index that was dropped during the history.

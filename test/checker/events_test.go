@@ -37,6 +37,15 @@ func TestEventsIncrementsAndUpdates(t *testing.T) {
 		"a new put is skipped": {P1, func(s *script) {
 			s.addWrite(Write{Kind: Put, ID: "a", SourceVersion: 5}, "", 0, false).Attempts[0].IsOutdated = true
 		}},
+		"a full disk refuses the marker of an absent record": {"", func(s *script) {
+			s.addCreate("a", cheap)
+			s.addDelete()
+			s.addWrite(Write{Kind: Delete, ID: "a", SourceVersion: 7}, CapacityExceeded, 0, false)
+		}},
+		"a full disk refuses the delete of a stored record": {P1, func(s *script) {
+			s.addCreate("a", cheap)
+			s.addWrite(Write{Kind: Delete, ID: "a", SourceVersion: 7}, CapacityExceeded, 0, false)
+		}},
 		"a create loses the source version": {P1, func(s *script) {
 			s.addLatePut(true, 0)
 			s.addCreate("a", cheap)

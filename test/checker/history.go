@@ -32,14 +32,20 @@ type History struct {
 	ChildRanges map[uint64]HashRange
 	// RebuiltIndexes are the fields whose indexes were dropped and added again.
 	RebuiltIndexes []string
-	// OutdatedSince has the time from which a node ran a release that its cluster no longer allows.
-	OutdatedSince map[string]time.Duration
+	// OutdatedRuns are the periods in which a node ran a release that its cluster no longer allows.
+	OutdatedRuns []OutdatedRun
 	// PeakMemory maps a node's name to its highest resident set size in bytes.
 	PeakMemory map[string]int64
 	// Convergence is nil if the run ended before its faults were healed.
 	Convergence *Convergence
 	// Events describe the faults, for the reader of a saved history.
 	Events []Event
+}
+
+// OutdatedRun is one element of History.OutdatedRuns.
+type OutdatedRun struct {
+	Node       string
+	Start, End time.Duration
 }
 
 // Code is an error code of the API, one of the codes below, or "" for success.

@@ -93,7 +93,8 @@ func (k *keyHistory) listMutations() []*step {
 			steps = append(steps, &step{start: write.getEarliestEffect(), end: cmp.Or(write.JobDoneAt, never), write: write})
 		}
 		for i, attempt := range write.Attempts {
-			if attempt.Code == NotFound || attempt.Code == VersionConflict {
+			isRefusedMarker := attempt.Code == CapacityExceeded && write.Kind == Delete && write.SourceVersion != 0
+			if attempt.Code == NotFound || attempt.Code == VersionConflict || isRefusedMarker {
 				// A retry may repeat the result of an earlier attempt.
 				steps = append(steps, &step{start: write.Attempts[0].Start, end: attempt.End, write: write, result: &write.Attempts[i]})
 			}

@@ -1,6 +1,9 @@
 package checker
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestLikeIDIsChecked(t *testing.T) {
 	likeA := QueryRequest{Kind: Search, LikeID: "a", Limit: 2, IsStrong: true}
@@ -65,6 +68,27 @@ func TestLaterPageKeepsTheExample(t *testing.T) {
 			}
 			request := QueryRequest{Kind: Search, LikeID: "a", Limit: 1, MaxPages: 2, KeepsExample: test.keepsExample}
 			s.addPages(request, firstPage, secondPage)
+		})
+	}
+}
+
+func TestOnlyAnOutdatedNodeRefusesANewerCursor(t *testing.T) {
+	const callStart, callEnd = 10 * time.Second, 11 * time.Second
+	for name, test := range map[string]struct {
+		expected Promise
+		run      OutdatedRun
+	}{
+		"during the run": {"", OutdatedRun{"n1", 0, time.Minute}},
+		"at its end":     {"", OutdatedRun{"n1", 0, callStart + 1}},
+		"before the run": {P4, OutdatedRun{"n1", callEnd, time.Minute}},
+		"after the run":  {P4, OutdatedRun{"n1", 0, callStart}},
+		"another node":   {P4, OutdatedRun{"n2", 0, time.Minute}},
+	} {
+		requireFirstViolation(t, name, test.expected, func(s *script) {
+			s.addCreate("b", expensive)
+			s.OutdatedRuns = []OutdatedRun{test.run}
+			refusal := Call{Node: "n1", Start: callStart, End: callEnd, Code: InvalidArgument, Message: "cursor is malformed"}
+			s.addPages(QueryRequest{Kind: Search, LikeID: "a", Limit: 1, MaxPages: 2}, s.newPage(true, recordB), Page{Call: refusal})
 		})
 	}
 }

@@ -40,9 +40,11 @@ func (r *Recorder) RecordEvent(description string) {
 	r.update(func(h *History) { h.Events = append(h.Events, Event{r.ReadClock(), description}) })
 }
 
-// RecordOutdatedNode notes that node is about to run a release that its cluster no longer allows.
-func (r *Recorder) RecordOutdatedNode(node string) {
-	r.update(func(history *History) { history.OutdatedSince = map[string]time.Duration{node: r.ReadClock()} })
+// RecordOutdatedRun calls run, which starts and ends node on a release that its cluster no longer allows.
+func (r *Recorder) RecordOutdatedRun(node string, run func()) {
+	start := r.ReadClock()
+	defer r.update(func(h *History) { h.OutdatedRuns = append(h.OutdatedRuns, OutdatedRun{node, start, r.ReadClock()}) })
+	run()
 }
 
 // RecordMemory notes a sample of a node's peak resident set size in bytes.

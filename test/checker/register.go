@@ -86,7 +86,8 @@ func (r register) apply(s *step) (bool, register) {
 		return r.isOutdated(s.write) && s.result.Found == r.exists && r.mayHaveVersion(s.result.Version), r
 	case r.isOutdated(s.write):
 		return false, r
-	case s.result.Code == NotFound:
+	// CapacityExceeded is a step only for a delete with a source version.
+	case s.result.Code == NotFound, s.result.Code == CapacityExceeded:
 		return !r.exists, r
 	case s.result.Code == VersionConflict:
 		return r.mayConflict(s.write), r

@@ -104,6 +104,7 @@ func connectExternalCluster(t *testing.T, endpoints []string, initialNodeCount i
 	require.NoError(t, err)
 	c := newTestCluster(t, config)
 	c.UsesLists.Store(true)
+	c.IsFinalized.Store(status.ClusterVersion != "")
 	t.Cleanup(c.finish)
 	for _, endpoint := range endpoints {
 		c.connectNode(&localcluster.Node{Name: endpoint, GRPCAddress: endpoint})

@@ -265,14 +265,15 @@ func TestUpgradedClusterRefusesOutdatedNodes(t *testing.T) {
 	node.restartKeepingData(currentBinary)
 
 	node.Binary = *previousBinary
-	c.Recorder.RecordOutdatedNode(node.Name)
-	for _, directory := range []string{outdatedCopy, t.TempDir()} {
+	c.Recorder.RecordOutdatedRun(node.Name, func() {
+		for _, directory := range []string{outdatedCopy, t.TempDir()} {
+			node.kill()
+			node.removeData()
+			require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(directory)))
+			node.requireRefusedAtStart("its cluster allows no earlier one")
+		}
 		node.kill()
-		node.removeData()
-		require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(directory)))
-		node.requireRefusedAtStart("its cluster allows no earlier one")
-	}
-	node.kill()
+	})
 	node.restartWith(currentBinary)
 	c.waitUntilFinalized()
 	c.Converge()
