@@ -12,6 +12,9 @@ func (c *Coordinator) WatchSlowNodes(listSlowNodes func() map[transport.NodeID]s
 	c.router.WatchSlowNodes(listSlowNodes)
 }
 
+// CheckIsolation returns an error while the node refuses all requests, because it hears from no peer that could serve them.
+func (c *Coordinator) CheckIsolation() error { return c.router.CheckIsolation() }
+
 // FindUnservedShard returns one of the shards with the given IDs that no node within reach serves, or 0.
 func (c *Coordinator) FindUnservedShard(ctx context.Context, ids []uint64) uint64 {
 	return c.router.FindUnservedShard(ctx, ids)

@@ -28,6 +28,8 @@ type readiness struct {
 	unservedShard atomic.Uint64
 	// servesMostReplicas is the monitor's latest result of the method of that name.
 	servesMostReplicas atomic.Bool
+	// checkIsolation is the coordinator's CheckIsolation.
+	checkIsolation func() error
 }
 
 // checkReady returns nil if the node can answer requests, and another node may be taken down.
@@ -73,7 +75,8 @@ func (n *node) checkReady() error {
 		return fmt.Errorf("the replica of shard %d is recovering", recovering[0])
 	}
 	n.readiness.hasRecovered.Store(true)
-	return nil
+	// The replicas of an isolated node count as serving for up to the lag bound.
+	return n.readiness.checkIsolation()
 }
 
 func checkReplicasAreIntact(data *dataservice.Data) error {

@@ -185,6 +185,34 @@ func TestNodeThatIsCutOffBecomesUnready(t *testing.T) {
 	c.Converge()
 }
 
+func TestZoneThatRefusesRequestsIsUnreadyBeforeTheLagBound(t *testing.T) {
+	c, nodes := startScenario(t, clusterConfig{seed: 5509, nodeCount: 6, hasZones: true, lagBound: time.Hour})
+	zone := []*testNode{nodes[0], nodes[3]}
+	others := c.getNodes(zone...)
+	cutLinks(zone, others, faultinject.Stall)
+	cutLinks(others, zone, faultinject.Stall)
+	checkUnready := func(ctx context.Context) error {
+		if err := zone[0].Node.CheckReady(ctx); err == nil || !strings.Contains(err.Error(), "no node outside its zone") {
+			return errors.Join(errors.New("/readyz has another result"), err)
+		}
+		return nil
+	}
+	c.WaitUntil("the node is not ready", func(ctx context.Context) error {
+		if _, err := zone[0].client.Service.Count(ctx, &lagboundv1.CountRequest{}); err == nil {
+			return errors.New("the node still answers")
+		}
+		return checkUnready(ctx)
+	})
+	// The nodes of the zone keep exchanging discovery calls, which must not end the isolation.
+	for range 60 {
+		require.NoError(t, checkUnready(t.Context()))
+		time.Sleep(50 * time.Millisecond)
+	}
+	forEach(nodes, (*testNode).heal)
+	c.WaitUntil("the node is ready without a further request", zone[0].CheckReady)
+	c.Converge()
+}
+
 func TestZoneThatIsCutOffRefusesRequestsAtOnce(t *testing.T) {
 	c, nodes := startScenario(t, clusterConfig{seed: 5508, nodeCount: 6, hasZones: true})
 	c.StartWorkload()

@@ -29,9 +29,9 @@ func (r *Router) GuardIsolation(ctx context.Context) (_ context.Context, stop fu
 	if table := r.GetTable(); table == nil || table.State.ReplicaCount < 2 {
 		return ctx, func() {}, nil
 	}
-	if r.transport.GetSilence() > max(r.lastIsolation.getAge(), isolationTimeout) && !r.isSoleVoter() {
+	if err := r.CheckIsolation(); err != nil {
 		r.probeRandomShard()
-		return nil, nil, r.newIsolationError()
+		return nil, nil, err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(isolationProbeInterval, func() {
@@ -44,6 +44,14 @@ func (r *Router) GuardIsolation(ctx context.Context) (_ context.Context, stop fu
 		timer.Stop()
 		cancel(nil)
 	}, nil
+}
+
+// CheckIsolation returns an error if no frame has arrived since a request found this node isolated.
+func (r *Router) CheckIsolation() error {
+	if r.transport.GetSilence() > max(r.lastIsolation.getAge(), isolationTimeout) && !r.isSoleVoter() {
+		return r.newIsolationError()
+	}
+	return nil
 }
 
 // waitForIsolation reports false if ctx ends first.

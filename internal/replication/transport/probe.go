@@ -70,7 +70,8 @@ type frameClock struct {
 }
 
 func (c *frameClock) recordFrame(sender NodeID) {
-	if isIgnored := c.isIgnored.Load(); isIgnored == nil || !(*isIgnored)[sender] {
+	// An unidentified sender, as in a handshake or a discovery, may be an ignored peer.
+	if isIgnored := c.isIgnored.Load(); isIgnored == nil || len(*isIgnored) == 0 || sender != 0 && !(*isIgnored)[sender] {
 		c.lastFrame.Store(int64(time.Since(c.origin)))
 	}
 }
