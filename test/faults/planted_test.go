@@ -98,11 +98,12 @@ func listPlantedFeatureBugs(t *testing.T) []plantedBug {
 			{"internal/coordinator/facet_tally.go", "isProven() bool {", "isProven() bool {\nif t.Limit > 0 { return false }"},
 		}},
 		{checker.P2, "facet-lacks-the-count-of-a-node", findFault(t, "kill-minority"), []patch{
-			{"internal/coordinator/facets.go", "min(3*tally.Limit+32, extraCount/len(tallies))", "0"},
+			{"internal/coordinator/facets.go", "min(3*tally.Limit+32, extraCount/len(tallies))", "0 * extraCount"},
 			{"internal/coordinator/facet_tally.go", "return uint64(reply.Counts[limit-1])", "return 0"},
 		}},
 		{checker.ChangeFeed, "skips-a-change", findFault(t, "kill-minority"), []patch{
-			{"internal/shard/dataservice/changelog.go", "logged := &peerpb", "if change.Deleted && change.Version%16 == 0 { return true }\nlogged := &peerpb"},
+			{"internal/shard/dataservice/changelog.go", "if len(copiedKey) == 0 || change",
+				"if change.Deleted && change.Version%16 == 0 { return true }\nif len(copiedKey) == 0 || change"},
 		}},
 		{checker.Backup, "reads-later-writes", findFault(t, "kill-minority"), []patch{
 			{"internal/shard/dataservice/backup.go", "var errLeaseEnded", "var liveStore *store.Store\nvar errLeaseEnded"},
