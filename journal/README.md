@@ -167,6 +167,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [What the epochs, the record format and the components cost together](cost-of-restructuring.md)
 - [Model review of the fault tests replaced after 0.5.0](review-of-replaced-tests.md)
 - [Model test of the new writes, embeddings, text and boosts](review-catalog-and-text.md)
+- [Model test of zone faults, late attempts and planted bugs](review-zones-and-retries.md)
 
 ## Bugs
 

@@ -74,6 +74,16 @@ A third model read every edit of an existing file in `test/faults`, `test/lag`, 
 | `test/faults`, `test/lag` | As strict. New options are off for existing tests, and four planted bugs follow moved code with the same effect. |
 | Simulation | No operation or check is gone, but the workload is not the same. Text, events and named embeddings are now drawn too, so a seed has another schedule, and each earlier operation a slightly lower share. The seeds that expose the planted hazards were not searched again in this review. |
 
+## Third review
+
+A fourth model reviewed 940a3f8b, and narrowed two of the exceptions above. Those two edits are its own, and have unit tests.
+
+| edit | verdict |
+|---|---|
+| The `like_id` rule (940a3f8b) | Stricter, and effective. A build whose later pages read the record again failed a fault test, with a `NOT_FOUND` that the former rule accepted. `TestExternalCluster` had kept the former rule, and now has the new one. Upgrade tests keep it even after their finalization. If the embedding changes during the first page, each page may use either value. |
+| `isNewerCursorRefusal` | It now covers only calls that overlap the node's run on the barred release. |
+| `CAPACITY_EXCEEDED` for a delete with a source version | It is now a step of the linearization, which requires an absent record and a source version above the stored one. |
+
 ## Not read
 
 The removed unit tests outside `control/purge` and their successors, `test/knownbugs`, and most added tests, including `restarts_test.go` and `outdated_disks.go`.
