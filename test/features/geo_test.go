@@ -252,3 +252,24 @@ func TestOrderListsCirclesAndDecayMatchABruteForceModel(t *testing.T) {
 		require.InEpsilon(t, expectedScores[i], match.Score, 1e-4)
 	}
 }
+
+func TestTextSearchesUseCirclesDistanceOrdersAndDecay(t *testing.T) {
+	t.Parallel()
+	c := startGeoCluster(t, 1)
+	c.requireSuccess("index add title text")
+	for id, location := range edgeLocations {
+		c.requireHTTP("PUT", "/v1/records/"+id, `{"fields": {"title": "coat", "location": `+location+`}}`)
+	}
+	const origin = `{"lat": -16.8, "lon": 179.99}`
+	require.Equal(t, "a b c", c.listMatches("/v1/query",
+		`"filter": {"$text": "coat"}, "limit": 3, "order_by": [{"field": "location", "near": `+origin+`}]`))
+	formatBoosts := func(weight float64) string {
+		return fmt.Sprintf(`"boosts": [{"weight": %v, "decay": {"field": "location", "origin": %s, "half_life": 10000}}]`, weight, origin)
+	}
+	// The shards' term statistics may differ until they are merged.
+	c.waitUntil("equal texts are ranked by their distance", func() bool {
+		return c.listMatches("/v1/search", `"text": "coat", "k": 3, `+formatBoosts(1)) == "a b c"
+	})
+	require.Equal(t, "b a",
+		c.listMatches("/v1/search", `"text": "coat", "filter": `+formatCircle(-16.8, 179.99, 15_000)+`, `+formatBoosts(-0.9)))
+}
