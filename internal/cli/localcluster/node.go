@@ -215,7 +215,7 @@ func (n *Node) Wait(ctx context.Context) error {
 // WaitUntilReady polls /readyz until the node is in an initialized cluster and
 // all its replicas serve. It fails if the node is not running.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
-	for {
+	for cause := error(nil); ; {
 		if !n.IsRunning() {
 			return n.Wait(ctx)
 		}
@@ -223,8 +223,12 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
+		// A request that the end of ctx has cut short says less than the one before it.
+		if cause == nil || ctx.Err() == nil {
+			cause = err
+		}
 		if !concurrent.Sleep(ctx, pollInterval) {
-			return fmt.Errorf("node %s is not ready: %w: %w", n.Name, ctx.Err(), err)
+			return fmt.Errorf("node %s is not ready: %w: %w", n.Name, ctx.Err(), cause)
 		}
 	}
 }
