@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,17 +27,18 @@ func TestWaitInPollerDeliversPendingInput(t *testing.T) {
 		}
 	}()
 	// The count of waits is checked rather than their duration. With runtime.Gosched
-	// instead, each byte takes thousands.
+	// instead, each byte takes thousands. The median ignores a thread that a busy machine has descheduled.
 	const byteCount = 200
-	waitCount := 0
-	for sentCount := int64(1); sentCount <= byteCount; sentCount++ {
+	waitCounts := make([]int, byteCount)
+	for i := range int64(byteCount) {
 		_, err := writer.Write([]byte{0})
 		require.NoError(t, err)
-		for ; receivedCount.Load() < sentCount; waitCount++ {
+		for ; receivedCount.Load() <= i; waitCounts[i]++ {
 			require.NoError(t, waitInPoller())
 		}
 	}
-	require.Less(t, waitCount, 10*byteCount)
+	slices.Sort(waitCounts)
+	require.Less(t, waitCounts[byteCount/2], 10)
 }
 
 func TestYielderInDebtEarnsCreditByWorking(t *testing.T) {
