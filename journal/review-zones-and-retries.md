@@ -19,7 +19,8 @@ nodes added during an outage, and rolling restarts that waited only for `/readyz
 
 Such a node refused every request from 0.6 s after the cut, but `/readyz` returned 200 until its replicas exceeded the lag bound: for 6 s by default, and for 30.9 s with a bound of 30 s.
 Readiness now includes the condition under which the node refuses requests at once. That alone would have flapped in a zone, whose handshakes and discovery calls have no sender yet,
-and so reset the silence about once a second. They no longer count where a zone's own frames do not. A node that gets no request still stays ready for the lag bound.
+and so reset the silence every few seconds. They no longer count where a zone's own frames do not. In three cuts each, both nodes became ready again without that change,
+and with it stayed unready from about 1 s after the cut until its end. A node that gets no request still stays ready for the lag bound.
 
 One further count failed at a ready node, in the first 3 s after its zone's outgoing links were cut.
 
@@ -51,5 +52,7 @@ New draws had given each simulation seed another schedule, so the searches were 
 | 25 planted bugs of the fault tests | All are detected. Two no longer compiled, and were repaired. `TestPlantedBugsApply` checks only that the text matches. |
 | 15 directed hazards | All are detected. |
 | 6 hazards of confirmed starts | Found by the seeds 9, 12, 19, 19, 19 and 52. |
-| 4 reverted fixes: leading before the term, applying before it, reading ahead, and a failed sync | Found by the seeds 1, 2, 34 and 56. |
-| The other 10 reverted fixes | **Not shown.** They compile, and passed the few seeds for which there was time. They had needed [hundreds or thousands](simulation.md#reverted-fixes). |
+| 7 reverted fixes | Found by seed 1 (`leader-before-term`), 2 (`apply-before-term`), 6 (both `split-lost`), 34 (`read-ahead-to-commit`), 40 (`commit-hint`) and 56 (`failed-sync`). |
+| The other 7 reverted fixes | **Not shown.** They compile, and passed the first 48 to 55 seeds, which was all that there was time for. They had needed [206 to 3,045](simulation.md#reverted-fixes). |
+
+Those are `mixed-files`, `leaderless-child`, `abandoned-split-with-stale-members`, `stop-in-membership-entry`, `uncommitted-snapshot`, `sender-term` and `install-after-fence`.
