@@ -84,6 +84,13 @@ A fourth model reviewed 940a3f8b, and narrowed two of the exceptions above. Thos
 | `isNewerCursorRefusal` | It now covers only calls that overlap the node's run on the barred release. |
 | `CAPACITY_EXCEEDED` for a delete with a source version | It is now a step of the linearization, which requires an absent record and a source version above the stored one. |
 
+## The catch-up limit and the count of refusals
+
+| change | verdict |
+|---|---|
+| `TestPausedReplicaServesWithinItsPausePlusTenSeconds` and its [successors](catch-up-limit.md#tests-that-were-replaced) | Stricter on refused writes, and looser on the time to catch up, which is the new rule's purpose. No document promised the old deadline. The pause of one minute had been dropped, and is restored. |
+| `TestRefusalsAreCountedByReason` | It tests the counters, not a fault. Its old load is now queued instead of refused. It still requires an `index_lag` refusal, and now compares every reason with its metric. |
+
 ## Not read
 
 The removed unit tests outside `control/purge` and their successors, `test/knownbugs`, and most added tests, including `restarts_test.go` and `outdated_disks.go`.

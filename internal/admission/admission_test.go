@@ -206,7 +206,7 @@ func TestReplicaThatIsFasterThanTheWritesCatchesUpWithoutDelayingAny(t *testing.
 
 func TestPausedReplicaCatchesUpInAnOverload(t *testing.T) {
 	testtier.RequireIntegration(t)
-	for _, duration := range []time.Duration{3 * time.Second, 8 * time.Second, 20 * time.Second} {
+	for _, duration := range []time.Duration{3 * time.Second, 8 * time.Second, 20 * time.Second, time.Minute} {
 		s := newSimulation(100_000, 100_000, 100_000)
 		s.pause(300_000, duration)
 		require.Greater(t, s.offer(300_000, computeCatchUpTime(duration), false), 0.98*catchUpShare*100_000)
