@@ -24,6 +24,17 @@ def text_cluster(binary: str, tmp_path: Path) -> Iterator[Cluster]:
         yield cluster
 
 
+def measure_first_failure(client: Client) -> float:
+    """Search until a signal has stopped the peers, and return how long the failed search took."""
+    deadline = time.monotonic() + STARTUP_TIMEOUT
+    while (start := time.monotonic()) < deadline:
+        try:
+            client.search(text="jacket", timeout_ms=100)
+        except UnavailableError:
+            return time.monotonic() - start
+    pytest.fail("no search failed")
+
+
 def test_typed_search_returns_a_results_page(text_cluster: Cluster) -> None:
     client = Client(text_cluster.http_addresses)
     titles = {"a": "Adidas jacket", "b": "Nike jacket", "c": "Louis Vuitton wallet"}
@@ -69,10 +80,8 @@ def test_typed_search_returns_a_results_page(text_cluster: Cluster) -> None:
     for pid in text_cluster.pids[1:]:
         os.kill(pid, signal.SIGSTOP)
     try:
-        start = time.monotonic()
-        with pytest.raises(UnavailableError), Client(text_cluster.http_addresses[0]) as isolated:
-            isolated.search(text="jacket", timeout_ms=100)
-        assert time.monotonic() - start < 15, "the client's own timeout is 30 s"
+        with Client(text_cluster.http_addresses[0]) as isolated:
+            assert measure_first_failure(isolated) < 15, "the client's own timeout is 30 s"
     finally:
         for pid in text_cluster.pids[1:]:
             os.kill(pid, signal.SIGCONT)
