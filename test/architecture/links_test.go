@@ -60,7 +60,7 @@ func TestLinksHaveTargets(t *testing.T) {
 
 func TestEveryPageIsListed(t *testing.T) {
 	for _, page := range listPages(t, "docs", "docs/*", "journal", "journal/bugs") {
-		index, link := "README.md", page
+		index, link := "docs/README.md", strings.TrimPrefix(page, "docs/")
 		if strings.HasPrefix(page, "journal/") {
 			index, link = path.Join(path.Dir(page), "README.md"), path.Base(page)
 		}
