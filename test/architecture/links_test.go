@@ -15,6 +15,7 @@ var (
 	codeBlock         = regexp.MustCompile("(?s)```.*?```")
 	relativeLink      = regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]+))?\)`)
 	headingLine       = regexp.MustCompile(`(?m)^#+ (.+)`)
+	explicitAnchor    = regexp.MustCompile(`<a id="([^"]+)">`)
 	anchorPunctuation = regexp.MustCompile(`[^\pL\pN_ -]`)
 )
 
@@ -36,7 +37,11 @@ func listPages(t *testing.T, directoryPatterns ...string) (pages []string) {
 }
 
 func listAnchors(t *testing.T, page string) (anchors []string) {
-	for _, heading := range headingLine.FindAllStringSubmatch(readProse(t, page), -1) {
+	prose := readProse(t, page)
+	for _, anchor := range explicitAnchor.FindAllStringSubmatch(prose, -1) {
+		anchors = append(anchors, anchor[1])
+	}
+	for _, heading := range headingLine.FindAllStringSubmatch(prose, -1) {
 		words := anchorPunctuation.ReplaceAllString(strings.ToLower(heading[1]), "")
 		anchors = append(anchors, strings.ReplaceAll(words, " ", "-"))
 	}
