@@ -120,6 +120,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Client retries, hedging and routing](client-retries.md)
 - [One retry state machine, and the retry budget](retry-state-machine.md)
 - [Import, export and the Python client](import.md)
+- [The structure of the manual](manual.md)
 - [Upserts](upserts.md)
 - [Source versions and delete markers](source-versions.md)
 - [Increments and updates by filter](updates.md)
