@@ -33,8 +33,38 @@ To find lost facts, a script listed each number, code span, link and heading of 
 - A summary of `if_version` said that every mismatch is `VERSION_CONFLICT`. A patch of an absent record is `NOT_FOUND`.
 - A summary of the fault model promised right answers unless a majority has lost data. The promise is narrower: one lost disk in a failed majority can end it. Check each summary against the table that it introduces.
 
+## Model review
+
+A second model, which read no Go code, compared `guarantees.md`, `api.md`, `operations.md` and `schema.md` with their versions at aced03ce.
+It found no lost promise or procedure step. Most changes of meaning were new introductory sentences that claimed more than the rules below them:
+
+| page | claim of the rewrite | correction |
+|---|---|---|
+| `guarantees.md` | A write can be retried safely. | That needs the same idempotency key. |
+| `guarantees.md` | The example's read and search always return the new price. | That ends with the delete, and a search may fail instead. |
+| `guarantees.md` | An outdated disk votes in three cases. | `--replicas 1` is a fourth. |
+| `operations.md` | A node never sets aside the only copy of a shard. | The rule covers only `--replicas 1` and a sole voter after a recovery. |
+| `operations.md` | Moving all nodes needs every node on this release. | Moving any majority does. |
+| `operations.md` | An unfinalized upgrade refuses the new features. | It refuses the requests that need a new format. |
+| `schema.md` | Normal expiry does not suspend a schedule. | That holds only after a check has passed on a value. |
+| `schema.md` | Any lower bound purges records that never expire. | The bound must be 0 or less. |
+| `api.md` | A put has three exceptions, and a purge is invalid in two cases. | Reserved values are a fourth exception, and an invalid filter is another case. |
+
+Three release numbers returned, because "very old files" or "an earlier release" does not tell a reader whether a limit or a measurement applies.
+
+The model then did the three tasks over HTTP and the command line, on three local nodes with its own schema of 12 fields and 300 listings. All succeeded at the first attempt.
+The replacement node was ready within about 2 s, had a write from the outage, and passed `verify`. These gaps appeared, and the pages now cover them:
+
+- Sorting by price as the guide described turned 203 matches into 0, because `text` defaults to `auto` and `$text` to `all`.
+- A range on `expires_at`, which the guide advised, hid all 300 listings, because they lacked the field.
+- The guide did not say how to build a page without typed words. An empty `text` matches nothing, and a query refuses `k` and `boosts`.
+- `GET /v1/records/{id}` returns the embedding, although the reference said that reads omit it. `like_id` of a record without an embedding had no documented result.
+- The guide did not say that `dimensions` is optional, or that a replacement node takes the default `--memory-limit` instead of its predecessor's.
+
+The review did not run gRPC, the clients, zones, a secured cluster or the other procedures of `operations.md`.
+
 ## Not done
 
 - The pages are not in directories, and `architecture.md` is not divided by subsystem.
 - `architecture.md`, `capacity.md`, `known-issues.md`, `performance.md` and `testing.md` still name old releases, many as the source of a measurement.
-- No reader who lacks the code has yet tried the three tasks.
+- No person has tried the three tasks, only the model of the review above.
