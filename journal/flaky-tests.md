@@ -36,3 +36,7 @@ A change cost 129 to 159 and 121 to 144 µs of CPU, and 0.6 to 1.6% and 0.5 to 1
 | `TestUnreachableClusterEndsRetries` | No other test takes a closed port. This cause is inferred. | once | none |
 
 With six planted bugs, 50 runs each, the first test failed 292 of 300 runs after its change, and 294 before, false failures included.
+
+The simulation ended every run after 2 minutes of real time, to stop a goroutine that never blocks. Seed 10 simulates 100 s and needs 58 s of CPU time,
+and it exceeded that limit once beside the other stages of CI. The limit now applies to the time without a log line, which is the symptom of such a goroutine.
+The scenario's own timeouts, which are in simulated time, did not change.

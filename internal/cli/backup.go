@@ -48,7 +48,9 @@ type backupCommand struct {
 	// SingleWriter allows a service without conditional writes. It is off because simultaneous backups could then
 	// replace each other. Turn it on if each backup has its own location (journal/backup-exclusion.md).
 	SingleWriter bool `help:"Promise that no other backup writes to this location, for S3 without conditional writes."`
-	Resume       bool `env:"-" help:"Keep the shards that an unfinished backup in this location has copied."`
+	// Resume saves copying the finished shards again. It is off because those shards then date from the
+	// earlier run. Turn it on to continue a backup that failed recently (journal/bugs/R200-throttled-backup.md).
+	Resume bool `env:"-" help:"Keep the shards that an unfinished backup in this location has copied."`
 	backupFlags
 }
 

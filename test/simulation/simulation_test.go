@@ -28,8 +28,9 @@ import (
 
 const repositoryRoot = "../.."
 
-// seedTimeout is in real time. It ends a run in which a goroutine never blocks.
-const seedTimeout = 2 * time.Minute
+// logIdleTimeout is in real time. It ends a run in which a goroutine never blocks, so that the log stops growing.
+// It does not bound the whole run, whose duration depends on the seed and on the machine's load.
+const logIdleTimeout = 2 * time.Minute
 
 var (
 	seeds           = driver.SeedRange{First: 1, Last: 48}
@@ -93,18 +94,32 @@ func requireProgram(t *testing.T, build func() (string, error)) string {
 	return program
 }
 
+// watchedLog restarts idleTimer at every write.
+type watchedLog struct {
+	content   []byte
+	idleTimer *time.Timer
+}
+
+func (l *watchedLog) Write(data []byte) (int, error) {
+	l.idleTimer.Reset(logIdleTimeout)
+	l.content = append(l.content, data...)
+	return len(data), nil
+}
+
 // runSeed returns the log of a run, and why it failed.
 func runSeed(ctx context.Context, program string, seed uint64, arguments ...string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	log := &watchedLog{idleTimer: time.AfterFunc(logIdleTimeout, cancel)}
+	defer log.idleTimer.Stop()
 	command := exec.CommandContext(ctx, program, append(arguments, "-seed", fmt.Sprint(seed))...)
 	command.Env, command.WaitDelay = scheduler.Environment, 10*time.Second
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
-	log, err := command.CombinedOutput()
-	if err != nil {
-		return log, fmt.Errorf("%w: %.2000s", err, failurePattern.Find(log))
+	command.Stdout, command.Stderr = log, log
+	if err := command.Run(); err != nil {
+		return log.content, fmt.Errorf("%w: %.2000s", err, failurePattern.Find(log.content))
 	}
-	return log, nil
+	return log.content, nil
 }
 
 func saveLog(t *testing.T, name string, log []byte) {
