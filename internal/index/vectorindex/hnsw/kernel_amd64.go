@@ -1,6 +1,10 @@
 package hnsw
 
-import "golang.org/x/sys/cpu"
+import (
+	"sync/atomic"
+
+	"golang.org/x/sys/cpu"
+)
 
 var hasAVX512, hasAVX2 = cpu.X86.HasAVX512F, cpu.X86.HasAVX2
 
@@ -23,3 +27,17 @@ func mergeCandidatesAVX2(items, candidates []candidate) (insertedCount int, unex
 //
 //go:noescape
 func mergeCandidatesAVX512(items *[registerBeamWidth]candidate, candidates []candidate) (insertedCount int, unexpanded uint64)
+
+// decodeRow requires hasAVX2. It stores the target of every field, and returns a mask of the fields that are in use.
+func decodeRow(row edgeRow, targets *edgeBuffer) (usedFields uint32) {
+	if row.isNarrow() {
+		return decodeNarrowRowAVX2(&row[0], targets)
+	}
+	return decodeWideRowAVX2(&row[0], targets)
+}
+
+//go:noescape
+func decodeNarrowRowAVX2(row *atomic.Uint64, targets *edgeBuffer) (usedFields uint32)
+
+//go:noescape
+func decodeWideRowAVX2(row *atomic.Uint64, targets *edgeBuffer) (usedFields uint32)

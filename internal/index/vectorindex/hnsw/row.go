@@ -1,6 +1,7 @@
 package hnsw
 
 import (
+	"math/bits"
 	"slices"
 	"sync/atomic"
 )
@@ -44,6 +45,16 @@ func (r edgeRow) getCapacity() int {
 
 // loadTargets decodes the edges into buffer, without their flags.
 func (r edgeRow) loadTargets(buffer *edgeBuffer) []uint32 {
+	if hasAVX2 {
+		// Only a concurrent write leaves an empty field before a used one.
+		if usedFields := decodeRow(r, buffer); usedFields&(usedFields+1) == 0 {
+			return buffer[:bits.Len32(usedFields)]
+		}
+	}
+	return r.loadTargetsPortable(buffer)
+}
+
+func (r edgeRow) loadTargetsPortable(buffer *edgeBuffer) []uint32 {
 	count := 0
 	add := func(field uint64) {
 		buffer[count] = uint32(field) - 1
