@@ -136,12 +136,42 @@ func (r edgeRow) tryAppend(edge uint32) bool {
 		}
 		r.setEdges(edges)
 	case index >= 0:
-	case r.isNarrow():
-		r[count/3].Store(r[count/3].Load() | uint64(edge+1)<<(count%3*narrowBits))
 	default:
-		r[count/2].Store(r[count/2].Load() | uint64(edge+1)<<(count%2*wideBits))
+		r.setField(count, edge)
 	}
 	return true
+}
+
+// setField overwrites the field at index, which holds no tree edge. A target of NoSlot empties it.
+func (r edgeRow) setField(index int, target uint32) {
+	word, shift, mask := &r[index/3], index%3*narrowBits, uint64(narrowMask)
+	if !r.isNarrow() {
+		word, shift, mask = &r[index/2], index%2*wideBits, wideMask
+	}
+	word.Store(word.Load()&^(mask<<shift) | uint64(target+1)<<shift)
+}
+
+// replaceEdge redirects the edge at index to target, as a plain edge. edges is the row's result of loadEdges,
+// which it may overwrite.
+func (r edgeRow) replaceEdge(edges []uint32, index int, target uint32) {
+	if edges[index]&treeFlag == 0 {
+		r.setField(index, target)
+		return
+	}
+	edges[index] = target
+	r.setEdges(edges)
+}
+
+// removeEdge is like replaceEdge, and moves the last edge to index.
+func (r edgeRow) removeEdge(edges []uint32, index int) {
+	last := len(edges) - 1
+	if edges[index]&treeFlag == 0 {
+		r.setField(index, edges[last])
+		r.setField(last, NoSlot)
+		return
+	}
+	edges[index] = edges[last]
+	r.setEdges(edges[:last])
 }
 
 // findTarget returns the index of the edge to target, or -1.

@@ -45,3 +45,28 @@ func TestRowSkipsEmptyFieldsBeforeUsedOnes(t *testing.T) {
 		require.Equal(t, targets[skippedCount:], row.loadTargets(new(edgeBuffer)))
 	})
 }
+
+func TestRowChangesOnlyOneEdge(t *testing.T) {
+	visitRandomRows(func(row edgeRow, edges []uint32) {
+		const replacement = 12345
+		for index := range edges {
+			row.setEdges(edges)
+			row.replaceEdge(slices.Clone(edges), index, replacement)
+			others := slices.Delete(slices.Clone(edges), index, index+1)
+			requireSameEdges(t, append(slices.Clone(others), replacement), row)
+
+			row.setEdges(edges)
+			row.removeEdge(slices.Clone(edges), index)
+			requireSameEdges(t, others, row)
+		}
+	})
+}
+
+func requireSameEdges(t *testing.T, expected []uint32, row edgeRow) {
+	t.Helper()
+	actual := row.loadEdges(new(edgeBuffer))
+	slices.Sort(expected)
+	slices.Sort(actual)
+	require.Equal(t, expected, actual)
+	require.NotZero(t, row[lockWordIndex].Load()&lockBit, "the row has lost its lock")
+}
