@@ -29,12 +29,19 @@ type neighborhood struct {
 	// stale or overwritten by a collision.
 	memberIndex [memberIndexLength]uint8
 
-	distances    [maxMembers][maxMembers]float32
-	measuredRows uint64
+	// isShared says that the edges of most members will be repaired. A member's distances are then computed together.
+	isShared  bool
+	distances [maxMembers][maxMembers]float32
+	// measured holds the valid columns of each row of distances.
+	measured [maxMembers]uint64
+	scratch  struct {
+		slots     [maxMembers]uint32
+		distances [maxMembers]float32
+	}
 }
 
 // collectMembers makes n the neighborhood of retiredSlot on layer.
-func (n *neighborhood) collectMembers(retiredSlot uint32, layer int) {
+func (n *neighborhood) collectMembers(retiredSlot uint32, layer int, isShared bool) {
 	var (
 		buffer          edgeBuffer
 		tombstoneBuffer [maxTombstoneRows]uint32
@@ -50,7 +57,8 @@ func (n *neighborhood) collectMembers(retiredSlot uint32, layer int) {
 			}
 		}
 	}
-	n.retiredSlot, n.layer, n.memberCount, n.measuredRows = retiredSlot, layer, len(members), 0
+	n.retiredSlot, n.layer, n.memberCount, n.isShared = retiredSlot, layer, len(members), isShared
+	clear(n.measured[:len(members)])
 }
 
 func (n *neighborhood) getAllMembers() uint64 { return 1<<n.memberCount - 1 }
@@ -62,21 +70,42 @@ func (n *neighborhood) getMemberBit(slot uint32) uint64 {
 	return uint64(convertToInt(n.members[index] == slot)) << index & n.getAllMembers()
 }
 
-// getDistances returns the distances from the member at index to all members.
-func (n *neighborhood) getDistances(index int) []float32 {
-	if n.measuredRows>>index&1 == 0 {
-		n.measuredRows |= 1 << index
-		n.measureMembers(n.members[index], n.distances[index][:])
+// getDistances returns the distances from the member at index to the members in required. Other elements are
+// undefined. It computes the distance of each pair once.
+func (n *neighborhood) getDistances(index int, required uint64) []float32 {
+	distances := n.distances[index][:n.memberCount]
+	if required&^n.measured[index] == 0 {
+		return distances
 	}
-	return n.distances[index][:n.memberCount]
+	if n.isShared {
+		required = n.getAllMembers()
+	}
+	missing := required &^ n.measured[index]
+	n.measureMembers(n.members[index], missing, distances)
+	n.measured[index] |= missing
+	for ; missing != 0; missing &= missing - 1 {
+		other := bits.TrailingZeros64(missing)
+		n.distances[other][index] = distances[other]
+		n.measured[other] |= 1 << index
+	}
+	return distances
 }
 
-func (n *neighborhood) measureMembers(source uint32, distances []float32) {
+// measureMembers stores the distance from source to each of members at that member's index.
+func (n *neighborhood) measureMembers(source uint32, members uint64, distances []float32) {
 	prefixLength := n.graph.codes.GetCodeLength()
 	if n.layer == 0 {
 		prefixLength = n.graph.prefix.getLength()
 	}
-	n.graph.codes.EstimateLinkDistances(source, n.members[:n.memberCount], prefixLength, distances)
+	slots := n.scratch.slots[:0]
+	for rest := members; rest != 0; rest &= rest - 1 {
+		slots = append(slots, n.members[bits.TrailingZeros64(rest)])
+	}
+	n.graph.codes.EstimateLinkDistances(source, slots, prefixLength, n.scratch.distances[:])
+	for _, distance := range n.scratch.distances[:len(slots)] {
+		distances[bits.TrailingZeros64(members)] = distance
+		members &= members - 1
+	}
 }
 
 // chooseReplacement considers the members nearest to slot that are not among
@@ -93,12 +122,12 @@ func (n *neighborhood) chooseReplacement(slot uint32, edges []uint32) uint32 {
 	}
 	var buffer [maxMembers]float32
 	distances, self := buffer[:], n.getMemberBit(slot)
-	if self != 0 {
-		distances = n.getDistances(bits.TrailingZeros64(self))
-	} else {
-		n.measureMembers(slot, distances)
-	}
 	fallback, untried := NoSlot, n.getAllMembers()&^neighbors&^self
+	if self != 0 {
+		distances = n.getDistances(bits.TrailingZeros64(self), untried)
+	} else {
+		n.measureMembers(slot, untried, distances)
+	}
 	for trial := 0; untried != 0 && (trial < replacementTrials || fallback == NoSlot); trial++ {
 		index := findNearestMember(distances, untried)
 		untried &^= 1 << index
@@ -126,10 +155,7 @@ func findNearestMember(distances []float32, members uint64) int {
 // hasNearerMember reports whether one of members is nearer than limit to the
 // member at index.
 func (n *neighborhood) hasNearerMember(index int, members uint64, limit float32) bool {
-	if members == 0 {
-		return false
-	}
-	distances, nearerCount := n.getDistances(index), 0
+	distances, nearerCount := n.getDistances(index, members), 0
 	for ; members != 0; members &= members - 1 {
 		nearerCount += convertToInt(distances[bits.TrailingZeros64(members)] < limit)
 	}
