@@ -13,7 +13,7 @@ import (
 const (
 	phaseIdle uint32 = iota
 	// phaseDetach visits each retired slot, gives its children new parents and
-	// repairs the in-edges from its own neighbors, whose codes are then cached.
+	// repairs the in-edges from its own neighbors on layers 0 and 1, whose codes are then cached.
 	phaseDetach
 	// phaseScan repairs the remaining edges of each other slot, or in a local sweep
 	// those of the slots around the retired ones.
