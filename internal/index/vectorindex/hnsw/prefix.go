@@ -50,6 +50,15 @@ func (c *prefixController) adjustLength() {
 	}
 }
 
+// prefetchCodes starts loading prefixLength components of slots, whose distances are computed next.
+func (g *Graph) prefetchCodes(slots []uint32, prefixLength int) {
+	if prefixLength == g.codes.GetCodeLength() {
+		g.codes.PrefetchForImmediateUse(slots)
+	} else {
+		g.codes.PrefetchPrefixes(slots, prefixLength)
+	}
+}
+
 // rankByWholeCodes replaces the estimates in the beam of a finished layer by distances. It reports whether
 // estimates selected the beam's slots.
 func (w *worker) rankByWholeCodes(l *linker) (isEstimated bool) {
@@ -65,7 +74,7 @@ func (w *worker) rankByWholeCodes(l *linker) (isEstimated bool) {
 	for i, item := range l.beam.items {
 		estimatedOrder[i] = item.getSlot()
 	}
-	copy(l.beam.items, w.rankTargets(l.source, estimatedOrder))
+	copy(l.beam.items, w.rankTargets(l.source, estimatedOrder, w.codes.GetCodeLength()))
 	if isOrderSimilar(l.beam.items, estimatedOrder) {
 		return true
 	}

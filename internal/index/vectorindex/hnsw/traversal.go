@@ -161,7 +161,7 @@ func expandBeams(group []*traversal, layer int) {
 			slots = t.gatherNeighbors(slots)
 		}
 		for _, t := range group {
-			t.prefetchPending()
+			g.prefetchCodes(t.measuring, t.getPrefixLength())
 		}
 		for _, t := range group {
 			t.measurePending()
@@ -284,14 +284,6 @@ func (t *traversal) getPrefixLength() int {
 		return t.graph.codes.GetCodeLength()
 	}
 	return t.prefixLength
-}
-
-func (t *traversal) prefetchPending() {
-	if codes := t.graph.codes; t.getPrefixLength() == codes.GetCodeLength() {
-		codes.PrefetchForImmediateUse(t.measuring)
-	} else {
-		codes.PrefetchPrefixes(t.measuring, t.prefixLength)
-	}
 }
 
 // measurePending queues the gathered slots that are near enough.

@@ -35,7 +35,7 @@ func (w *worker) attachToSecondNeighbor(child uint32) bool {
 	layer := w.edges.getLevel(child)
 	for _, neighbor := range w.edges.getRow(child, layer).loadTargets(&neighborBuffer) {
 		targets := w.edges.getRow(neighbor, layer).loadTargets(&targetBuffer)
-		if w.attachToFirst(child, w.appendRankedParents(rankedBuffer[:0], child, targets)) {
+		if w.attachToFirst(child, w.appendRankedParents(rankedBuffer[:0], child, targets, w.codes.GetCodeLength())) {
 			return true
 		}
 	}
@@ -44,12 +44,13 @@ func (w *worker) attachToSecondNeighbor(child uint32) bool {
 
 // appendRankedParents appends those of slots that can adopt child, nearest first, and overwrites slots.
 // The copy outlives the pruning of a full parent, which also ranks slots.
-func (w *worker) appendRankedParents(ranked []candidate, child uint32, slots []uint32) []candidate {
+func (w *worker) appendRankedParents(ranked []candidate, child uint32, slots []uint32, prefixLength int) []candidate {
 	slots = slices.DeleteFunc(slots, func(slot uint32) bool { return !w.canAdopt(slot, child) })
-	return append(ranked, w.rankTargets(child, slots)...)
+	return append(ranked, w.rankTargets(child, slots, prefixLength)...)
 }
 
-// reattachToTree gives child a parent among its own neighbors, if possible.
+// reattachToTree gives child a parent among its own neighbors, if possible. The sweep has loaded many of their
+// code prefixes, so those rank them.
 func (w *worker) reattachToTree(child uint32) {
 	var (
 		decoded edgeBuffer
@@ -60,7 +61,7 @@ func (w *worker) reattachToTree(child uint32) {
 		targets = append(targets, w.edges.getRow(child, level).loadTargets(&decoded)...)
 	}
 	var rankedBuffer [len(buffer)]candidate
-	w.attachToTree(child, w.appendRankedParents(rankedBuffer[:0], child, targets))
+	w.attachToTree(child, w.appendRankedParents(rankedBuffer[:0], child, targets, w.prefix.getLength()))
 }
 
 func (w *worker) canAdopt(parent, child uint32) bool {
