@@ -28,6 +28,7 @@ var (
 	benchmarkWorkers    = flag.Int("graph.workers", 4, "Config.Workers")
 	benchmarkTurnovers  = flag.Int("graph.turnovers", 5, "times that BenchmarkChurn replaces every slot")
 	benchmarkQueryCount = flag.Int("graph.query-count", 2000, "generated queries per measurement of recall")
+	benchmarkSeed       = flag.Uint64("graph.seed", 7, "Config.Seed")
 	fashionDirectory    = flag.String("graph.fashion", "/usr/share/datasets/fashion-mnist", "directory of Debian's dataset-fashion-mnist")
 )
 
@@ -54,7 +55,7 @@ func newBenchmarkFixture(b *testing.B) *fixture {
 	metric, err := vector.ParseMetric(*benchmarkMetric)
 	require.NoError(b, err)
 	config := newConfig(metric, *benchmarkDimensions)
-	config.MaxSlots, config.Workers = *benchmarkSlots*5/4, *benchmarkWorkers
+	config.MaxSlots, config.Workers, config.Seed = *benchmarkSlots*5/4, *benchmarkWorkers, *benchmarkSeed
 	f := newFixture(b, config)
 	f.generator = newGenerator(config.Dimensions, 1000)
 	return f
@@ -94,7 +95,7 @@ func logSearches(b *testing.B, f *fixture, label string, queries [][]float32) {
 }
 
 // BenchmarkChurn builds a graph, purges 8% at random, and then replaces every
-// slot several times, oldest first, with a sweep after each 8%.
+// slot several times, oldest first, with a sweep after each 8%. At last it purges the 8% nearest one slot.
 func BenchmarkChurn(b *testing.B) {
 	f := newBenchmarkFixture(b)
 	queries, stepSize := f.generateEmbeddings(*benchmarkQueryCount), *benchmarkSlots*8/100
@@ -123,6 +124,10 @@ func BenchmarkChurn(b *testing.B) {
 		rebuilt.insertEmbeddings(embeddings)
 	}
 	logSearches(b, rebuilt, "rebuilt", queries)
+
+	f.deleteSlots(f.findNearest(f.embeddings[f.liveSlots[0]], stepSize))
+	f.reclaimAll()
+	logSearches(b, f, "churned and purged", queries)
 }
 
 // BenchmarkDeletedRegion deletes the 8% nearest one point, and searches for the
