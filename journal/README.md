@@ -59,6 +59,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Linking with code prefixes](prefix-links.md)
 - [Neighbor hints](neighbor-hints.md)
 - [Graph repair and slot reuse](graph-repair.md)
+- [A cheaper sweep, and where a loading builder waits](repair-cost.md)
 - [Sweeps of few tombstones](local-sweeps.md)
 - [Index density](index-density.md)
 - [Returning the memory of deleted records](index-compaction.md)
