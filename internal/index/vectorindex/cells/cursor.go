@@ -122,7 +122,7 @@ func (c *Cursor) setQuery(query []float32) {
 	for i, value := range query {
 		c.query.values[i] = float32(float64(value) * unit / length)
 	}
-	s.rotate(c.query.values)
+	s.rotation.Apply(c.query.values)
 	c.query.quantize()
 	c.scoreFactor, c.distanceOrigin = 1/(unit*length), -vector.ComputeProduct(query, s.origin)
 }

@@ -11,14 +11,13 @@ import (
 
 // The portable kernels define the results of the assembly kernels, which replace them where the CPU allows.
 var (
-	estimateScores    = estimateScoresPortable
-	expandMasks       = expandMasksPortable
-	selectRange       = selectRangePortable
-	matchTags         = matchTagsPortable
-	matchTagSet       = matchTagSetPortable
-	transformHadamard = transformHadamardPortable
-	encodeResidual    = encodeResidualPortable
-	subtractOffsets   = subtractOffsetsPortable
+	estimateScores  = estimateScoresPortable
+	expandMasks     = expandMasksPortable
+	selectRange     = selectRangePortable
+	matchTags       = matchTagsPortable
+	matchTagSet     = matchTagSetPortable
+	encodeResidual  = encodeResidualPortable
+	subtractOffsets = subtractOffsetsPortable
 
 	estimateSplitScores = estimateSplitScoresPortable
 )
@@ -128,22 +127,6 @@ func expandMasksPortable(blocks, masks, positions []uint32) (count int) {
 		}
 	}
 	return count
-}
-
-// transformHadamardPortable multiplies values by factors, and applies the Walsh-Hadamard transform.
-// The length is a power of two, and at least 64.
-func transformHadamardPortable(values, factors []float32) {
-	for i := range values {
-		values[i] *= factors[i]
-	}
-	for half := 1; half < len(values); half *= 2 {
-		for start := 0; start < len(values); start += 2 * half {
-			low, high := values[start:][:half], values[start+half:][:half]
-			for i, a := range low {
-				low[i], high[i] = a+high[i], a-high[i]
-			}
-		}
-	}
 }
 
 // encodeResidualPortable sets the bits of code where values is below step times the int8 centroid. It returns

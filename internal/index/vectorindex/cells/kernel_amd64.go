@@ -28,7 +28,7 @@ func init() {
 		estimateScores, matchTags, selectRange = estimateScoresAVX2, matchTagsAVX2, selectRangeAVX2
 		estimateSplitScores = estimateSplitScoresAVX2
 		matchTagSet, expandMasks = matchTagSetAVX2, expandMasksAVX2
-		transformHadamard, encodeResidual, subtractOffsets = transformHadamardAVX2, encodeResidualAVX2, subtractOffsetsAVX2
+		encodeResidual, subtractOffsets = encodeResidualAVX2, subtractOffsetsAVX2
 	}
 	if hasVNNI {
 		estimateScores, matchTags, expandMasks = estimateScoresVNNI, matchTagsAVX512, expandMasksAVX512
@@ -55,8 +55,6 @@ func matchTagSetAVX2(tags []uint16, set, blocks, masks []uint32)
 func expandMasksAVX2(blocks, masks, positions []uint32) (count int)
 
 func expandMasksAVX512(blocks, masks, positions []uint32) (count int)
-
-func transformHadamardAVX2(values, factors []float32)
 
 func encodeResidualAVX2(values []float32, centroid []byte, step float32, code []byte) (absoluteSum, squareSum float32)
 

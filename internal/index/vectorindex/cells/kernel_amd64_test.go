@@ -92,9 +92,7 @@ func TestFloatKernelsAgree(t *testing.T) {
 
 		expected := slices.Clone(values)
 		subtractOffsetsPortable(expected, others)
-		transformHadamardPortable(expected, others)
 		subtractOffsetsAVX2(values, others)
-		transformHadamardAVX2(values, others)
 		require.Equal(t, expected, values)
 
 		others[3] = float32(math.NaN())

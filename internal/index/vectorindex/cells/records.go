@@ -39,7 +39,7 @@ func (t *recordTable) initialize(budget *memory.Budget, dimensions, maxPositions
 	// The rotation spreads a vector evenly on each side of the end of its first window, but not between the sides.
 	// So a head takes the same share of both.
 	length := vector.GetPaddedLength(dimensions)
-	t.headStart = t.tailBytes * getWindowLength(length) / length
+	t.headStart = t.tailBytes * vector.GetWindowLength(length) / length
 	var headsErr, tailsErr error
 	t.heads, headsErr = memory.NewArray[byte](budget, maxPositions*t.headBytes)
 	t.tails, tailsErr = memory.NewArray[byte](budget, max(1, maxPositions*t.tailBytes))

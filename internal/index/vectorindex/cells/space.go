@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-	"math/bits"
-	"math/rand/v2"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
 )
@@ -13,8 +11,6 @@ import (
 const (
 	// factorBytes follow the bits of a code: its offset and its scale, each the high half of a float32.
 	factorBytes = 4
-	// rotationRounds spread even a single nonzero component evenly.
-	rotationRounds = 3
 	// maxMagnitude keeps the squares and products of a point's components finite.
 	maxMagnitude = 1e12
 	// minUnit and maxUnit keep the factors of the rotation within the range of float32.
@@ -28,44 +24,22 @@ type space struct {
 	metric     vector.Metric
 	dimensions int
 	// origin has the padded length of a point.
-	origin []float32
-	unit   float32
-	// factors holds the random signs of each round, with its normalization.
-	factors [rotationRounds][]float32
+	origin   []float32
+	unit     float32
+	rotation *vector.Rotation
 }
 
 func newSpace(metric vector.Metric, origin []float32, unit float32) *space {
 	length := vector.GetPaddedLength(len(origin))
 	s := &space{metric: metric, dimensions: len(origin), origin: make([]float32, length), unit: unit}
 	copy(s.origin, origin)
-	random, window := rand.NewPCG(1, 2), getWindowLength(length)
-	for round := range s.factors {
-		for i := range window {
-			factor := float32(1/math.Sqrt(float64(window))) * float32(1-2*int(random.Uint64()>>63))
-			// Each component is divided by the unit in the first round that includes it.
-			if round == 0 || round == 1 && length-window+i >= window {
-				factor /= unit
-			}
-			s.factors[round] = append(s.factors[round], factor)
-		}
-	}
+	s.rotation = vector.NewRotation(length, unit)
 	return s
 }
-
-// getWindowLength returns the number of components that a round of the rotation transforms.
-func getWindowLength(length int) int { return 1 << (bits.Len(uint(length)) - 1) }
 
 func (s *space) getLength() int { return len(s.origin) }
 
 func getRecordBytes(dimensions int) int { return vector.GetPaddedLength(dimensions)/8 + factorBytes }
-
-// rotate transforms the first and the last power of two of the components in turn, and divides by the unit.
-func (s *space) rotate(values []float32) {
-	window := len(s.factors[0])
-	for round, factors := range s.factors {
-		transformHadamard(values[round%2*(len(values)-window):][:window], factors)
-	}
-}
 
 // point is a vector of a space, with its int8 approximation.
 type point struct {
@@ -89,7 +63,7 @@ func newPoint(length int) *point {
 func (s *space) transform(p *point) {
 	clear(p.values[s.dimensions:])
 	subtractOffsets(p.values, s.origin)
-	s.rotate(p.values)
+	s.rotation.Apply(p.values)
 	p.quantize()
 }
 
