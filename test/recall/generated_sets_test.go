@@ -37,13 +37,15 @@ func addPrices(embeddings vectors, queriesByKind map[string]vectors) (rows []row
 }
 
 // listDistributionSets has the data of the conformance tests, which showed W7, W8, W19, W23, W50, W67, W68, W70 and K21.
-func listDistributionSets() (sets []dataSet) {
+// Each set has at least minDimensions.
+func listDistributionSets(minDimensions int) (sets []dataSet) {
 	const queryCount = 40
 	cases := slices.Concat(vectorsets.ScaleCases, vectorsets.Float32Cases)
 	for _, d := range vectorsets.Distributions {
 		cases = append(cases, vectorsets.ScaleCase{Records: d, TransformQuery: d.Transform})
 	}
 	for _, test := range cases {
+		test.Records.Dimensions = max(test.Records.Dimensions, minDimensions)
 		records, queries := test.Records, test.Records
 		queries.Transform = test.TransformQuery
 		set := dataSet{

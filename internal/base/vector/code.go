@@ -110,7 +110,8 @@ func (t *CodeTable) encodePlain(code *Code, embedding []float32) error {
 // on first use.
 func (t *CodeTable) prepareComponents(code *Code) []byte {
 	if code.components == nil {
-		code.components = make([]byte, t.stride)
+		// The capacity covers what unpackValues loads past the end.
+		code.components = make([]byte, t.stride, t.stride+blockBytes)
 	}
 	clear(code.components[t.dimensions:])
 	return code.components[:t.dimensions]
@@ -167,4 +168,34 @@ func (t *CodeTable) ParseCode(code *Code, data []byte) error {
 	copy(components, data[4:])
 	t.setFactors(code, math.Float32frombits(scaleBits))
 	return nil
+}
+
+// DecodeCode stores in values a vector whose product with multiplier is the point that code represents. Unlike
+// DecodeSlot, it loses no precision for subnormal embeddings.
+func (t *CodeTable) DecodeCode(code *Code, values []float32) (multiplier float64) {
+	if isExtended(code.components) {
+		t.decodeExtended(code.components, code.scale, values)
+		return 1
+	}
+	clear(values)
+	AddComponents(values[:t.dimensions], code.components, 1)
+	if t.metric == Cosine {
+		return float64(code.scale)
+	}
+	return float64(code.scale) / maxComponent
+}
+
+// HasCodeHash reports whether hash is that of a code of embedding, whichever centers existed when it was computed.
+// It overwrites scratch.
+func (t *CodeTable) HasCodeHash(embedding []float32, hash uint32, scratch *Code) bool {
+	// The center ID -1 stands for the plain code.
+	for centerID := -1; centerID <= int(t.lastCenterID.Load()) && t.encodePlain(scratch, embedding) == nil; centerID++ {
+		if centerID >= 0 {
+			t.extend(scratch, embedding, uint8(centerID))
+		}
+		if t.ComputeHash(scratch) == hash {
+			return true
+		}
+	}
+	return false
 }

@@ -39,8 +39,12 @@ func (t *CodeTable) DecodeSlot(slot uint32, values []float32) {
 		unpackValues(row, 8, t.GetStep(slot), t.getCenter(originID), values)
 		return
 	}
+	t.decodeExtended(row, t.scales.Items[slot], values)
+}
+
+func (t *CodeTable) decodeExtended(row []byte, step float32, values []float32) {
 	outliers, residual := splitExtended(row)
-	unpackValues(residual, int(row[widthOffset]), t.scales.Items[slot], t.getCenter(row[centerOffset]), values)
+	unpackValues(residual, int(row[widthOffset]), step, t.getCenter(row[centerOffset]), values[:t.dimensions])
 	for mask := t.getIndexMask(); len(outliers) > 0; outliers = outliers[4:] {
 		outlier := binary.LittleEndian.Uint32(outliers)
 		values[outlier&mask] += math.Float32frombits(outlier)
@@ -133,7 +137,7 @@ var unpackLayouts = func() (layouts [maxWidth + 1]unpackLayout) {
 }()
 
 // unpackValues stores center plus step times each signed integer of width bits. packed
-// must be part of a memory.Array, because the kernel loads up to 12 bytes past its end.
+// must be followed by accessible memory, because the kernel loads up to 12 bytes past its end.
 func unpackValues(packed []byte, width int, step float32, center, values []float32) {
 	done := unpackSIMD(values, packed, center, &unpackLayouts[width], width, step)
 	unpackPortable(packed[done/8*width:], width, step, center[done:], values[done:])

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 )
 
 // rotationRounds spread even a single nonzero component evenly.
@@ -56,6 +57,20 @@ func transformHadamardPortable(values, factors []float32) {
 			for i, a := range low {
 				low[i], high[i] = a+high[i], a-high[i]
 			}
+		}
+	}
+}
+
+var unitFactors = slices.Repeat([]float32{1}, MaxDimensions)
+
+// ApplyInverse reverses Apply for a rotation whose unit is 1.
+func (r *Rotation) ApplyInverse(values []float32) {
+	window := len(r.factors[0])
+	for round, factors := range slices.Backward(r.factors[:]) {
+		part := values[round%2*(len(values)-window):][:window]
+		transformHadamard(part, unitFactors[:window])
+		for i, factor := range factors {
+			part[i] *= factor
 		}
 	}
 }

@@ -1,0 +1,4 @@
+package shortcode
+
+//go:noescape
+func multiplyRows(query, table []byte, slots []uint32, products []int32)
