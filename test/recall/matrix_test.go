@@ -98,18 +98,22 @@ func writeMatrix(t *testing.T, matrix map[string]measurement) {
 // The IDs of the default fields, which are assigned in name order.
 const categoryField, priceField, sellerField record.FieldID = 0, 2, 3
 
-func buildIndex(t *testing.T, metric vector.Metric, rows []row) *index.Index {
-	dimensions := len(rows[0].embedding)
+func newIndex(t testing.TB, budget *memory.Budget, metric vector.Metric, dimensions int) *index.Index {
 	schema, err := record.NewSchema(dimensions, metric, record.DefaultFieldTypes)
 	require.NoError(t, err)
 	// One worker builds the same graph in every run.
-	x, err := index.New(index.Config{Schema: schema, Budget: memory.NewBudget("index", 1<<30), Workers: 1})
+	x, err := index.New(index.Config{Schema: schema, Budget: budget, Workers: 1})
 	require.NoError(t, err)
 	t.Cleanup(x.Close)
-	changes := make([]index.Change, len(rows))
-	for i, r := range rows {
+	return x
+}
+
+// insertRows inserts the rows from start to end, and completes the cells.
+func insertRows(t testing.TB, x *index.Index, rows []row, start, end int) {
+	changes := make([]index.Change, end-start)
+	for i, r := range rows[start:end] {
 		changes[i] = index.Change{
-			Key: record.NewKey(fmt.Sprint(i)), EmbeddingChanged: true, Embedding: record.Embedding{}.AppendValues(r.embedding),
+			Key: record.NewKey(fmt.Sprint(start + i)), EmbeddingChanged: true, Embedding: record.Embedding{}.AppendValues(r.embedding),
 			Fields: record.Fields{}.Append(categoryField, record.NewKeyword(r.fields.Category)).
 				Append(priceField, record.NewInt64(r.fields.Price)).Append(sellerField, record.NewKeyword(r.fields.Seller)),
 		}
@@ -118,10 +122,10 @@ func buildIndex(t *testing.T, metric vector.Metric, rows []row) *index.Index {
 		require.NoError(t, x.Apply(batch))
 	}
 	for hasWorked := true; hasWorked; {
+		var err error
 		hasWorked, err = x.RunTask(component.FillCache)
 		require.NoError(t, err)
 	}
-	return x
 }
 
 func convertFilter(filter workload.Filter) index.Scope {
@@ -206,7 +210,8 @@ func TestMatrix(t *testing.T) {
 				}
 				t.Parallel()
 				rows, classes := set.generate(t, rand.New(rand.NewPCG(1, 2)), rowCount)
-				x := buildIndex(t, set.metric, rows)
+				x := newIndex(t, memory.NewBudget("index", 1<<30), set.metric, len(rows[0].embedding))
+				insertRows(t, x, rows, 0, len(rows))
 				for _, class := range classes {
 					checkCase(t, name+","+class.name, measureClass(t, x, class))
 				}

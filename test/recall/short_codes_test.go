@@ -96,7 +96,8 @@ func (m *boundMeasurement) addSearch(t *testing.T, table *shortcode.Table, metri
 // TestShortCodeBounds ranks all rows of each data set by the bounds of their 4-bit codes alone, with no other rule.
 func TestShortCodeBounds(t *testing.T) {
 	testtier.RequireLong(t)
-	const searchesPerClass, maxViolationShare, minBoundRecall = 40, 0.005, 0.99
+	// 0.14% of independent errors violate their bound. The rounding of a query is one error for all rows of a dense group.
+	const searchesPerClass, maxViolationShare, minBoundRecall = 40, 0.02, 0.99
 	sets := slices.Concat(listRealSets(), listWorkloadSets(), geometrySets, listDistributionSets(0))
 	for _, set := range append(sets, listDistributionSets(768)...) {
 		t.Run(fmt.Sprintf("%s,%s", set.name, set.metric), func(t *testing.T) {

@@ -111,7 +111,7 @@ func (t *CodeTable) computePlainBounds(query *Query, slots []uint32, bounds []fl
 			product := float64(products[i]) + query.errorNorm*math.Sqrt(float64(t.squaredNorms.Items[slot]))
 			bound = -scale / maxComponent * (product*queryScale/maxComponent + maxComponentError*query.absoluteSum)
 		}
-		bounds[i] = roundLowerBound(bound)
+		bounds[i] = RoundLowerBound(bound)
 	}
 }
 
@@ -124,11 +124,11 @@ func (t *CodeTable) computeDecodedBound(query *Query, values []float32, step flo
 	switch t.metric {
 	case Cosine:
 		chord := max(0, math.Sqrt(2*max(0, distance))-boundChord(errorNorm))
-		return roundLowerBound(chord * chord / 2)
+		return RoundLowerBound(chord * chord / 2)
 	case L2:
-		return roundLowerBound(max(0, distance-errorNorm))
+		return RoundLowerBound(max(0, distance-errorNorm))
 	default:
-		return roundLowerBound(distance - (componentError+roundingNorm)*query.absoluteSum)
+		return RoundLowerBound(distance - (componentError+roundingNorm)*query.absoluteSum)
 	}
 }
 

@@ -185,15 +185,15 @@ func (t *CodeTable) DecodeCode(code *Code, values []float32) (multiplier float64
 	return float64(code.scale) / maxComponent
 }
 
-// HasCodeHash reports whether hash is that of a code of embedding, whichever centers existed when it was computed.
-// It overwrites scratch.
-func (t *CodeTable) HasCodeHash(embedding []float32, hash uint32, scratch *Code) bool {
+// FindCodeByHash reports whether hash is that of a code of embedding, whichever centers existed when it was computed.
+// If so, it stores that code in code.
+func (t *CodeTable) FindCodeByHash(code *Code, embedding []float32, hash uint32) bool {
 	// The center ID -1 stands for the plain code.
-	for centerID := -1; centerID <= int(t.lastCenterID.Load()) && t.encodePlain(scratch, embedding) == nil; centerID++ {
+	for centerID := -1; centerID <= int(t.lastCenterID.Load()) && t.encodePlain(code, embedding) == nil; centerID++ {
 		if centerID >= 0 {
-			t.extend(scratch, embedding, uint8(centerID))
+			t.extend(code, embedding, uint8(centerID))
 		}
-		if t.ComputeHash(scratch) == hash {
+		if t.ComputeHash(code) == hash {
 			return true
 		}
 	}

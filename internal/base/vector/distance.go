@@ -88,8 +88,8 @@ func clampToFloat32(value float64) float32 {
 	return float32(value)
 }
 
-// roundLowerBound returns a float32 whose ExpandDistance is at most bound.
-func roundLowerBound(bound float64) float32 {
+// RoundLowerBound returns a float32 whose ExpandDistance is at most bound.
+func RoundLowerBound(bound float64) float32 {
 	if bound == 0 {
 		return 0
 	}

@@ -14,6 +14,8 @@ type layout struct {
 	Kind
 	budget            *memory.Budget
 	maxRows, maxSlots int
+	// anchorCount is 0 for int8 codes.
+	anchorCount int
 }
 
 func (k Kind) newLayout(budget *memory.Budget, maxRows int) layout {
@@ -35,7 +37,9 @@ func (k Kind) ComputeMaxSlots(budgetBytes int64) int {
 }
 
 func (l *layout) getGraphConfig() hnsw.Config {
-	return hnsw.Config{Dimensions: l.Dimensions, Metric: l.Metric, MaxSlots: l.maxSlots, Budget: l.budget, Seed: 1}
+	return hnsw.Config{
+		Dimensions: l.Dimensions, Metric: l.Metric, MaxSlots: l.maxSlots, Budget: l.budget, Seed: 1, AnchorCount: l.anchorCount,
+	}
 }
 
 func (l *layout) getCellConfig(host cells.Host) cells.Config {

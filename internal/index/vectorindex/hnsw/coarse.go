@@ -72,7 +72,7 @@ func (s *Searcher) ScanCoarseSlots() CoarseSlots {
 	}
 	for range min(coarseScanLength, list.unscannedCount) {
 		list.unscannedCount--
-		if slot := uint32(list.unscannedCount); g.IsLive(slot) && g.codes.IsSlotCoarse(slot, centerID) {
+		if slot := uint32(list.unscannedCount); g.IsLive(slot) && g.codes.GetInt8Codes().IsSlotCoarse(slot, centerID) {
 			list.addSlot(slot)
 		}
 	}

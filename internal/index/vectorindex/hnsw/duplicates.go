@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
-	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/slotcodes"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 // grows one bucket at a time (linear hashing), so it never pauses to rehash.
 // Links hold slot+1, and 0 ends a chain. Only writer methods use it.
 type duplicateIndex struct {
-	codes       *vector.CodeTable
+	codes       *slotcodes.Table
 	seed        uint64
 	buckets     memory.PackedArray
 	links       memory.PackedArray
@@ -28,7 +28,7 @@ type duplicateIndex struct {
 
 func countBuckets(slotCount int) int { return slotCount/slotsPerBucket + 1 }
 
-func (d *duplicateIndex) initialize(config Config, codes *vector.CodeTable) error {
+func (d *duplicateIndex) initialize(config Config, codes *slotcodes.Table) error {
 	d.codes, d.seed, d.bucketCount = codes, rand.Uint64(), 1
 	var bucketsErr, linksErr error
 	d.buckets, bucketsErr = memory.NewPackedArray(config.Budget, countBuckets(config.MaxSlots), uint32(config.MaxSlots))
@@ -104,7 +104,7 @@ func (d *duplicateIndex) getBucket(hash uint32) uint32 {
 }
 
 // find returns a slot that has code, or NoSlot.
-func (d *duplicateIndex) find(code *vector.Code, hash uint32) uint32 {
+func (d *duplicateIndex) find(code *slotcodes.Code, hash uint32) uint32 {
 	for link := d.buckets.Get(d.getBucket(hash)); link != 0; link = d.links.Get(link - 1) {
 		if d.codes.ComputeSlotHash(link-1) != hash {
 			continue

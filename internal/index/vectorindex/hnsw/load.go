@@ -1,15 +1,14 @@
 package hnsw
 
 import (
-	"bytes"
 	"fmt"
 	"math/bits"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/slotcodes"
 )
 
 // Load reads the checkpoint with the given manifest. Slots keep their numbers and generations, and tombstones are live
@@ -27,9 +26,10 @@ func Load(config Config, directory itemlog.Directory, manifest []byte) (*Graph, 
 	}
 	return newFilledGraph(config, func(g *Graph) error {
 		g.saved = saved
-		if err := g.codes.ReadCenters(bytes.NewReader(decoder.Remaining())); err != nil {
+		if err := g.codes.ParseManifest(decoder.Remaining()); err != nil {
 			return err
 		}
+		g.prefix.initialize(g.codes)
 		return g.readLogs(directory)
 	})
 }
@@ -64,7 +64,7 @@ func (g *Graph) readLogs(directory itemlog.Directory) error {
 		return err
 	}
 	g.slots.count.Store(int64(slotCount))
-	codes := make([]vector.Code, len(g.workers))
+	codes := make([]slotcodes.Code, len(g.workers))
 	ages, err := directory.Read(&g.saved.codes, len(codes), func(workerIndex int, item itemlog.Item) error {
 		return g.parseCodeItem(item.Number, item.Content, &codes[workerIndex])
 	})
@@ -90,7 +90,7 @@ func (g *Graph) readLogs(directory itemlog.Directory) error {
 }
 
 // parseCodeItem sets the live bit of slot if it has a code.
-func (g *Graph) parseCodeItem(slot uint32, item []byte, scratch *vector.Code) error {
+func (g *Graph) parseCodeItem(slot uint32, item []byte, scratch *slotcodes.Code) error {
 	if len(item) == 0 {
 		g.slots.live.remove(slot)
 		return nil

@@ -65,17 +65,17 @@ func (g *Graph) readSlots(reader io.Reader, version, minSlotCount int) error {
 }
 
 func (g *Graph) readCodesAndCenters(reader io.Reader) error {
-	if err := g.readBlocks(reader, g.codes.GetSerializedSize()); err != nil {
+	if err := g.readBlocks(reader, g.codes.GetInt8Codes().GetSerializedSize()); err != nil {
 		return err
 	}
-	return g.codes.ReadCenters(reader)
+	return g.codes.GetInt8Codes().ReadCenters(reader)
 }
 
 // readPlainCodes rejects a checkpoint in which a sample shows so many coarse codes
 // that recall suffers, so that the index is rebuilt from the embeddings.
 func (g *Graph) readPlainCodes(reader io.Reader) error {
 	const sampleSize, maxCoarsePercent = 1024, 5
-	if err := g.readBlocks(reader, g.codes.GetUnpaddedSize()); err != nil {
+	if err := g.readBlocks(reader, g.codes.GetInt8Codes().GetUnpaddedSize()); err != nil {
 		return err
 	}
 	var sample []uint32
@@ -84,7 +84,7 @@ func (g *Graph) readPlainCodes(reader io.Reader) error {
 			sample = append(sample, uint32(slot))
 		}
 	}
-	if count := g.codes.CountCoarseCodes(sample); 100*count > maxCoarsePercent*len(sample) {
+	if count := g.codes.GetInt8Codes().CountCoarseCodes(sample); 100*count > maxCoarsePercent*len(sample) {
 		return fmt.Errorf("%d of %d sampled codes of version %d are too coarse for their embeddings, expected at most %d%%",
 			count, len(sample), plainCodesVersion, maxCoarsePercent)
 	}
@@ -193,10 +193,10 @@ func (g *Graph) parseBlock(block loadedBlock, codeSize int) error {
 		if state == stateFree {
 			continue
 		}
-		if err := g.codes.ParseCode(&code, data[:codeSize]); err != nil {
+		if err := g.codes.GetInt8Codes().ParseCode(&code, data[:codeSize]); err != nil {
 			return err
 		}
-		g.codes.SetCode(slot, &code)
+		g.codes.GetInt8Codes().SetCode(slot, &code)
 		g.slots.occupied.add(slot)
 		g.slots.allocated.Add(slot)
 		if state == stateLive {

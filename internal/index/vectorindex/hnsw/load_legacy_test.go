@@ -32,7 +32,7 @@ func encodeLegacyCheckpoint(g *Graph) (data []byte) {
 	for slot := range uint32(g.slots.getCount()) {
 		data = appendBlock(data, func(block []byte) []byte { return appendLegacySlot(block, g, slot) })
 	}
-	return g.codes.AppendCenters(appendEmptyBlock(data))
+	return g.codes.AppendManifest(appendEmptyBlock(data))
 }
 
 func appendLegacySlot(buffer []byte, g *Graph, slot uint32) []byte {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/slotcodes"
 )
 
 // The search for a slot's neighbors is limited by memory bandwidth, so it reads only a prefix of each code. It then
@@ -29,7 +29,7 @@ type prefixController struct {
 	searchCount, disagreementCount atomic.Int64
 }
 
-func (c *prefixController) initialize(codes *vector.CodeTable) {
+func (c *prefixController) initialize(codes *slotcodes.Table) {
 	c.lengths = codes.ListPrefixLengths()
 	c.lengthIndex = len(c.lengths) - 1
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/slotcodes"
 )
 
 const (
@@ -26,9 +27,11 @@ type Neighbor struct {
 // writer, but no slot that it sees is reused until Release.
 type Searcher struct {
 	traversal traversal
-	query     vector.Query
+	query     slotcodes.Query
 	epoch     uint32
 	linkTable slotHashTable
+	// code is scratch memory of HasEmbedding.
+	code slotcodes.Code
 }
 
 // AcquireSearcher returns a pooled searcher for query. It panics unless query

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/slotcodes"
 )
 
 const (
@@ -35,7 +35,7 @@ const (
 // searchPlan holds the parameters of a traversal.
 type searchPlan struct {
 	// The search is for query, or for the neighbors of source if query is nil.
-	query  *vector.Query
+	query  *slotcodes.Query
 	source uint32
 	// prefixLength is the number of components that the distances from source read, up to maxPrefixLayer.
 	prefixLength int

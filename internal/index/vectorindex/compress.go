@@ -1,0 +1,12 @@
+package vectorindex
+
+// CompressCodes replaces the int8 codes with 4-bit ones, unless searches for queries would then read too many records.
+// It reports whether the index has 4-bit codes. It must not overlap any other use of the index.
+//
+// It saves 372 bytes a record at 768 dimensions. No node calls it yet, because it cannot run beside searches, and
+// release 0.5.0 cannot read the checkpoints that follow it. See journal/anchored-codes.md.
+func (x *Index) CompressCodes(queries [][]float32) (isCompressed bool, err error) {
+	isCompressed, err = x.graph.CompressCodes(queries)
+	x.anchorCount = x.graph.GetCodes().GetAnchorCount()
+	return isCompressed, err
+}
