@@ -61,16 +61,16 @@ func transformHadamardPortable(values, factors []float32) {
 	}
 }
 
-var unitFactors = slices.Repeat([]float32{1}, MaxDimensions)
-
 // ApplyInverse reverses Apply for a rotation whose unit is 1.
 func (r *Rotation) ApplyInverse(values []float32) {
 	window := len(r.factors[0])
-	for round, factors := range slices.Backward(r.factors[:]) {
-		part := values[round%2*(len(values)-window):][:window]
+	for round := rotationRounds - 1; round >= 0; round-- {
+		part, factors := values[round%2*(len(values)-window):][:window], r.factors[round][:window]
 		transformHadamard(part, unitFactors[:window])
-		for i, factor := range factors {
-			part[i] *= factor
+		for i := range part {
+			part[i] *= factors[i]
 		}
 	}
 }
+
+var unitFactors = slices.Repeat([]float32{1}, MaxDimensions)

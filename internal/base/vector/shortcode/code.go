@@ -175,12 +175,7 @@ func (t *Table) decodeRotated(slot uint32, values []float32) (unit float64) {
 		clear(values)
 		return 0
 	}
-	for start := 0; start < t.length; start += blockLength {
-		output := (*[blockLength]float32)(values[start:])
-		for i, pair := range (*[blockBytes]byte)(code.levels[start/2:]) {
-			output[i], output[i+blockBytes] = code.scale*levelValues[pair&maxLevel], code.scale*levelValues[pair>>4]
-		}
-	}
+	expandLevels(code.levels, code.scale, values[:t.length])
 	vector.AddComponents(values, t.getAnchorComponents(code.anchorID), float32(t.anchors.factors.Items[code.anchorID].step/unit))
 	return unit
 }

@@ -18,3 +18,13 @@ func multiplyRowsPortable(query, table []byte, slots []uint32, products []int32)
 		products[i] = sum
 	}
 }
+
+// expandLevelsPortable stores scale * (2*level - maxLevel) for each component of a row.
+func expandLevelsPortable(levels []byte, scale float32, values []float32) {
+	for start := 0; start < len(levels); start += blockBytes {
+		output := (*[blockLength]float32)(values[2*start:])
+		for i, pair := range (*[blockBytes]byte)(levels[start:]) {
+			output[i], output[i+blockBytes] = scale*levelValues[pair&maxLevel], scale*levelValues[pair>>4]
+		}
+	}
+}

@@ -24,3 +24,14 @@ func multiplyRowsVNNI(query, table []byte, slots []uint32, products []int32)
 
 //go:noescape
 func multiplyRowsAVX2(query, table []byte, slots []uint32, products []int32)
+
+func expandLevels(levels []byte, scale float32, values []float32) {
+	if hasAVX2 {
+		expandLevelsAVX2(levels, scale, values)
+	} else {
+		expandLevelsPortable(levels, scale, values)
+	}
+}
+
+//go:noescape
+func expandLevelsAVX2(levels []byte, scale float32, values []float32)

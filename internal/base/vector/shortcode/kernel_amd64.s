@@ -106,3 +106,37 @@ block:
 
 done:
 	RET
+
+// EXPAND_EIGHT converts the levels in register, with maxLevel in Y4 and the scale in Y5.
+#define EXPAND_EIGHT(register, offset) \
+	VPADDD    register, register, register \
+	VPSUBD    Y4, register, register       \
+	VCVTDQ2PS register, register           \
+	VMULPS    Y5, register, register       \
+	VMOVUPS   register, offset(DI)
+
+#define EXPAND_PAIRS(index) \
+	VPMOVZXBD index(SI), Y0 \
+	VPSRLD    $4, Y0, Y1    \
+	VPAND     Y4, Y0, Y0    \
+	EXPAND_EIGHT(Y0, (4*index)) \
+	EXPAND_EIGHT(Y1, (4*index+128))
+
+TEXT ·expandLevelsAVX2(SB), NOSPLIT, $0-56
+	MOVQ         levels_base+0(FP), SI
+	MOVQ         levels_len+8(FP), CX
+	MOVQ         values_base+32(FP), DI
+	VBROADCASTSS scale+24(FP), Y5
+	BROADCAST($15, X4, Y4)
+
+block:
+	EXPAND_PAIRS(0)
+	EXPAND_PAIRS(8)
+	EXPAND_PAIRS(16)
+	EXPAND_PAIRS(24)
+	ADDQ $32, SI
+	ADDQ $256, DI
+	SUBQ $32, CX
+	JNZ  block
+	VZEROUPPER
+	RET

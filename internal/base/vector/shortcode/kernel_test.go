@@ -36,3 +36,13 @@ func checkKernel(t *testing.T, kernel func(query, table []byte, slots []uint32, 
 }
 
 func TestSelectedKernelEqualsPortable(t *testing.T) { checkKernel(t, multiplyRows) }
+
+func TestExpandedLevelsEqualPortable(t *testing.T) {
+	levels, expected, values := make([]byte, 256), make([]float32, 512), make([]float32, 512)
+	for i := range levels {
+		levels[i] = byte(37 * i)
+	}
+	expandLevelsPortable(levels, 0.3, expected)
+	expandLevels(levels, 0.3, values)
+	require.Equal(t, expected, values)
+}

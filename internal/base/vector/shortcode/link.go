@@ -13,7 +13,7 @@ const (
 	minLinkNorm = math.SmallestNonzeroFloat32
 )
 
-// linkSource is a decoded code, which takes as long to compute as about 50 distances.
+// linkSource is a decoded code, which takes as long to compute as many distances.
 type linkSource struct {
 	// code identifies the entry, because a slot may be reused.
 	code  Code

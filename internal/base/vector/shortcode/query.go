@@ -66,18 +66,18 @@ func (q *Query) quantize(values []float32, unit float64) (step float32) {
 }
 
 func (t *Table) getAnchorTerms(query *Query, id AnchorID) *anchorTerms {
-	index := id % anchorCacheLength
-	if query.anchorTags[index] != uint32(id)+1 {
-		query.anchorTags[index], query.anchorTerms[index] = uint32(id)+1, t.computeAnchorTerms(query, id)
+	if query.anchorTags[id%anchorCacheLength] != uint32(id)+1 {
+		t.computeAnchorTerms(query, id)
 	}
-	return &query.anchorTerms[index]
+	return &query.anchorTerms[id%anchorCacheLength]
 }
 
-func (t *Table) computeAnchorTerms(query *Query, id AnchorID) (terms anchorTerms) {
+func (t *Table) computeAnchorTerms(query *Query, id AnchorID) {
+	var terms anchorTerms
 	if a := t.anchors.factors.Items[id]; a.squaredNorm > 0 {
 		terms.product = query.step * a.step * multiplyComponents(query.components, t.getAnchorComponents(id))
 		terms.projection = terms.product / a.squaredNorm
 	}
-	terms.squaredRemainder = max(0, query.roundedSquaredNorm-terms.projection*terms.product)
-	return terms
+	terms.squaredRemainder = clampToPositive(query.roundedSquaredNorm - terms.projection*terms.product)
+	query.anchorTags[id%anchorCacheLength], query.anchorTerms[id%anchorCacheLength] = uint32(id)+1, terms
 }

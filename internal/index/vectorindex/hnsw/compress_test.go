@@ -61,11 +61,10 @@ func TestCompressionChargesTheEstimatedBytes(t *testing.T) {
 
 func TestGraphKeepsInt8CodesIfBoundsExcludeTooLittle(t *testing.T) {
 	f := newFixture(t, newConfig(vector.L2, 256))
+	// The queries weigh a component in which the embeddings do not differ.
 	embeddings := f.generateEmbeddings(508)
-	for _, embedding := range embeddings {
-		for i := range embedding {
-			embedding[i] += 1e4
-		}
+	for i, embedding := range embeddings {
+		embedding[0] = 1e6 * float32(i/500)
 	}
 	f.insertEmbeddings(embeddings[:500])
 	usedBytes := f.config.Budget.Used()

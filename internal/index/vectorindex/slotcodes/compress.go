@@ -22,6 +22,11 @@ func (t *Table) Compress(slots []uint32, slotCount int, queries [][]float32) (is
 	if t.short != nil || t.dimensions < minShortDimensions || len(slots) <= maxReadCount || len(queries) == 0 {
 		return t.short != nil, nil
 	}
+	// Anchors and queries have int8 components, so 4-bit codes cannot resolve what needs a center. A search reads all
+	// of such a group, however small it is now.
+	if t.int8Codes.HasCenters() {
+		return false, nil
+	}
 	short, err := t.newShortTable()
 	if err != nil {
 		return false, err

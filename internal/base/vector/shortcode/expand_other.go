@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package shortcode
+
+func expandLevels(levels []byte, scale float32, values []float32) {
+	expandLevelsPortable(levels, scale, values)
+}
