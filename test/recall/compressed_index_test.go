@@ -115,3 +115,19 @@ func BenchmarkShortCodes(b *testing.B) {
 		})
 	}
 }
+
+func TestConvertedIndexPassesItsStructureCheck(t *testing.T) {
+	testtier.RequireIntegration(t)
+	source, err := workload.NewSyntheticDataset("clustered", 1, 256)
+	require.NoError(t, err)
+	rows, classes := generateListings(source, rand.New(rand.NewPCG(1, 2)), 2*vectorindex.MinCellEmbeddings)
+	x := newIndex(t, memory.NewBudget("index", 1<<30), vector.Cosine, 256)
+	insertRows(t, x, rows, 0, len(rows)-100)
+	require.True(t, compressCodes(t, x, classes))
+	insertRows(t, x, rows, len(rows)-100, len(rows))
+	require.NoError(t, x.UseVectors(index.DefaultEmbeddingID, func(v *vectorindex.Index) error {
+		assert.True(t, v.GetFootprint().Cache.IsPresent)
+		assert.Zero(t, v.CheckStructure(func() {}))
+		return nil
+	}))
+}

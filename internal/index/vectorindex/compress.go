@@ -6,7 +6,13 @@ package vectorindex
 // It saves 372 bytes a record at 768 dimensions. No node calls it yet, because it cannot run beside searches, and
 // release 0.5.0 cannot read the checkpoints that follow it. See journal/anchored-codes.md.
 func (x *Index) CompressCodes(queries [][]float32) (isCompressed bool, err error) {
-	isCompressed, err = x.graph.CompressCodes(queries)
+	if x.anchorCount > 0 {
+		return true, nil
+	}
+	if isCompressed, err = x.graph.CompressCodes(queries); !isCompressed {
+		return false, err
+	}
 	x.anchorCount = x.graph.GetCodes().GetAnchorCount()
-	return isCompressed, err
+	// The cells' codes are computed from those of the slots, so fillCells must compute them again.
+	return true, x.dropCells()
 }
