@@ -13,6 +13,9 @@ const (
 	minShortDimensions = 256
 	// A table is compressed if the bounds make a search for resultCount records read at most maxReadCount on average.
 	resultCount, maxReadCount = 10, 40
+	// Anchors and queries have int8 components, so 4-bit codes may not resolve a group that needs extended codes.
+	// A search then reads all of the group, which grows with the table.
+	maxExtendedPercent = 10
 )
 
 // Compress converts the codes of slots, which are in ascending order, to 4 bits, and discards all others. slotCount
@@ -22,9 +25,7 @@ func (t *Table) Compress(slots []uint32, slotCount int, queries [][]float32) (is
 	if t.short != nil || t.dimensions < minShortDimensions || len(slots) <= maxReadCount || len(queries) == 0 {
 		return t.short != nil, nil
 	}
-	// Anchors and queries have int8 components, so 4-bit codes cannot resolve what needs a center. A search reads all
-	// of such a group, however small it is now.
-	if t.int8Codes.HasCenters() {
+	if 100*t.int8Codes.CountExtendedCodes(slots) > maxExtendedPercent*len(slots) {
 		return false, nil
 	}
 	short, err := t.newShortTable()
