@@ -52,12 +52,13 @@ type benchDataFlags struct {
 }
 
 type benchTrafficFlags struct {
-	Mix          string         `default:"marketplace" help:"marketplace, churn, create, price-edit, read-dominated, text or title-edit."`
+	Mix          string         `default:"marketplace" help:"marketplace, churn, create, price-edit, read-dominated, text, pages or title-edit."`
 	Duration     *time.Duration `placeholder:"DURATION" help:"Length of the run (default 1m; 0 for fashion-mnist)."`
 	Rate         *float64       `placeholder:"N" xor:"rate" help:"Changes a second (default 18000; 1000 for read-dominated)."`
 	ClosedLoop   bool           `xor:"rate" help:"Write as fast as --concurrency writers can, to find the capacity."`
 	SearchRate   *float64       `placeholder:"N" help:"Searches a second (default 200; 2000 for read-dominated)."`
 	TextRate     *float64       `placeholder:"N" help:"Text searches a second (default 0; 400 for text)."`
+	PageRate     *float64       `placeholder:"N" help:"Whole results pages a second (default 0; 400 for pages)."`
 	QueryRate    *float64       `placeholder:"N" help:"Field queries a second (default 200; 2000 for read-dominated)."`
 	ReadRate     *float64       `placeholder:"N" help:"Key reads a second (default 1000; 10000 for read-dominated)."`
 	ProbeRate    float64        `default:"2" help:"Lag probes a second."`
@@ -186,6 +187,7 @@ func (f *benchTrafficFlags) buildTraffic(defaultDuration time.Duration) (bench.T
 			Changes: getOrDefault(f.Rate, mix.DefaultRates.Changes), Searches: getOrDefault(f.SearchRate, mix.DefaultRates.Searches),
 			Queries: getOrDefault(f.QueryRate, mix.DefaultRates.Queries), Reads: getOrDefault(f.ReadRate, mix.DefaultRates.Reads),
 			TextSearches: getOrDefault(f.TextRate, mix.DefaultRates.TextSearches),
+			Pages:        getOrDefault(f.PageRate, mix.DefaultRates.Pages),
 		},
 		ClosedLoop: f.ClosedLoop, Concurrency: f.Concurrency, MaxInFlight: f.MaxInFlight,
 		BatchSize: f.BatchSize, PayloadBytes: f.PayloadBytes,

@@ -62,6 +62,9 @@ func (c *benchCommand) runWithLocalCluster(ctx context.Context, streams *streams
 	if config.Traffic.NeedsText() && !workload.DeclaresText(request.Schema.Fields) {
 		workload.AddTextFields(request.Schema)
 	}
+	if config.Traffic.Rates.Pages > 0 {
+		workload.AddSignalFields(request.Schema)
+	}
 	binary, err := os.Executable()
 	if err != nil {
 		return err

@@ -34,6 +34,7 @@ type runner struct {
 	lagBound   time.Duration
 	hasLists   bool
 	hasText    bool
+	hasSignals bool
 	textScorer model.TextScorer
 	// searchClass is nil for the mix.
 	searchClass *workload.SearchClass

@@ -106,7 +106,7 @@ func (t *Traffic) hasSearches() bool { return t.Duration > 0 && t.Rates.Searches
 
 // NeedsText reports whether the listings must have text fields.
 func (t *Traffic) NeedsText() bool {
-	return t.Rates.TextSearches > 0 || t.Mix.Weights[workload.TitleEdit] > 0
+	return t.Rates.TextSearches > 0 || t.Rates.Pages > 0 || t.Mix.Weights[workload.TitleEdit] > 0
 }
 
 func (c *Config) hasRunPhase() bool {
@@ -128,7 +128,7 @@ func (c *Config) Validate() error {
 		value float64
 	}{
 		{"rate", t.Rates.Changes}, {"search-rate", t.Rates.Searches}, {"text-rate", t.Rates.TextSearches},
-		{"query-rate", t.Rates.Queries}, {"read-rate", t.Rates.Reads}, {"probe-rate", t.ProbeRate},
+		{"page-rate", t.Rates.Pages}, {"query-rate", t.Rates.Queries}, {"read-rate", t.Rates.Reads}, {"probe-rate", t.ProbeRate},
 	} {
 		require(rate.value >= 0 && rate.value <= maxRate, rate.flag, rate.value, "0 to 100000000 a second")
 	}

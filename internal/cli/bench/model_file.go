@@ -27,6 +27,7 @@ type modelParameters struct {
 	Seed                                  uint64
 	Dataset                               string
 	PurgeNearest, HasLists, HasText       bool
+	HasSignals                            bool
 }
 
 // modelHeader is the first line of a model file, in JSON. The slots follow.
@@ -40,7 +41,7 @@ func (r *runner) getModelParameters() modelParameters {
 	return modelParameters{
 		Dimensions: r.report.Environment.Dimensions, Partition: r.config.Partition,
 		PartitionCount: r.config.PartitionCount, Seed: r.config.Seed, Dataset: r.config.Dataset,
-		PurgeNearest: r.config.Purge.Nearest, HasLists: r.hasLists, HasText: r.hasText,
+		PurgeNearest: r.config.Purge.Nearest, HasLists: r.hasLists, HasText: r.hasText, HasSignals: r.hasSignals,
 	}
 }
 
@@ -48,6 +49,7 @@ func (r *runner) newGenerator(dataset workload.Dataset) *workload.Generator {
 	return workload.NewGenerator(workload.Config{
 		Seed: r.config.Seed, Dataset: dataset, PartitionCount: r.config.PartitionCount,
 		PurgeFraction: r.config.Purge.Fraction, PurgeNearest: r.config.Purge.Nearest, HasLists: r.hasLists, HasText: r.hasText,
+		HasSignals: r.hasSignals,
 	})
 }
 

@@ -176,7 +176,7 @@ func (r *runner) measureCores(ctx context.Context, run func()) (cores, seconds f
 func newPageFacets() map[string]*lagboundv1.Facet {
 	return map[string]*lagboundv1.Facet{
 		workload.SellerField: {}, workload.CategoryField: {},
-		workload.PriceField: {Boundaries: []int64{1000, 2500, 5000, 10_000, 50_000}},
+		workload.PriceField: {Boundaries: model.PriceBoundaries[:]},
 	}
 }
 

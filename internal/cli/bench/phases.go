@@ -206,7 +206,8 @@ func (r *runner) startReads(ctx context.Context, group *errgroup.Group, start ti
 		})
 	}
 	startLoop(searchRequest, traffic.Rates.Searches, r.sendMixedSearch)
-	startLoop(textRequest, traffic.Rates.TextSearches, r.sendMixedTextSearch)
+	startLoop(textRequest, traffic.Rates.TextSearches, r.newPageSender(workload.TextClasses...))
+	startLoop(pageRequest, traffic.Rates.Pages, r.newPageSender(workload.PageClasses...))
 	startLoop(queryRequest, traffic.Rates.Queries, r.sendQuery)
 	startLoop(readRequest, traffic.Rates.Reads, r.sendKeyRead)
 	group.Go(func() error {

@@ -115,14 +115,23 @@ func (r *runner) sendSearchRequest(ctx context.Context, target target, scheduled
 }
 
 func buildQuery(request *model.Request) *lagboundv1.QueryRequest {
-	return &lagboundv1.QueryRequest{
-		Filter: request.Filter.ToProto(), Limit: new(uint32(request.Limit)), OrderBy: &lagboundv1.OrderBy{Field: workload.PriceField},
+	order := request.Ranking.BuildOrder()
+	query := &lagboundv1.QueryRequest{
+		Filter: request.Filter.ToProto(), Limit: new(uint32(request.Limit)), OrderBy: order[0], ThenBy: order[1:],
 	}
+	if request.Text != nil {
+		query.Filter[lagboundv1.TextKey] = &lagboundv1.Condition{Text: request.Text.ToProto()}
+	}
+	return query
 }
 
 func (r *runner) buildSearch(request *model.Request) *lagboundv1.SearchRequest {
 	search := &lagboundv1.SearchRequest{Embedding: request.Embedding, Filter: request.Filter.ToProto(), K: new(uint32(request.Limit))}
-	if ef := r.config.Traffic.SearchEF; ef > 0 {
+	search.Boosts = request.Ranking.BuildBoosts()
+	if request.Text != nil {
+		search.Text = request.Text.ToProto()
+	}
+	if ef := r.config.Traffic.SearchEF; ef > 0 && request.Embedding != nil {
 		search.Ef = &ef
 	}
 	return search

@@ -14,6 +14,7 @@ const (
 	writeRequest       = "write"
 	searchRequest      = "search"
 	textRequest        = "text-search"
+	pageRequest        = "page"
 	queryRequest       = "query"
 	readRequest        = "read"
 	purgeDeleteRequest = "purge-delete"
@@ -22,7 +23,7 @@ const (
 )
 
 var (
-	foregroundTypes = []string{writeRequest, searchRequest, textRequest, queryRequest, readRequest}
+	foregroundTypes = []string{writeRequest, searchRequest, textRequest, pageRequest, queryRequest, readRequest}
 	requestTypes    = append(slices.Clone(foregroundTypes), purgeDeleteRequest, queryProbe, searchProbe)
 )
 

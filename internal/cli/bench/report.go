@@ -193,7 +193,7 @@ func (r *Report) evaluateTraffic(total Period) []Condition {
 		}
 	}
 	isMeasured, searches, lagBoundMs := total.Requests != nil, total.Requests[searchRequest], r.Environment.LagBoundMs
-	searches.P99Ms = max(searches.P99Ms, total.Requests[textRequest].P99Ms)
+	searches.P99Ms = max(searches.P99Ms, total.Requests[textRequest].P99Ms, total.Requests[pageRequest].P99Ms)
 	return []Condition{
 		newCondition(fmt.Sprintf("refused, failed or unsent <= %g%%", 100*maxUnservedShare),
 			isMeasured, worstShare <= maxUnservedShare, fmt.Sprintf("%.3f%% (%s)", 100*worstShare, worstType)),

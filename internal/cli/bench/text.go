@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
+	"slices"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -12,12 +12,8 @@ import (
 	"github.com/lagbound/lagbound/internal/cli/workload"
 )
 
-const (
-	// pageSampleSize is the sample_size of a whole page.
-	pageSampleSize = 1000
-	// checkedTextCount searches of each class are compared with an evaluation of every listing.
-	checkedTextCount = 25
-)
+// checkedTextCount requests of each class are compared with an evaluation of every listing.
+const checkedTextCount = 25
 
 // TextResult describes one class of text searches on an otherwise idle cluster.
 type TextResult struct {
@@ -25,12 +21,17 @@ type TextResult struct {
 	*SearchPhase
 }
 
-// prepareText finds out whether the listings have text, and the parameters of their fields.
+// prepareText finds out whether the listings have text and signals, and the parameters of their text fields.
 func (r *runner) prepareText(status *lagboundv1.StatusResponse) error {
 	r.hasText = workload.DeclaresText(status.GetSchema().GetFields())
 	if r.config.Traffic.NeedsText() && !r.hasText {
-		return fmt.Errorf("title edits and --text-rate require the text fields %s and %s in the schema",
+		return fmt.Errorf("title edits, --text-rate and --page-rate require the text fields %s and %s in the schema",
 			workload.TitleField, workload.DescriptionField)
+	}
+	r.hasSignals = workload.DeclaresSignals(status.GetSchema().GetFields())
+	if r.config.Traffic.Rates.Pages > 0 && !r.hasSignals {
+		return fmt.Errorf("--page-rate requires the fields %s (bool), %s (timestamp), %s (int64) and %s (geo_point) in the schema",
+			workload.PromotedField, workload.ListedAtField, workload.FavoritesField, workload.LocationField)
 	}
 	fields := map[string]model.TextField{}
 	for _, index := range status.GetIndexes() {
@@ -40,51 +41,57 @@ func (r *runner) prepareText(status *lagboundv1.StatusResponse) error {
 	return nil
 }
 
-func (r *runner) drawTextRequest(random *rand.Rand, class workload.TextClass) *model.Request {
-	request := &model.Request{
-		Limit: r.config.Traffic.SearchK, Witness: r.model.DrawWitness(random, r.lagBound), IsRankedByText: !class.IsSortedByPrice,
+// listPageClasses returns the classes that the schema allows.
+func (r *runner) listPageClasses() []workload.PageClass {
+	if r.hasSignals {
+		return slices.Concat(workload.TextClasses, workload.PageClasses)
 	}
-	request.Text, request.Filter = r.generator.DrawTextSearch(random, class, request.Witness.Listing)
-	return request
+	return workload.TextClasses
 }
 
-func buildTextSearch(request *model.Request, class workload.TextClass) *lagboundv1.SearchRequest {
-	search := &lagboundv1.SearchRequest{
-		Text: request.Text.ToProto(), Filter: request.Filter.ToProto(), K: new(uint32(request.Limit)),
+func (r *runner) drawPageRequest(class workload.PageClass) *model.Request {
+	random := r.newRandom()
+	witness := r.model.DrawWitness(random, r.lagBound)
+	page := r.generator.DrawPage(random, class, witness.Listing)
+	return &model.Request{
+		Filter: page.Filter, Embedding: page.Embedding, Text: page.Text, Ranking: page.Ranking, Witness: witness,
+		IsRankedByText: page.Text != nil && class.Order == nil, HasFacets: class.HasFacets, Limit: r.config.Traffic.SearchK,
 	}
-	if class.IsPage {
-		search.Count, search.Facets, search.SampleSize = true, newPageFacets(), new(uint32(pageSampleSize))
+}
+
+// fetchPage sends a search or a query. With hasCount it asks for the count, also without facets.
+func (r *runner) fetchPage(ctx context.Context, service service, request *model.Request, hasCount bool) (model.Page, error) {
+	var facets map[string]*lagboundv1.Facet
+	var sampleSize *uint32
+	if request.HasFacets {
+		facets, sampleSize, hasCount = newPageFacets(), new(uint32(model.PageSampleSize)), true
 	}
-	return search
+	if request.IsQuery() {
+		query := buildQuery(request)
+		query.Count, query.Facets, query.SampleSize = hasCount, facets, sampleSize
+		return service.Query(ctx, query)
+	}
+	search := r.buildSearch(request)
+	search.Count, search.Facets, search.SampleSize = hasCount, facets, sampleSize
+	return service.Search(ctx, search)
 }
 
-// sendMixedTextSearch sends a search of any of workload.TextClasses.
-func (r *runner) sendMixedTextSearch(ctx context.Context, target target, scheduled time.Time) error {
-	return r.sendTextSearch(ctx, target, scheduled, workload.TextClasses[r.newRandom().IntN(len(workload.TextClasses))])
-}
-
-// sendTextSearch searches for words of a known listing's title.
-func (r *runner) sendTextSearch(ctx context.Context, target target, scheduled time.Time, class workload.TextClass) error {
-	request := r.drawTextRequest(r.newRandom(), class)
-	return r.sendRead(ctx, target.requestType, scheduled, func(ctx context.Context) (func(model.Read) error, error) {
-		if class.IsSortedByPrice {
-			query := buildQuery(request)
-			query.Filter[lagboundv1.TextKey] = &lagboundv1.Condition{Text: request.Text.ToProto()}
-			response, err := target.Query(ctx, query)
-			return func(read model.Read) error { return read.CheckResults(request, response.GetRecords()) }, err
-		}
-		response, err := target.Search(ctx, buildTextSearch(request, class))
-		return func(read model.Read) error { return read.CheckResults(request, response.GetRecords()) }, err
-	})
-}
-
-// runTextOnly measures the capacity and CPU cost of each class of text searches.
-func (r *runner) runTextOnly(ctx context.Context) error {
-	for _, class := range workload.TextClasses {
-		r.beginPhase("text-only: " + class.Name)
-		phase, err := r.measureReads(ctx, textRequest, func(ctx context.Context, target target, scheduled time.Time) error {
-			return r.sendTextSearch(ctx, target, scheduled, class)
+// newPageSender returns a function that sends a request of one of classes, which a known listing matches.
+func (r *runner) newPageSender(classes ...workload.PageClass) sendFunc {
+	return func(ctx context.Context, target target, scheduled time.Time) error {
+		request := r.drawPageRequest(classes[r.newRandom().IntN(len(classes))])
+		return r.sendRead(ctx, target.requestType, scheduled, func(ctx context.Context) (func(model.Read) error, error) {
+			page, err := r.fetchPage(ctx, target, request, false)
+			return func(read model.Read) error { return read.CheckResults(request, page.GetRecords()) }, err
 		})
+	}
+}
+
+// runTextOnly measures the capacity and CPU cost of each class of text searches and whole pages.
+func (r *runner) runTextOnly(ctx context.Context) error {
+	for _, class := range r.listPageClasses() {
+		r.beginPhase("text-only: " + class.Name)
+		phase, err := r.measureReads(ctx, textRequest, r.newPageSender(class))
 		if err != nil {
 			return err
 		}
@@ -93,27 +100,25 @@ func (r *runner) runTextOnly(ctx context.Context) error {
 	return nil
 }
 
-// checkTextAnswers compares the counts and rankings of some searches with those of the model, after the writes.
+// checkTextAnswers compares the counts, facets and rankings of some requests with those of the model, after the writes.
 func (r *runner) checkTextAnswers(ctx context.Context) error {
 	if err := r.waitUntilSearchable(ctx); err != nil || r.model.GetUnresolvedCount() > 0 {
 		return err
 	}
 	var requests []*model.Request
-	for range checkedTextCount {
-		for _, class := range workload.TextClasses {
-			requests = append(requests, r.drawTextRequest(r.newRandom(), class))
+	for _, class := range r.listPageClasses() {
+		for i := 0; i < checkedTextCount && !class.HasEmbedding; i++ {
+			requests = append(requests, r.drawPageRequest(class))
 		}
 	}
-	answers, err := r.model.FindTextAnswers(ctx, r.textScorer, requests)
+	answers, err := r.model.FindPageAnswers(ctx, r.textScorer, requests)
 	if err != nil {
 		return err
 	}
 	return processRanges(ctx, recallConcurrency, len(requests), 1, func(i, _ int) error {
-		search := buildTextSearch(requests[i], workload.TextClass{})
-		search.Count = true
-		response, err := r.clients.retrying.Search(ctx, search)
+		page, err := r.fetchPage(ctx, r.clients.retrying, requests[i], true)
 		if err == nil {
-			r.reportViolation(r.model.CheckTextAnswer(r.textScorer, requests[i], answers[i], response))
+			r.reportViolation(r.model.CheckPageAnswer(r.textScorer, requests[i], &answers[i], page))
 		}
 		return err
 	})

@@ -28,6 +28,7 @@ type Filter struct {
 	Categories       []string
 	Price, ExpiresAt Range
 	Lists            []ListCondition
+	Circle           Circle
 	// Alternatives are the filters of $or.
 	Alternatives []Filter
 }
@@ -38,6 +39,9 @@ func (f *Filter) Matches(fields Fields) bool {
 		return false
 	}
 	if _, found := slices.BinarySearch(f.Categories, fields.Category); !found && len(f.Categories) > 0 {
+		return false
+	}
+	if !f.Circle.contains(fields.Signals.Location) {
 		return false
 	}
 	for _, condition := range f.Lists {
@@ -70,6 +74,9 @@ func (f *Filter) ToProto() map[string]*lagboundv1.Condition {
 	}
 	for _, condition := range f.Lists {
 		conditions[ListFields[condition.Index]] = condition.toProto()
+	}
+	if f.Circle != (Circle{}) {
+		conditions[LocationField] = f.Circle.toProto()
 	}
 	var alternatives []client.Filter
 	for i := range f.Alternatives {

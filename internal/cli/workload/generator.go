@@ -44,6 +44,7 @@ const (
 	listsLabel
 	titleLabel
 	descriptionLabel
+	signalsLabel
 )
 
 // Dataset supplies embeddings and the categories that correlate with them.
@@ -75,6 +76,8 @@ type Config struct {
 	HasLists bool
 	// HasText adds a title and a description to the listings.
 	HasText bool
+	// HasSignals adds Signals to the listings.
+	HasSignals bool
 }
 
 // Generator computes the contents of listings. It is safe for concurrent use.
@@ -144,6 +147,9 @@ func (g *Generator) ComputeFields(listing Listing) Fields {
 	}
 	if g.config.HasLists {
 		fields.Lists = computeLists(source.deriveStream(listsLabel), category)
+	}
+	if g.config.HasSignals {
+		fields.Signals = computeSignals(source.deriveStream(signalsLabel))
 	}
 	return fields
 }

@@ -69,6 +69,7 @@ type Fields struct {
 	Seller, Category string
 	Price, ExpiresAt int64
 	Lists            Lists
+	Signals          Signals
 }
 
 // DecodeFields extracts the listing fields of a record. Absent ones are zero.
@@ -79,15 +80,16 @@ func DecodeFields(values map[string]*lagboundv1.Value) Fields {
 		Price:     values[PriceField].GetInt64(),
 		ExpiresAt: values[ExpiresAtField].GetInt64(),
 		Lists:     decodeLists(values),
+		Signals:   decodeSignals(values),
 	}
 }
 
 // ToProto returns the fields as they appear in a request.
 func (f Fields) ToProto() map[string]*lagboundv1.Value {
-	return f.Lists.addValues(map[string]*lagboundv1.Value{
+	return f.Signals.addValues(f.Lists.addValues(map[string]*lagboundv1.Value{
 		SellerField:    client.Keyword(f.Seller),
 		CategoryField:  client.Keyword(f.Category),
 		PriceField:     client.Int64(f.Price),
 		ExpiresAtField: client.Int64(f.ExpiresAt),
-	})
+	}))
 }

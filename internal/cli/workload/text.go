@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -148,37 +147,4 @@ func (q *TextQuery) ToProto() *lagboundv1.TextQuery {
 		message.Match = lagboundv1.TextMatch_TEXT_MATCH_ANY
 	}
 	return message
-}
-
-// TextClass is a kind of text search.
-type TextClass struct {
-	Name       string
-	WordCount  int
-	MatchesAny bool
-	// IsFiltered adds a category and a price range, and IsSortedByPrice replaces the ranking.
-	IsFiltered, IsSortedByPrice bool
-	// IsPage also asks for the count and three facets.
-	IsPage bool
-}
-
-// TextClasses have equal shares of the text searches.
-var TextClasses = []TextClass{
-	{Name: "1 word", WordCount: 1},
-	{Name: "2 words", WordCount: 2},
-	{Name: "3 words, any", WordCount: 3, MatchesAny: true},
-	{Name: "1 word, category and price", WordCount: 1, IsFiltered: true},
-	{Name: "2 words, by price", WordCount: 2, IsSortedByPrice: true},
-	{Name: "2 words, whole page", WordCount: 2, IsPage: true},
-}
-
-// DrawTextSearch returns a search of class that listing matches, with words of its title.
-func (g *Generator) DrawTextSearch(random *rand.Rand, class TextClass, listing Listing) (*TextQuery, Filter) {
-	words := slices.Compact(slices.Sorted(slices.Values(g.ComputeText(listing).Title)))
-	random.Shuffle(len(words), func(i, j int) { words[i], words[j] = words[j], words[i] })
-	query := &TextQuery{Words: words[:min(len(words), class.WordCount)], MatchesAny: class.MatchesAny}
-	if !class.IsFiltered {
-		return query, Filter{}
-	}
-	fields := g.ComputeFields(listing)
-	return query, Filter{Categories: []string{fields.Category}, Price: Range{fields.Price / 2, fields.Price * 2}}
 }

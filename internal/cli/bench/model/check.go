@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"container/list"
 	"fmt"
 	"math"
@@ -168,17 +169,53 @@ func (r Read) checkRecord(record *lagboundv1.Record, query *workload.TextQuery, 
 	return mismatch
 }
 
-// Request describes a search or, without an Embedding and IsRankedByText, a query in ascending order of price.
+// Request describes a search or a query.
 type Request struct {
 	Filter    workload.Filter
 	Embedding []float32
 	// Text, if not nil, restricts the results.
 	Text           *workload.TextQuery
 	IsRankedByText bool
+	Ranking        workload.Ranking
+	// HasFacets asks for the count and three facets, with PageSampleSize.
+	HasFacets bool
 	// Limit is the query's limit or the search's k.
 	Limit int
 	// Witness matches Filter.
 	Witness Witness
+}
+
+// IsQuery reports whether the results are in the order of fields.
+func (r *Request) IsQuery() bool { return r.Embedding == nil && !r.IsRankedByText }
+
+// computeSortKey returns the position that a response claims for record.
+func (r *Request) computeSortKey(record *lagboundv1.Record, fields workload.Fields) workload.SortKey {
+	switch {
+	case r.IsQuery():
+		return r.Ranking.ComputeSortKey(fields)
+	case r.IsRankedByText || r.Ranking.Boosts != nil:
+		return workload.SortKey{-record.GetScore()}
+	default:
+		return workload.SortKey{float64(record.GetDistance())}
+	}
+}
+
+// checkVectorScore applies the formula of docs/boosts.md to the distance of record.
+func (m *Model) checkVectorScore(request *Request, record *lagboundv1.Record, fields workload.Fields) error {
+	if request.Embedding == nil || request.Ranking.Boosts == nil {
+		return nil
+	}
+	distance := float64(record.GetDistance())
+	base := 1 / (1 + distance)
+	if m.metric == vector.Cosine {
+		base = 1 - distance/2
+	} else if m.metric == vector.Dot && distance < 0 {
+		base = 1 - distance
+	}
+	if expected := base * request.Ranking.ComputeFactor(fields.Signals); math.Abs(record.GetScore()-expected) > 1e-4*expected {
+		return fmt.Errorf("wrong score: %s has %g; expected %g", record.GetId(), record.GetScore(), expected)
+	}
+	return nil
 }
 
 // CheckResults checks the records that a search or query returned.
@@ -187,21 +224,17 @@ func (r Read) CheckResults(request *Request, records []*lagboundv1.Record) error
 		return fmt.Errorf("%d records exceed the limit %d", len(records), request.Limit)
 	}
 	seenIDs := make(map[string]bool, len(records))
-	lastSortKey := math.Inf(-1)
+	lastSortKey := workload.SortKey{math.Inf(-1)}
 	for _, record := range records {
 		fields := workload.DecodeFields(record.GetFields())
-		sortKey := float64(fields.Price)
+		sortKey := request.computeSortKey(record, fields)
 		var matchesDistance func([]float32) bool
 		if request.Embedding != nil {
-			sortKey = float64(record.GetDistance())
 			matchesDistance = func(embedding []float32) bool {
 				return AreDistancesEqual(record.GetDistance(), vector.ComputeDistance(r.model.metric, request.Embedding, embedding))
 			}
 		}
-		if request.IsRankedByText {
-			sortKey = -record.GetScore()
-		}
-		if err := r.checkRecord(record, request.Text, matchesDistance); err != nil {
+		if err := cmp.Or(r.checkRecord(record, request.Text, matchesDistance), r.model.checkVectorScore(request, record, fields)); err != nil {
 			return err
 		}
 		switch {
@@ -209,15 +242,15 @@ func (r Read) CheckResults(request *Request, records []*lagboundv1.Record) error
 			return fmt.Errorf("duplicate result: %s", record.GetId())
 		case !request.Filter.Matches(fields):
 			return fmt.Errorf("filter mismatch: %s has %+v; the filter is %+v", record.GetId(), fields, request.Filter)
-		case sortKey < lastSortKey:
+		case sortKey.Compare(lastSortKey) < 0:
 			return fmt.Errorf("wrong order: %s with %g follows %g", record.GetId(), sortKey, lastSortKey)
 		}
 		seenIDs[record.GetId()], lastSortKey = true, sortKey
 	}
 	// A full page of a search is approximate, and may omit any listing.
 	witness := request.Witness.Listing
-	isSortedByPrice := request.Embedding == nil && !request.IsRankedByText
-	hasRoom := len(records) < request.Limit || isSortedByPrice && float64(r.model.generator.ComputePrice(witness)) < lastSortKey
+	hasRoom := len(records) < request.Limit ||
+		request.IsQuery() && request.Ranking.ComputeSortKey(r.model.generator.ComputeFields(witness)).Compare(lastSortKey) < 0
 	if hasRoom && !seenIDs[witness.FormatID()] && r.model.IsRequired(request.Witness) {
 		return fmt.Errorf("incomplete result: %d of %d records omit version %d of %s; the filter is %+v",
 			len(records), request.Limit, request.Witness.version, witness.FormatID(), request.Filter)

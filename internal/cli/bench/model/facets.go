@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"math"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/cli/workload"
@@ -19,45 +20,81 @@ func CheckRangeTotal(response *lagboundv1.FacetsResponse) error {
 	return nil
 }
 
-// CheckFacets checks the counts of the sellers, categories and prices under filter. No write may be in flight.
-func (m *Model) CheckFacets(filter workload.Filter, response *lagboundv1.FacetsResponse) error {
-	ranges := response.GetFacets()[workload.PriceField].GetBuckets()
-	sellerCounts, categoryCounts, rangeCounts := map[string]uint64{}, map[string]uint64{}, make([]uint64, len(ranges))
-	for slot := range m.slotCount.Load() {
-		listing, exists := m.GetListing(slot)
-		fields := m.generator.ComputeFields(listing)
-		if !exists || !filter.Matches(fields) {
-			continue
-		}
-		sellerCounts[fields.Seller]++
-		categoryCounts[fields.Category]++
-		for i, bucket := range ranges {
-			if fields.Price >= bucket.GetGte() && (bucket.Lt == nil || fields.Price < *bucket.Lt) {
-				rangeCounts[i]++
-			}
-		}
+// PageSampleSize is the sample_size of a request with Request.HasFacets.
+const PageSampleSize = 1000
+
+// PriceBoundaries are those of every price facet.
+var PriceBoundaries = [...]int64{1000, 2500, 5000, 10_000, 50_000}
+
+// facetCounts holds the exact facets of some listings.
+type facetCounts struct {
+	// byValue has the sellers and the categories, by field.
+	byValue map[string]map[string]uint64
+	byPrice [len(PriceBoundaries) + 1]uint64
+}
+
+func newFacetCounts() *facetCounts {
+	return &facetCounts{byValue: map[string]map[string]uint64{workload.SellerField: {}, workload.CategoryField: {}}}
+}
+
+func (c *facetCounts) addListing(fields workload.Fields) {
+	c.byValue[workload.SellerField][fields.Seller]++
+	c.byValue[workload.CategoryField][fields.Category]++
+	index := 0
+	for index < len(PriceBoundaries) && fields.Price >= PriceBoundaries[index] {
+		index++
+	}
+	c.byPrice[index]++
+}
+
+// sampleWeight is the highest number of matches that one sampled record can stand for. It is 0 for exact counts.
+type sampleWeight float64
+
+// computeTolerance returns the error that the estimate of count exceeds with a probability below 10^-9.
+func (w sampleWeight) computeTolerance(count uint64) float64 {
+	return 7*math.Sqrt(float64(w)*float64(count)) + 15*float64(w)
+}
+
+func (w sampleWeight) isEstimateOf(estimate, count uint64) bool {
+	return math.Abs(float64(estimate)-float64(count)) <= w.computeTolerance(count)
+}
+
+func (c *facetCounts) checkFacets(facets map[string]*lagboundv1.FacetBuckets, weight sampleWeight) error {
+	ranges := facets[workload.PriceField].GetBuckets()
+	if len(ranges) != len(c.byPrice) {
+		return fmt.Errorf("wrong facet: price has %d ranges; expected %d", len(ranges), len(c.byPrice))
 	}
 	for i, bucket := range ranges {
-		if bucket.GetCount() != rangeCounts[i] {
-			return fmt.Errorf("wrong facet: price has {%v}; expected the count %d", bucket, rangeCounts[i])
+		if !weight.isEstimateOf(bucket.GetCount(), c.byPrice[i]) {
+			return fmt.Errorf("wrong facet: price has {%v}; expected the count %d", bucket, c.byPrice[i])
 		}
 	}
-	for field, counts := range map[string]map[string]uint64{
-		workload.SellerField: sellerCounts, workload.CategoryField: categoryCounts,
-	} {
+	for field, counts := range c.byValue {
 		var lastCount uint64
-		for _, bucket := range response.GetFacets()[field].GetBuckets() {
-			lastCount = counts[bucket.GetValue()]
-			if bucket.GetCount() != lastCount {
-				return fmt.Errorf("wrong facet: %s has {%v}; expected the count %d", field, bucket, lastCount)
+		isReturned := map[string]bool{}
+		for _, bucket := range facets[field].GetBuckets() {
+			lastCount, isReturned[bucket.GetValue()] = bucket.GetCount(), true
+			if count := counts[bucket.GetValue()]; count == 0 || !weight.isEstimateOf(lastCount, count) {
+				return fmt.Errorf("wrong facet: %s has {%v}; expected the count %d", field, bucket, count)
 			}
-			delete(counts, bucket.GetValue())
 		}
 		for value, count := range counts {
-			if count > lastCount {
+			if !isReturned[value] && float64(count)-weight.computeTolerance(count) > float64(lastCount) {
 				return fmt.Errorf("wrong facet: %s ends at the count %d, and omits %q with %d", field, lastCount, value, count)
 			}
 		}
 	}
 	return nil
+}
+
+// CheckFacets checks the counts of the sellers, categories and prices under filter. No write may be in flight.
+func (m *Model) CheckFacets(filter workload.Filter, response *lagboundv1.FacetsResponse) error {
+	counts := newFacetCounts()
+	for slot := range m.slotCount.Load() {
+		listing, exists := m.GetListing(slot)
+		if fields := m.generator.ComputeFields(listing); exists && filter.Matches(fields) {
+			counts.addListing(fields)
+		}
+	}
+	return counts.checkFacets(response.GetFacets(), 0)
 }

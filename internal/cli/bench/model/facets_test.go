@@ -1,6 +1,7 @@
 package model
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,10 +13,13 @@ import (
 func TestCheckFacetsFindsEachWrongCount(t *testing.T) {
 	f := newFixture(t, 1)
 	fields := workload.DecodeFields(f.getRecord(0).Fields)
+	ranges := []*lagboundv1.FacetBucket{{}, {}, {}, {}, {}, {}}
+	index, _ := slices.BinarySearch(PriceBoundaries[:], fields.Price+1)
+	ranges[index].Count = 1
 	response := &lagboundv1.FacetsResponse{Count: 1, Facets: map[string]*lagboundv1.FacetBuckets{
 		workload.SellerField:   {Buckets: []*lagboundv1.FacetBucket{{Value: &fields.Seller, Count: 1}}},
 		workload.CategoryField: {Buckets: []*lagboundv1.FacetBucket{{Value: &fields.Category, Count: 1}}},
-		workload.PriceField:    {Buckets: []*lagboundv1.FacetBucket{{Lt: &fields.Price}, {Gte: &fields.Price, Count: 1}}},
+		workload.PriceField:    {Buckets: ranges},
 	}}
 	require.NoError(t, f.CheckFacets(workload.Filter{}, response))
 	for name, facet := range response.Facets {

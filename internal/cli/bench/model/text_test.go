@@ -30,16 +30,16 @@ func TestWrongTextAnswersAreViolations(t *testing.T) {
 	}
 	slices.SortFunc(records, func(a, b *lagboundv1.Record) int { return cmp.Compare(b.GetScore(), a.GetScore()) })
 	matchCount := slices.IndexFunc(records, func(record *lagboundv1.Record) bool { return record.GetScore() == 0 })
-	answers, err := f.FindTextAnswers(t.Context(), scorer, []*Request{request})
+	answers, err := f.FindPageAnswers(t.Context(), scorer, []*Request{request})
 	require.NoError(t, err)
 	checkAnswer := func(count int, records []*lagboundv1.Record) error {
 		response := &lagboundv1.SearchResponse{Count: new(uint64(count)), Records: records}
-		return cmp.Or(f.BeginRead().CheckResults(request, records), f.CheckTextAnswer(scorer, request, answers[0], response))
+		return cmp.Or(f.BeginRead().CheckResults(request, records), f.CheckPageAnswer(scorer, request, &answers[0], response))
 	}
 
 	require.NoError(t, checkAnswer(matchCount, records[:limit]))
-	require.ErrorContains(t, checkAnswer(matchCount+1, records[:limit]), "wrong text matches")
-	require.ErrorContains(t, checkAnswer(matchCount, records[matchCount-limit:matchCount]), "wrong text ranking")
+	require.ErrorContains(t, checkAnswer(matchCount+1, records[:limit]), "wrong matches")
+	require.ErrorContains(t, checkAnswer(matchCount, records[matchCount-limit:matchCount]), "wrong ranking")
 	require.ErrorContains(t, checkAnswer(matchCount, records[matchCount:][:1]), "text mismatch")
 	require.ErrorContains(t, checkAnswer(matchCount, []*lagboundv1.Record{records[matchCount-1], records[0]}), "wrong order")
 	records[0].Fields[workload.TitleField] = client.Text("an earlier title")
