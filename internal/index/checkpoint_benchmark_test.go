@@ -15,6 +15,20 @@ import (
 
 var checkpointBatchCount = flag.Int("checkpoint-batches", 8, "calls of Apply per checkpoint in BenchmarkCheckpoints")
 
+// BenchmarkLoad loads a checkpoint from the page cache. Use -workload-checkpoint to build it only once.
+func BenchmarkLoad(b *testing.B) {
+	f := newWorkloadFixture(b)
+	f.loadIndex(b).Close()
+	f.index.Close()
+	var load stopwatch
+	for b.Loop() {
+		load.measureCall(b, "load", func() { f.index = f.loadIndex(b) })
+		f.index.Close()
+	}
+	b.ReportMetric(load.wallTime.Seconds()/float64(b.N), "load-wall-s")
+	b.ReportMetric(load.cpuTime.Seconds()/float64(b.N), "load-cpu-s")
+}
+
 // BenchmarkCheckpoints saves checkpoints during the changes of BenchmarkChurn, and compares the
 // index that the last one holds with the one in memory. Use -benchtime 1x.
 func BenchmarkCheckpoints(b *testing.B) {
