@@ -30,6 +30,8 @@ const (
 	clusterName     = "cluster"
 	checkpointName  = "checkpoint"
 	segmentsName    = checkpointName + builder.SegmentsSuffix
+	importName      = checkpointName + builder.ImportSuffix
+	exportName      = checkpointName + builder.ExportSuffix
 	// Releases up to 0.3.0 kept the previous checkpoint.
 	spareCheckpointName = checkpointName + ".spare"
 	spillName           = "spill"

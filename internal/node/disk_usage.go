@@ -35,7 +35,7 @@ func (n *node) maintainReserve(ctx context.Context) {
 // cannot be read, since they are deleted and replaced meanwhile.
 func (d *dataDirectory) measureLogAndCheckpoint() (byteCount uint64) {
 	paths := []string{d.getPath(checkpointName), d.getPath(spareCheckpointName)}
-	for _, directory := range []string{d.getPath(raftName), d.getPath(segmentsName)} {
+	for _, directory := range []string{d.getPath(raftName), d.getPath(segmentsName), d.getPath(importName)} {
 		names, _ := d.fs.List(directory)
 		for _, name := range names {
 			paths = append(paths, d.fs.PathJoin(directory, name))

@@ -215,7 +215,8 @@ func (d *dataDirectory) pruneRetired(state *metadata.State, extraNames ...string
 			err = errors.Join(err, d.fs.RemoveAll(path))
 		} else {
 			// The store is last, so that hasRetiredStore is true after a crash.
-			for _, pruned := range append(extraNames, checkpointName, segmentsName, spareCheckpointName, storeName) {
+			indexNames := []string{checkpointName, segmentsName, importName, exportName, spareCheckpointName}
+			for _, pruned := range slices.Concat(extraNames, indexNames, []string{storeName}) {
 				err = errors.Join(err, d.fs.RemoveAll(d.fs.PathJoin(path, pruned)))
 			}
 		}

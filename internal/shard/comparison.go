@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -74,6 +75,16 @@ func (r *Replica) confirmSnapshot(state *store.ShardState) error {
 			return r.ctx.Err()
 		}
 	}
+}
+
+// ConfirmRecords returns an error if what the node has derived from its replicas' records must not be copied.
+func (s *Set) ConfirmRecords() error {
+	for _, replica := range s.List() {
+		if err := replica.confirmSnapshot(replica.GetState()); err != nil {
+			return fmt.Errorf("shard %d: %w", replica.id, err)
+		}
+	}
+	return nil
 }
 
 // compareDigests updates the verdicts of replicas, with one call to each node that shares a shard with them.

@@ -36,6 +36,9 @@ var (
 	// SpareNodes marks the members that wait for the loss of another.
 	SpareNodes = Feature{"spare nodes", Current}
 
+	// IndexShipping lets a node without an index fetch another's checkpoint.
+	IndexShipping = Feature{"transfers of index checkpoints", Current}
+
 	// RecordFormat adds logical field types and a list of parts to records and operations.
 	RecordFormat = Feature{"the field types of release 0.6.0", Current}
 

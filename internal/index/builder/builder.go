@@ -50,6 +50,8 @@ type Config struct {
 	IsCaughtUp     func() bool
 	// Preload, if not nil, is from StartPreload with the same file and Index.
 	Preload *Preload
+	// Source, if not nil, is asked once for a checkpoint, if the builder starts without an index.
+	Source CheckpointSource
 	// LagBound, unless 0, lets the builder leave more time to requests while its lag is far below it.
 	LagBound time.Duration
 	// CheckpointInterval overrides the default of 10 s.
@@ -71,6 +73,11 @@ type Builder struct {
 	// wake signals new work, and urgent a reader that waits for it.
 	wake, urgent chan struct{}
 
+	// attached is signaled by Attach.
+	attached chan struct{}
+	// exportMutex is held during ExportCheckpoint.
+	exportMutex sync.Mutex
+
 	cancel  context.CancelFunc
 	stopped sync.WaitGroup
 
@@ -80,6 +87,8 @@ type Builder struct {
 	// mutex guards the fields below, and those of every Feed.
 	mutex sync.Mutex
 	feeds []*Feed
+	// attachedRecordCount sums the records that replicas had at their call of Attach.
+	attachedRecordCount uint64
 	// orphans are ranges that may hold rows of removed replicas.
 	orphans []*reconciliation
 	// resetCount rises whenever a watermark stops being valid.
@@ -95,6 +104,7 @@ func New(config Config) *Builder {
 	}
 	history := logHistory{retention: config.Retention}
 	b := &Builder{config: config, history: history, preload: config.Preload, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), cancel: func() {}}
+	b.attached = make(chan struct{}, 1)
 	b.schema.Store(config.Index.Schema)
 	return b
 }
@@ -103,6 +113,12 @@ func New(config Config) *Builder {
 func (b *Builder) Start() {
 	var ctx context.Context
 	ctx, b.cancel = context.WithCancel(context.Background())
+	// A process that was killed during a transfer has left its files.
+	for _, suffix := range []string{ExportSuffix, ImportSuffix} {
+		if err := b.config.FS.RemoveAll(b.config.CheckpointPath + suffix); err != nil {
+			b.config.Logger.Warn("could not delete the files of an index transfer", "error", err)
+		}
+	}
 	b.stopped.Go(func() { b.supervise(ctx) })
 }
 
@@ -118,9 +134,12 @@ func (b *Builder) supervise(ctx context.Context) {
 	useCheckpoint, wasExhausted := true, false
 	for isFirstRun := true; ; isFirstRun = false {
 		start := time.Now()
-		err := b.runUntilFailure(ctx, useCheckpoint)
+		err := b.runUntilFailure(ctx, useCheckpoint, isFirstRun)
 		if ctx.Err() != nil {
 			return
+		}
+		if errors.Is(err, errCheckpointReplaced) {
+			continue
 		}
 		// The replay after a checkpoint may exhaust the memory in every run, however long it takes.
 		isExhausted := errors.Is(err, memory.ErrExhausted)

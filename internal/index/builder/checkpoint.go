@@ -117,6 +117,10 @@ func (b *Builder) getResetCount() uint64 {
 func (r *run) saveCheckpoint(ctx context.Context) error {
 	r.checkpointMutex.Lock()
 	defer r.checkpointMutex.Unlock()
+	// Once the run has ended, the files may be those of an imported checkpoint.
+	if err := r.ctx.Err(); err != nil {
+		return err
+	}
 	if err := r.removeLeftovers(); err != nil {
 		return err
 	}
@@ -146,7 +150,9 @@ func (r *run) saveCheckpoint(ctx context.Context) error {
 	}
 	header.storeStamp = config.Store.GetStamp()
 	// After an error either manifest may be the durable one, so the segments of both stay until the next attempt.
-	if err := r.writeManifest(&header, manifest, resetCount); err != nil {
+	if err := r.builder.writeManifest(&header, manifest, resetCount); errors.Is(err, errCheckpointInvalidated) {
+		return errors.Join(err, r.removeUnlistedSegments())
+	} else if err != nil {
 		return err
 	}
 	r.turn.Lock()
@@ -189,12 +195,11 @@ func (r *run) writeLogs(ctx context.Context, checkpoint *index.Checkpoint) ([]by
 }
 
 // writeManifest takes the result of listWatermarks for header as resetCount.
-func (r *run) writeManifest(header *loadedCheckpoint, indexManifest []byte, resetCount uint64) error {
-	b := r.builder
+func (b *Builder) writeManifest(header *loadedCheckpoint, indexManifest []byte, resetCount uint64) error {
 	b.manifestMutex.Lock()
 	defer b.manifestMutex.Unlock()
 	if b.getResetCount() != resetCount {
-		return errors.Join(errCheckpointInvalidated, r.removeUnlistedSegments())
+		return errCheckpointInvalidated
 	}
 	b.mutex.Lock()
 	b.isCheckpointDiscarded = false

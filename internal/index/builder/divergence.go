@@ -29,3 +29,9 @@ func (f *Feed) DiscardCheckpointIfDiverged() error {
 	failpoint.Reach("checkpoint/after-discard")
 	return safefile.SyncDirectory(config.FS, config.FS.PathDir(config.CheckpointPath))
 }
+
+func (f *Feed) hasDiverged() bool {
+	f.builder.mutex.Lock()
+	defer f.builder.mutex.Unlock()
+	return f.isDiverged
+}

@@ -82,7 +82,8 @@ func (b *Builder) Attach(state *store.ShardState) *Feed {
 	defer b.mutex.Unlock()
 	feed := &Feed{builder: b, state: state}
 	feed.resetLocked()
-	b.feeds = append(b.feeds, feed)
+	b.feeds, b.attachedRecordCount = append(b.feeds, feed), b.attachedRecordCount+state.RecordCount
+	concurrent.Signal(b.attached)
 	return feed
 }
 

@@ -54,13 +54,14 @@ func startNodeWithWorkers(t *testing.T, fs vfs.FS, retention builder.Retention, 
 }
 
 func startNodeWithIndex(t *testing.T, fs vfs.FS, retention builder.Retention, config index.Config) *testNode {
-	n := &testNode{t: t, store: machinetest.OpenStore(t, fs)}
+	return startNodeWithConfig(t, builder.Config{FS: fs, Retention: retention, Index: config, Logger: newErrorLogger(t)})
+}
+
+func startNodeWithConfig(t *testing.T, config builder.Config) *testNode {
+	n := &testNode{t: t, store: machinetest.OpenStore(t, config.FS)}
 	n.state = machinetest.LoadState(t, n.store)
-	n.builder = builder.New(builder.Config{
-		FS: fs, CheckpointPath: checkpointPath, Store: n.store, Logger: newErrorLogger(t), CheckpointInterval: time.Hour,
-		Retention: retention,
-		Index:     config,
-	})
+	config.CheckpointPath, config.Store, config.CheckpointInterval = checkpointPath, n.store, time.Hour
+	n.builder = builder.New(config)
 	n.feeds = []*builder.Feed{n.builder.Attach(n.state)}
 	n.machine = machinetest.NewMachine(n.store, n.state, func(commit statemachine.Commit) {
 		if n.state = commit.State; commit.Child != nil {

@@ -74,19 +74,24 @@ func (c *loadedCheckpoint) read(config Config, reader io.Reader) error {
 	if safefile.GetVersion(reader) < 3 {
 		return c.readLegacyIndex(config, reader)
 	}
-	for i := range c.watermarks {
-		if err := readValues(reader, &c.watermarks[i].Cursor); err != nil {
-			return err
-		}
-	}
-	if err := readValues(reader, &c.storeStamp); err != nil {
-		return err
-	}
-	manifest, err := io.ReadAll(reader)
+	manifest, err := c.readRemainder(reader)
 	if err == nil {
 		c.index, err = index.Load(config.Index, config.getSegmentDirectory(), manifest)
 	}
 	return err
+}
+
+// readRemainder reads what follows the header in version 3.
+func (c *loadedCheckpoint) readRemainder(reader io.Reader) (indexManifest []byte, err error) {
+	for i := range c.watermarks {
+		if err := readValues(reader, &c.watermarks[i].Cursor); err != nil {
+			return nil, err
+		}
+	}
+	if err := readValues(reader, &c.storeStamp); err != nil {
+		return nil, err
+	}
+	return io.ReadAll(reader)
 }
 
 func (c *loadedCheckpoint) readLegacyIndex(config Config, reader io.Reader) error {

@@ -111,6 +111,9 @@ func (r *run) removeOrphanRows() (hasWorked bool, err error) {
 
 // reconcileFirstFeed advances the first pass over a replica's range that is not waiting for its retry.
 func (r *run) reconcileFirstFeed() (hasWorked bool, err error) {
+	if r.isImporting.Load() {
+		return false, nil
+	}
 	for _, feed := range r.builder.listFeeds() {
 		from := feed.getPosition()
 		if from.reconciliation != nil && time.Now().After(from.reconciliation.retryAt) {

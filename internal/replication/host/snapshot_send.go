@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/snapshot"
@@ -88,3 +90,6 @@ func (g *Group) sendSnapshot(ctx context.Context, machine StateMachine, recipien
 	}
 	return header.State.Index, g.host.snapshots.Send(ctx, recipient.Node, header, source)
 }
+
+// GetSnapshotLimiter returns the limit of Config.SnapshotBytesPerSecond, for other transfers to share.
+func (h *Host) GetSnapshotLimiter() *rate.Limiter { return h.snapshots.GetLimiter() }

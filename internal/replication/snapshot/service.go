@@ -93,6 +93,9 @@ func NewService(peers *transport.Transport, tasks *concurrent.Group, recipient R
 	return s
 }
 
+// GetLimiter returns the limit on the bytes of outgoing transfers.
+func (s *Service) GetLimiter() *rate.Limiter { return s.limiter }
+
 func describeStream() *grpc.StreamDesc {
 	return &grpc.StreamDesc{StreamName: methodName, ClientStreams: true, ServerStreams: true}
 }

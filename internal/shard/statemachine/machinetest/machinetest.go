@@ -74,6 +74,11 @@ func NewVersion4Write(t testing.TB, idempotencyKey string, operations ...record.
 // GenerateLog returns entryCount entries of random writes to idCount ids, with
 // indexes from 1. Some entries repeat an earlier write, as a retry does.
 func GenerateLog(t testing.TB, seed uint64, entryCount, idCount int) []statemachine.Entry {
+	return GenerateLogInEpochs(t, seed, entryCount, idCount, 1)
+}
+
+// GenerateLogInEpochs is GenerateLog with epoch IDs from firstEpoch.
+func GenerateLogInEpochs(t testing.TB, seed uint64, entryCount, idCount, firstEpoch int) []statemachine.Entry {
 	const entriesPerEpoch = 16
 	random := rand.New(rand.NewPCG(seed, 1))
 	var writes []statemachine.Command
@@ -93,7 +98,7 @@ func GenerateLog(t testing.TB, seed uint64, entryCount, idCount int) []statemach
 		header := Unlimited
 		header.ResultSeed, header.ElapsedMillis, header.MarkerRetentionMillis = 1, 1, 24
 		header.UnixMicros = uint64(1 + i)
-		header.Epoch = statemachine.Epoch{ID: uint64(1 + i/entriesPerEpoch), VersionGap: 1 << 31}
+		header.Epoch = statemachine.Epoch{ID: uint64(firstEpoch + i/entriesPerEpoch), VersionGap: 1 << 31}
 		entries[i] = statemachine.Entry{Index: uint64(i + 1), Data: statemachine.EncodeEntry(header, commands)}
 	}
 	return entries
