@@ -84,5 +84,20 @@ func (a *PackedArray) Set(index, value uint32) {
 	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)&^(a.mask<<shift)|uint64(value)<<shift)
 }
 
+// Fill stores values from index 0 on. It is faster than Set, whose load waits for the previous store.
+func (a *PackedArray) Fill(values []uint32) {
+	items, pending, pendingBits := a.array.Items, uint64(0), uint(0)
+	for _, value := range values {
+		pending |= uint64(value) << pendingBits
+		if pendingBits += a.width; pendingBits >= 32 {
+			binary.LittleEndian.PutUint32(items, uint32(pending))
+			items, pending, pendingBits = items[4:], pending>>32, pendingBits-32
+		}
+	}
+	if pendingBits > 0 {
+		binary.LittleEndian.PutUint32(items, binary.LittleEndian.Uint32(items)>>pendingBits<<pendingBits|uint32(pending))
+	}
+}
+
 // Close releases the array's memory.
 func (a *PackedArray) Close() { a.array.Close() }

@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 )
+
+const restoredGroupLength = 32
 
 func readFloat(data []byte) float32 { return math.Float32frombits(binary.LittleEndian.Uint32(data)) }
 
@@ -132,16 +135,43 @@ func (p *Partition) restorePositions(
 			p.cells[link-1].rowCount++
 		}
 	}
-	if err := p.allocateRestoredBlocks(); err != nil {
+	if err = p.allocateRestoredBlocks(); err == nil {
+		err = p.assignPositions(links)
+	}
+	if err != nil {
 		ages.Close()
 		return nil, err
 	}
-	for row, link := range links {
-		if link != 0 {
-			p.setRow(p.addPosition(&p.cells[link-1], uint32(row)), uint32(row))
-		}
-	}
 	return ages, nil
+}
+
+// assignPositions takes each row's cell plus one, or 0, and overwrites it. It fills unpacked arrays first,
+// because a random store into a packed one waits for its cache miss.
+func (p *Partition) assignPositions(links []uint32) error {
+	scratch, err := memory.NewScratchArray[uint32](p.blocks.GetLimit() * blockRows)
+	if err != nil {
+		return err
+	}
+	defer scratch.Close()
+	rows := scratch.Items[:p.blocks.GetLimit()*blockRows]
+	for row, link := range links {
+		if link == 0 {
+			continue
+		}
+		position, last := p.cells[link-1].extend(p.config.Host.GetCodeID(uint32(row)))
+		if p.rowCount++; position != last {
+			rows[last], links[rows[position]] = rows[position], last+1
+		}
+		rows[position], links[row] = uint32(row), position+1
+	}
+	concurrent.RunParallelForwardingPanic(2, func(task int) {
+		if task == 0 {
+			p.rows.Fill(rows)
+		} else {
+			p.positions.Fill(links)
+		}
+	})
+	return nil
 }
 
 // allocateRestoredBlocks gives each cell the blocks for its rowCount, and resets that.
@@ -169,21 +199,40 @@ func (p *Partition) allocateRestoredBlocks() error {
 
 func (p *Partition) restoreCodes(directory itemlog.Directory, ages []itemlog.Age) error {
 	err := directory.ReadNewest(&p.saved.Rows, ages, len(p.workers), func(_ int, items []itemlog.Item) error {
-		for _, item := range items {
-			if position, exists := p.findPosition(item.Number); exists {
-				p.records.setRecord(position, item.Content[rowHeaderBytes:])
-			}
+		for group := range slices.Chunk(items, restoredGroupLength) {
+			p.restoreRecords(group)
 		}
 		return nil
 	})
-	for id := range p.cells {
-		c := &p.cells[id]
-		for i := range c.rowCount {
-			c.scales.addScale(p.records.getScale(c.getPosition(i)), 1)
+	concurrent.RunParts(len(p.cells), min(len(p.cells), len(p.workers)), func(_, start, end int) {
+		for id := start; id < end; id++ {
+			c := &p.cells[id]
+			for i := range c.rowCount {
+				c.scales.addScale(p.records.getScale(c.getPosition(i)), 1)
+			}
+			p.summarizeScales(uint32(id))
 		}
-		p.summarizeScales(uint32(id))
-	}
+	})
 	return err
+}
+
+// restoreRecords overlaps the cache misses of up to restoredGroupLength items.
+func (p *Partition) restoreRecords(items []itemlog.Item) {
+	var (
+		positions [restoredGroupLength]uint32
+		records   [restoredGroupLength][]byte
+		count     int
+	)
+	for i := range items {
+		if position, exists := p.findPosition(items[i].Number); exists {
+			positions[count], records[count] = position, items[i].Content[rowHeaderBytes:]
+			count++
+		}
+	}
+	p.records.prefetchRecords(positions[:count])
+	for i, position := range positions[:count] {
+		p.records.setRecord(position, records[i])
+	}
 }
 
 func (p *Partition) restoreTags(columnIndex int) {

@@ -17,19 +17,26 @@ type sharedPrefix struct {
 
 // addPosition adds a position for row to c, which has the block for it.
 func (p *Partition) addPosition(c *cell, row uint32) uint32 {
-	position, shared, codeID := c.getPosition(c.rowCount), &c.shared, p.config.Host.GetCodeID(row)
-	c.rowCount, p.rowCount = c.rowCount+1, p.rowCount+1
+	position, last := c.extend(p.config.Host.GetCodeID(row))
+	if p.rowCount++; position != last {
+		p.copyPosition(position, last)
+	}
+	return position
+}
+
+// extend returns the position for a new row with codeID, and the cell's new last position. If they differ,
+// the caller moves the row at position to last.
+func (c *cell) extend(codeID uint32) (position, last uint32) {
+	last, shared := c.getPosition(c.rowCount), &c.shared
+	c.rowCount++
 	if codeID == shared.lastCodeID && codeID != shared.codeID && shared.rowCount < minSharedRows {
 		shared.codeID, shared.rowCount = codeID, 0
 	}
 	if shared.lastCodeID = codeID; codeID != shared.codeID {
-		return position
+		return last, last
 	}
-	prefixEnd := c.getPosition(shared.rowCount)
-	if shared.rowCount++; prefixEnd != position {
-		p.copyPosition(prefixEnd, position)
-	}
-	return prefixEnd
+	shared.rowCount++
+	return c.getPosition(shared.rowCount - 1), last
 }
 
 func (c *cell) isInPrefix(position uint32) bool {

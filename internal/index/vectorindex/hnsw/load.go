@@ -122,7 +122,7 @@ func (g *Graph) parseEdgeItem(slot uint32, item []byte) error {
 func (g *Graph) setLoadedEdges(slot uint32, layer int, edges []uint32) {
 	row, maxSlots := g.edges.getRow(slot, layer), g.config.MaxSlots
 	edges = slices.DeleteFunc(edges, func(edge uint32) bool { return int(edge&^treeFlag) >= maxSlots })
-	row.setEdges(edges[:min(len(edges), row.getCapacity())])
+	row.setUnsharedEdges(edges[:min(len(edges), row.getCapacity())])
 }
 
 // FinishLoad deletes the live slots for which isReferenced reports false.

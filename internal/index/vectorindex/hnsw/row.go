@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 )
 
 const (
@@ -91,6 +92,27 @@ func (r edgeRow) loadEdges(buffer *edgeBuffer) []uint32 {
 
 // setEdges replaces the row with at most getCapacity edges.
 func (r edgeRow) setEdges(edges []uint32) {
+	var words [wideWordCount]uint64
+	encodeEdges(words[:len(r)], edges)
+	// The last word comes first, so that readers see an edge that moves to the end.
+	for i := len(r) - 1; i >= 0; i-- {
+		word, old := words[i], r[i].Load()
+		if i == lockWordIndex {
+			word |= old & lockBit
+		}
+		if old != word {
+			r[i].Store(word)
+		}
+	}
+}
+
+// setUnsharedEdges is setEdges for an unlocked row that no other goroutine uses. It needs no atomic stores.
+func (r edgeRow) setUnsharedEdges(edges []uint32) {
+	encodeEdges(unsafe.Slice((*uint64)(unsafe.Pointer(&r[0])), len(r)), edges)
+}
+
+// encodeEdges overwrites the words of a narrow or a wide row.
+func encodeEdges(words []uint64, edges []uint32) {
 	var fields [maxDegree]uint64
 	treeCount := 0
 	for i, edge := range edges {
@@ -100,20 +122,12 @@ func (r edgeRow) setEdges(edges []uint32) {
 			treeCount++
 		}
 	}
-	// The last word comes first, so that readers see an edge that moves to the end.
-	for i := len(r) - 1; i >= 0; i-- {
+	for i := range words {
 		word := uint64(treeCount) >> i << 63
-		if r.isNarrow() {
-			word |= fields[3*i] | fields[3*i+1]<<narrowBits | fields[3*i+2]<<(2*narrowBits)
+		if len(words) == narrowWordCount {
+			words[i] = word | fields[3*i] | fields[3*i+1]<<narrowBits | fields[3*i+2]<<(2*narrowBits)
 		} else {
-			word |= fields[2*i] | fields[2*i+1]<<wideBits
-		}
-		old := r[i].Load()
-		if i == lockWordIndex {
-			word |= old & lockBit
-		}
-		if old != word {
-			r[i].Store(word)
+			words[i] = word | fields[2*i] | fields[2*i+1]<<wideBits
 		}
 	}
 }
