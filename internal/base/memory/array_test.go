@@ -2,6 +2,7 @@ package memory
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +42,29 @@ func TestPackedArrayAgreesWithSlice(t *testing.T) {
 			require.Equal(r, value, array.Get(uint32(index)))
 		}
 	})
+}
+
+func TestFillEqualsSet(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for width := 1; width <= 32; width++ {
+		const length = 100
+		maxValue := uint32(1<<width - 1)
+		array, err := NewPackedArray(NewBudget("packed", 1<<20), length, maxValue)
+		require.NoError(t, err)
+		require.NoError(t, array.Grow(length))
+		expected := make([]uint32, length)
+		for i := range uint32(length) {
+			expected[i] = random.Uint32() & maxValue
+			array.Set(i, maxValue-expected[i])
+		}
+		filledCount := random.IntN(length)
+		array.Fill(expected[:filledCount])
+		for i, value := range expected {
+			if i >= filledCount {
+				value = maxValue - value
+			}
+			require.Equal(t, value, array.Get(uint32(i)), "element %d of width %d", i, width)
+		}
+		array.Close()
+	}
 }

@@ -178,6 +178,10 @@ func (l *RowLoader) BuildIndexes(workerCount int, reportDuplicate func(row uint3
 		for row := 0; c.keywordIDs != nil && row < t.GetRowLimit(); row++ {
 			c.dictionary.retain(c.keywordIDs.Items[row])
 		}
+		// With an origin, several goroutines may gather the column's tags.
+		for row := 0; c.dictionary == nil && !c.hasTagOrigin && row < t.GetRowLimit(); row++ {
+			c.proposeTagOrigin(c.codes.Items[row])
+		}
 	}
 	for row := t.GetRowLimit() - 1; row >= 0; row-- {
 		if !t.liveRows.contains(uint32(row)) {

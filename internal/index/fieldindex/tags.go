@@ -91,10 +91,15 @@ func (t *Table) GatherTags(columnIndex int, rows []uint32, tags []uint16) {
 			continue
 		}
 		code := c.codes.Items[row]
-		if !c.hasTagOrigin && code != 0 {
-			c.tagOrigin, c.hasTagOrigin = (code+tagOriginUnit/2)/tagOriginUnit*tagOriginUnit, true
-		}
+		c.proposeTagOrigin(code)
 		tags[i] = c.computeIntegerTag(code)
+	}
+}
+
+// proposeTagOrigin derives the column's tag origin from the first code that is not 0.
+func (c *column) proposeTagOrigin(code uint64) {
+	if !c.hasTagOrigin && code != 0 {
+		c.tagOrigin, c.hasTagOrigin = (code+tagOriginUnit/2)/tagOriginUnit*tagOriginUnit, true
 	}
 }
 

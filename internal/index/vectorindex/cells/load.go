@@ -41,7 +41,8 @@ func Open(config Config, manifest []byte) (*Partition, error) {
 }
 
 // Restore reads the logs of a partition from Open, once it has its columns and before any Cursor exists. Several
-// goroutines call getEmbeddingID, as passed to BeginCheckpoint. After an error the partition must be closed.
+// goroutines call the Host, and getEmbeddingID as passed to BeginCheckpoint.
+// After an error the partition must be closed.
 func (p *Partition) Restore(directory itemlog.Directory, getEmbeddingID func(row uint32) uint64) error {
 	ages, err := directory.Read(&p.saved.Centroids, 1, func(_ int, item itemlog.Item) error {
 		return p.restoreCentroid(item.Number, item.Content)
@@ -60,13 +61,29 @@ func (p *Partition) Restore(directory itemlog.Directory, getEmbeddingID func(row
 	}
 	defer ages.Close()
 	concurrent.RunParallelForwardingPanic(len(p.columns)+1, func(task int) {
-		if task < len(p.columns) {
-			p.restoreTags(task)
-		} else {
+		switch {
+		case task == len(p.columns):
 			err = p.restoreCodes(directory, ages.Items)
+		case p.columns[task].HasElements: // Its summaries need the column's scratch memory.
+			p.restoreTags(task, 0, uint32(len(p.cells)))
+		default:
+			p.runCellParts(len(p.workers), func(start, end uint32) { p.restoreTags(task, start, end) })
 		}
 	})
 	return err
+}
+
+// runCellParts calls visit in parallel for up to maxPartCount ranges of cells, which share no word of a summary.
+func (p *Partition) runCellParts(maxPartCount int, visit func(start, end uint32)) {
+	wordCount := (len(p.cells) + cellsPerWord - 1) / cellsPerWord
+	partCount := min(wordCount, maxPartCount, len(p.workers))
+	if partCount == 0 {
+		return
+	}
+	concurrent.RunParallelForwardingPanic(partCount, func(part int) {
+		start, end := part*wordCount/partCount*cellsPerWord, (part+1)*wordCount/partCount*cellsPerWord
+		visit(uint32(start), uint32(min(end, len(p.cells))))
+	})
 }
 
 func (p *Partition) restoreCentroid(id uint32, data []byte) error {
@@ -154,15 +171,29 @@ func (p *Partition) assignPositions(links []uint32) error {
 	}
 	defer scratch.Close()
 	rows := scratch.Items[:p.blocks.GetLimit()*blockRows]
-	for row, link := range links {
-		if link == 0 {
-			continue
+	// Each part reads all links, so more parts would gain little.
+	const maxPartCount = 8
+	p.runCellParts(maxPartCount, func(start, end uint32) {
+		for row, link := range links {
+			if link-1-start < end-start {
+				position, last := p.cells[link-1].extend(p.config.Host.GetCodeID(uint32(row)))
+				if position != last {
+					rows[last] = rows[position]
+				}
+				rows[position] = uint32(row)
+			}
 		}
-		position, last := p.cells[link-1].extend(p.config.Host.GetCodeID(uint32(row)))
-		if p.rowCount++; position != last {
-			rows[last], links[rows[position]] = rows[position], last+1
+	})
+	p.runCellParts(len(p.workers), func(start, end uint32) {
+		for id := start; id < end; id++ {
+			for i := range p.cells[id].rowCount {
+				position := p.cells[id].getPosition(i)
+				links[rows[position]] = position + 1
+			}
 		}
-		rows[position], links[row] = uint32(row), position+1
+	})
+	for id := range p.cells {
+		p.rowCount += int(p.cells[id].rowCount)
 	}
 	concurrent.RunParallelForwardingPanic(2, func(task int) {
 		if task == 0 {
@@ -204,13 +235,13 @@ func (p *Partition) restoreCodes(directory itemlog.Directory, ages []itemlog.Age
 		}
 		return nil
 	})
-	concurrent.RunParts(len(p.cells), min(len(p.cells), len(p.workers)), func(_, start, end int) {
+	p.runCellParts(len(p.workers), func(start, end uint32) {
 		for id := start; id < end; id++ {
 			c := &p.cells[id]
 			for i := range c.rowCount {
 				c.scales.addScale(p.records.getScale(c.getPosition(i)), 1)
 			}
-			p.summarizeScales(uint32(id))
+			p.summarizeScales(id)
 		}
 	})
 	return err
@@ -235,12 +266,12 @@ func (p *Partition) restoreRecords(items []itemlog.Item) {
 	}
 }
 
-func (p *Partition) restoreTags(columnIndex int) {
+func (p *Partition) restoreTags(columnIndex int, start, end uint32) {
 	var (
 		rows [blockRows]uint32
 		tags [blockRows]uint16
 	)
-	for id := range uint32(len(p.cells)) {
+	for id := start; id < end; id++ {
 		for blockIndex, block := range p.cells[id].blocks {
 			count := uint32(min(blockRows, int(p.cells[id].rowCount)-blockIndex*blockRows))
 			for i := range count {
