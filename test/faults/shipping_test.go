@@ -1,8 +1,6 @@
 package faults
 
 import (
-	"context"
-	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -137,9 +135,10 @@ func TestRecipientCrashesDuringShipping(t *testing.T) {
 
 func TestSchemaChangesDuringShipping(t *testing.T) {
 	c, survivors, spare := startWithSpare(t, 5605, 3)
+	const indexedField = "price"
+	c.Recorder.GetHistory().RebuiltIndexes = []string{indexedField}
 	c.pauseTransfer(survivors)
 	// The checkpoint has the old text index, and the field that is dropped and added again.
-	const indexedField = "price"
 	service := survivors[0].client.Service
 	_, err := service.SetText(t.Context(), &lagboundv1.SetTextRequest{Text: &lagboundv1.TextSettings{Language: "en"}})
 	require.NoError(t, err)
@@ -150,18 +149,22 @@ func TestSchemaChangesDuringShipping(t *testing.T) {
 	c.requireShippedIndex(spare)
 }
 
+// No split begins while a replica recovers, so this one is reserved before the recipient loses its checkpoint.
 func TestShardSplitsDuringShipping(t *testing.T) {
-	c, survivors, spare := startWithSpare(t, 5606, 1)
-	c.pauseTransfer(survivors)
-	for range 3 {
-		c.startNewNode()
-	}
-	c.WaitUntil("the spare applies a split", func(context.Context) error {
-		if count := spare.countLogMessages("split a shard"); count == 0 {
-			return fmt.Errorf("it has applied %d", count)
-		}
-		return nil
-	})
-	forEach(survivors, (*testNode).heal)
-	c.requireShippedIndex(spare)
+	c, nodes := startScenario(t, clusterConfig{seed: 5606, shardCount: 1, usesText: true})
+	c.Write(nodes, generatePuts(100, 200)...)
+	c.StartWorkload()
+	c.reserveSplit(nodes)
+	recipient := nodes[slices.IndexFunc(nodes, func(node *testNode) bool {
+		return !faultinject.HasPaused(node.controlDirectory)
+	})]
+	require.NoError(t, recipient.stop())
+	require.NoError(t, os.Remove(recipient.getPath("checkpoint")))
+	recipient.inject(faultinject.Faults{PausedFailpoint: fileReceivedFailpoint})
+	recipient.start()
+	c.waitUntilFired(func() bool { return faultinject.HasPaused(recipient.controlDirectory) })
+	others := slices.DeleteFunc(slices.Clone(nodes), func(node *testNode) bool { return node == recipient })
+	recipient.waitForNewLogMessage(firstSplitMessage, func() { forEach(others, (*testNode).heal) })
+	recipient.heal()
+	c.requireShippedIndex(recipient)
 }

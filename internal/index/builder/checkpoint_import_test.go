@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -136,6 +137,34 @@ func TestImportedCheckpointOfAnotherHistoryIsReconciled(t *testing.T) {
 	defer node.close()
 	node.requireConsistent()
 	require.True(t, source.hasLogged(invalidMessage))
+}
+
+func TestImportedCheckpointContinuesAcrossASplit(t *testing.T) {
+	const splitIndex = 70
+	entries := machinetest.GenerateLog(t, 1, 100, importedIDCount)
+	entries[splitIndex].Data = statemachine.EncodeEntry(machinetest.Unlimited,
+		[]statemachine.Command{&statemachine.Split{Range: record.FullRange, NewShardID: 2}})
+	for name, exportedCount := range map[string]int{"before the split": 60, "after the split": 90} {
+		t.Run(name, func(t *testing.T) {
+			reader, writer := io.Pipe()
+			source := &fakeSource{stream: reader}
+			node := startRecipient(t, storeRecords(t, entries[:50], true), source)
+			defer node.close()
+			defer writer.Close()
+			stream := exportCheckpoint(t, entries[:exportedCount])
+			// The sender's split reaches the recipient only after the transfer, and a later split during it.
+			if exportedCount <= splitIndex {
+				node.apply(entries[50:])
+			}
+			_, err := writer.Write(stream)
+			require.NoError(t, errors.Join(err, writer.Close()))
+			if exportedCount > splitIndex {
+				node.apply(entries[50:])
+			}
+			node.requireConsistent()
+			require.True(t, source.hasLogged("watermark_count=2"))
+		})
+	}
 }
 
 func TestIndexIsRebuiltAfterAFailedImport(t *testing.T) {
