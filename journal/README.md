@@ -46,6 +46,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [One disk budget, and what a node does on a full disk](disk-budget.md)
 - [Incremental index checkpoints](incremental-checkpoints.md)
 - [Restart time](restart.md)
+- [Shipping an index to a successor](index-shipping.md)
 
 ## Building the index
 

@@ -1,0 +1,35 @@
+# Shipping an index to a successor
+
+## Problem
+
+A successor has the same shards as the survivors of its copyset, and rebuilt an index that both of them hold. At 145 µs a row,
+20,000,000 x 768 take 48 core-minutes. The checkpoint has about 1,000 bytes a row, which take 75 s at the default `--snapshot-rate`.
+
+## Design
+
+A received checkpoint becomes the node's own durable checkpoint, and the builder then starts again from it. So the load, the memory budget,
+the replay, `readyAt`, the schema's differences and the reconciliation after a gap are those of a restart. No second path makes an index serve.
+
+| decision | alternative | reason |
+|---|---|---|
+| Fetch after all records are installed | Fetch beside the snapshots | The recipient's change log then covers the watermarks whatever the retention, and the replay spans only the index's transfer. Beside the snapshots it would span theirs, which is three times as long. The cost is that a second survivor's bandwidth is unused meanwhile. Not measured. |
+| The recipient pulls | The planner schedules a transfer | No metadata, and it also covers an emptied disk and a lost checkpoint. |
+| Hard links pin the files | Open files, or deferred deletes | A full node has about 600 segments, and the text index deletes its own files within each checkpoint. |
+| A tar archive of the directory | A listing by each component | A new kind of index needs no code for it. |
+| One attempt for each peer | Retries | Each retry delays the rebuild. The price is a rebuild if both survivors are out of service at that moment. |
+| A rule without a minimum size | Rebuild small indexes | One mechanism, and the fault tests exercise it. |
+
+**The watermark is not enough.** A checkpoint is copied while the index changes, so it may hold any change up to the end of the sender's log.
+A recipient that is behind that point would serve a row from the future, or after a rollback one that never existed. The sender therefore names its last
+change with the epoch, and the recipient keeps a watermark only if its own log has that change. It takes that position from the store, since a backfill reads ahead of the feeds.
+
+**A successor does not know its shards from the Targets.** The planner starts only a few transfers to a node at a time. The first version would have compared
+a partial set with the peers', and found none. The node's copyset names them all from the start.
+
+**No split begins while a replica recovers.** The first fault test waited 45 s for one. It now reserves the split before the recipient loses its checkpoint.
+
+## Not built
+
+- A transfer does not resume. After a broken connection the other survivor sends everything again.
+- Only the first run of a builder imports. A builder that fails later, and a node that keeps some of its index, reconcile as before.
+- A node whose peers have further shards rebuilds. Their checkpoint may not fit in its memory.
