@@ -83,7 +83,7 @@ func (t *Table) buildKeyIndex(entries []uint32, workerCount int, reportDuplicate
 			entries[i] |= t.getFingerprint(headers[entries[i]].keyLow)
 		}
 	})
-	return entries, t.keyIndex.fillLeaves(len(entries), func(rank int) uint32 { return entries[rank] })
+	return entries, t.keyIndex.fillLeaves(len(entries), func(leaf []uint32, rank int) { copy(leaf, entries[rank:]) })
 }
 
 // buildIndex sorts the key index's entries by an Int64 column, and keeps their order within a value.
@@ -126,7 +126,11 @@ func (c *column) buildIndex(entries []uint32, workerCount int) error {
 			items[i] = uint64(entries[items[i]&indexMask])
 		}
 	})
-	return c.index.fillLeaves(count, func(rank int) uint32 { return uint32(items[rank]) })
+	return c.index.fillLeaves(count, func(leaf []uint32, rank int) {
+		for i := range leaf {
+			leaf[i] = uint32(items[rank+i])
+		}
+	})
 }
 
 func runLoadParts(length, workerCount int, task func(part, start, end int)) {
@@ -137,8 +141,8 @@ func countLoadedLeaves(entryCount int) int {
 	return max(1, entryCount/loadedLeafCount, (entryCount+maxRebalancedCount-1)/maxRebalancedCount)
 }
 
-// fillLeaves puts count sorted entries in an empty index.
-func (x *orderedIndex) fillLeaves(count int, getEntry func(rank int) uint32) error {
+// fillLeaves puts count sorted entries in an empty index. fillLeaf stores those from firstRank on.
+func (x *orderedIndex) fillLeaves(count int, fillLeaf func(leaf []uint32, firstRank int)) error {
 	leafCount := countLoadedLeaves(count)
 	pageCount := (leafCount + maxMergedPageCount - 1) / maxMergedPageCount
 	if err := x.leaves.reserve(leafCount - 1); err != nil {
@@ -156,13 +160,15 @@ func (x *orderedIndex) fillLeaves(count int, getEntry func(rank int) uint32) err
 			start, end := leafIndex*count/leafCount, (leafIndex+1)*count/leafCount
 			separator := *x.getSeparator(location{})
 			if leafIndex > 0 {
-				separator = x.getSortKey(getEntry(start) & x.itemMask)
 				separator.payload = x.leaves.Allocate()
-				x.dictionary.retain(separator.keywordID)
 			}
-			entries := x.leaves.get(separator.payload)[:end-start]
-			for i := range entries {
-				entries[i] = getEntry(start + i)
+			leafID := separator.payload
+			entries := x.leaves.get(leafID)[:end-start]
+			fillLeaf(entries, start)
+			if leafIndex > 0 {
+				separator = x.getSortKey(entries[0] & x.itemMask)
+				separator.payload = leafID
+				x.dictionary.retain(separator.keywordID)
 			}
 			separators, entryCounts = append(separators, separator), append(entryCounts, uint8(end-start))
 		}

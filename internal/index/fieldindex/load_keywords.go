@@ -117,7 +117,7 @@ func (c *column) buildKeywordIndex(entries, sortedIDs []uint32) error {
 	for i := len(sortedIDs) - 1; i > 0; i-- {
 		cells.get(sortedIDs[i]).referenceCount -= cells.get(sortedIDs[i-1]).referenceCount
 	}
-	return x.fillLeaves(count, func(rank int) uint32 { return *getEntry(rank) })
+	return x.fillLeaves(count, func([]uint32, int) {}) // The entries are in their leaves already.
 }
 
 // appendElementsOfEntries appends the elements of the rows of up to filterBatchSize entries of the key index.

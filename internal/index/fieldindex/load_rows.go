@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -174,7 +175,8 @@ func (l *RowLoader) BuildIndexes(workerCount int, reportDuplicate func(row uint3
 		}
 	}
 	t := l.table
-	for _, c := range t.columns {
+	concurrent.RunParallelForwardingPanic(len(t.columns), func(columnIndex int) {
+		c := t.columns[columnIndex]
 		for row := 0; c.keywordIDs != nil && row < t.GetRowLimit(); row++ {
 			c.dictionary.retain(c.keywordIDs.Items[row])
 		}
@@ -182,7 +184,7 @@ func (l *RowLoader) BuildIndexes(workerCount int, reportDuplicate func(row uint3
 		for row := 0; c.dictionary == nil && !c.hasTagOrigin && row < t.GetRowLimit(); row++ {
 			c.proposeTagOrigin(c.codes.Items[row])
 		}
-	}
+	})
 	for row := t.GetRowLimit() - 1; row >= 0; row-- {
 		if !t.liveRows.contains(uint32(row)) {
 			t.rows.Release(uint32(row))

@@ -119,9 +119,9 @@ func (x *Index) linkLoadedRows() error {
 		if slot != noSlot && (!x.table.IsLive(row) || !x.graph.IsLive(slot) || x.graph.GetGeneration(slot) != generation) {
 			slot = noSlot
 			x.rows.ChangedRows.Add(row)
+			links.slots.setTarget(row, noSlot)
 		}
-		links.slots.setTarget(row, noSlot)
-		links.setSlot(row, slot)
+		links.linkLoadedRow(row, slot)
 	}
 	x.graph.FinishLoad(func(slot uint32) bool { return links.getFirstRow(slot) != noRow })
 	return nil
