@@ -52,8 +52,17 @@ func (x *Index) readCheckpoint(directory itemlog.Directory, encoded []byte) erro
 		m.firstSequence = saved.sections[m.ID].firstSequence
 		m.isPending.Store(saved.sections[m.ID].isPending)
 	}
+	// The rows get the disk first, so that their indexes are built while the components are read.
+	ages, err := directory.Read(&x.saved.rows, x.config.Workers, nil)
+	if err != nil {
+		return err
+	}
+	defer ages.Close()
 	return x.loadRowsAndMembers(directory,
-		func(parser *rowParser) error { return x.readRows(parser, directory) },
+		func(parser *rowParser) error {
+			defer ages.Close()
+			return x.readRows(parser, directory, ages.Items)
+		},
 		func(m *member) error { return m.ReadCheckpoint(directory, saved.sections[m.ID].content) })
 }
 

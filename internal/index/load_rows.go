@@ -89,24 +89,19 @@ func (p *rowParser) storeBatch(workerIndex int) error {
 	return err
 }
 
-// readRows reads the log twice, so that the keywords of older versions take no memory.
-func (x *Index) readRows(parser *rowParser, directory itemlog.Directory) error {
+// readRows takes the ages from a first read of the log, so that the keywords of older versions take no memory.
+func (x *Index) readRows(parser *rowParser, directory itemlog.Directory, ages []itemlog.Age) error {
 	if err := parser.growRows(x.saved.rows.GetItemCount()); err != nil {
 		return err
 	}
-	ages, err := directory.Read(&x.saved.rows, x.config.Workers, nil)
-	if err != nil {
-		return err
-	}
-	defer ages.Close()
-	if row := slices.Index(ages.Items[:x.table.GetRowLimit()], itemlog.Age{}); row >= 0 {
+	if row := slices.Index(ages[:x.table.GetRowLimit()], itemlog.Age{}); row >= 0 {
 		return fmt.Errorf("row %d is in no segment", row)
 	}
 	var newestFieldSequence uint32
 	for _, sequence := range x.fieldSequences {
 		newestFieldSequence = max(newestFieldSequence, sequence)
 	}
-	return directory.ReadNewest(&x.saved.rows, ages.Items, x.config.Workers, func(workerIndex int, items []itemlog.Item) error {
+	return directory.ReadNewest(&x.saved.rows, ages, x.config.Workers, func(workerIndex int, items []itemlog.Item) error {
 		for _, item := range items {
 			if len(item.Content) == 0 {
 				continue

@@ -91,6 +91,20 @@ func (d Directory) ReadNewest(log *Log, ages []Age, workerCount int, visit func(
 	})
 }
 
+// Prefetch starts to read log into the page cache, on up to workerCount goroutines.
+func (d Directory) Prefetch(log *Log, workerCount int) {
+	segments := log.committed.segments
+	concurrent.RunParts(len(segments), concurrent.CountParts(len(segments), 1, workerCount), func(_, start, end int) {
+		for i := start; i < end; i++ {
+			// The read that follows reports any error.
+			if file, err := d.FS.Open(d.getPath(&segments[i])); err == nil {
+				safefile.Prefetch(file, 0, segments[i].size)
+				_ = file.Close()
+			}
+		}
+	})
+}
+
 // readFrames passes all versions to visit, in batches. Each worker reads whole segments, newest first.
 func (d Directory) readFrames(log *Log, workerCount int, visit func(workerIndex int, items []Item) error) error {
 	segments := log.committed.segments

@@ -5,6 +5,7 @@ import (
 	"io"
 	"runtime"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
@@ -58,11 +59,19 @@ func (x *Index) SetRowStates(rows []uint32, states []uint64) error {
 
 // FinishLoad connects the rows with the graph, and loads the cells.
 func (x *Index) FinishLoad(directory itemlog.Directory) error {
-	if err := x.linkLoadedRows(); err != nil {
-		return err
-	}
+	var err error
 	manifest := x.cellManifest
 	x.cellManifest = nil
+	concurrent.RunParallelForwardingPanic(2, func(task int) {
+		if task == 0 {
+			err = x.linkLoadedRows()
+		} else {
+			cells.PrefetchLogs(directory, manifest, x.rows.GetWorkerPool().GetWorkerCount())
+		}
+	})
+	if err != nil {
+		return err
+	}
 	return x.dropCellsIfExhausted(x.restoreCells(directory, manifest))
 }
 

@@ -17,14 +17,31 @@ const restoredGroupLength = 32
 
 func readFloat(data []byte) float32 { return math.Float32frombits(binary.LittleEndian.Uint32(data)) }
 
+// readLogs reads the start of a manifest, and returns nil if that is empty or has another version.
+func readLogs(decoder *wire.Decoder) *Logs {
+	if decoder.ReadUint8() != storedVersion {
+		return nil
+	}
+	return &Logs{Centroids: itemlog.ReadLog(decoder), Rows: itemlog.ReadLog(decoder)}
+}
+
+// PrefetchLogs starts to read what Restore needs for manifest into the page cache.
+func PrefetchLogs(directory itemlog.Directory, manifest []byte, workerCount int) {
+	decoder := wire.NewDecoder(manifest)
+	if saved := readLogs(&decoder); saved != nil {
+		directory.Prefetch(&saved.Centroids, workerCount)
+		directory.Prefetch(&saved.Rows, workerCount)
+	}
+}
+
 // Open returns a partition without cells or columns, for Restore. It returns nil if manifest is empty or has
 // another version, because cells can be computed again.
 func Open(config Config, manifest []byte) (*Partition, error) {
 	decoder := wire.NewDecoder(manifest)
-	if decoder.ReadUint8() != storedVersion {
+	saved := readLogs(&decoder)
+	if saved == nil {
 		return nil, nil
 	}
-	saved := &Logs{Centroids: itemlog.ReadLog(&decoder), Rows: itemlog.ReadLog(&decoder)}
 	data := decoder.ReadFixed(uint64(4 + 4*config.Dimensions))
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("manifest of the cells: %w", err)

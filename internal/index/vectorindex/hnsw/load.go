@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/slotcodes"
@@ -72,21 +73,44 @@ func (g *Graph) readLogs(directory itemlog.Directory) error {
 		return err
 	}
 	ages.Close()
-	ages, err = directory.Read(&g.saved.edges, len(g.workers), func(_ int, item itemlog.Item) error {
-		return g.parseEdgeItem(item.Number, item.Content)
+	// One goroutine fills the duplicate index, which takes longer than the others need for the edges.
+	hasCode := g.listLiveWords()
+	var repair *loadRepair
+	concurrent.RunParallelForwardingPanic(2, func(task int) {
+		if task == 0 {
+			g.rebuildDuplicates(hasCode)
+		} else if ages, err = g.readEdges(directory); err == nil {
+			repair = g.validateEdges(ages.Items[:slotCount])
+		}
 	})
 	if err != nil {
 		return err
 	}
 	defer ages.Close()
+	for wordIndex, word := range hasCode {
+		for slot := range iterateSlots(wordIndex, word&^g.slots.live.words[wordIndex].Load()) {
+			g.duplicates.remove(slot, g.codes.ComputeSlotHash(slot))
+		}
+	}
+	repair.relinkSlots()
+	return nil
+}
+
+// readEdges leaves live only the slots that have edges. The caller closes the result.
+func (g *Graph) readEdges(directory itemlog.Directory) (*memory.Array[itemlog.Age], error) {
+	ages, err := directory.Read(&g.saved.edges, len(g.workers), func(_ int, item itemlog.Item) error {
+		return g.parseEdgeItem(item.Number, item.Content)
+	})
+	if err != nil {
+		return nil, err
+	}
 	for i := range g.slots.getWordCount() {
 		word := g.slots.occupied.words[i].Load()
 		g.slots.live.words[i].Store(word)
 		g.saved.occupiedCount += bits.OnesCount64(word)
 	}
 	g.slots.stateCounts.Store(int64(g.saved.occupiedCount) * liveUnit)
-	g.restoreInvariants(ages.Items[:slotCount])
-	return nil
+	return ages, nil
 }
 
 // parseCodeItem sets the live bit of slot if it has a code.

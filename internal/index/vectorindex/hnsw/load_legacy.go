@@ -60,7 +60,8 @@ func (g *Graph) readSlots(reader io.Reader, version, minSlotCount int) error {
 	if err := readCodes(reader); err != nil {
 		return err
 	}
-	g.restoreInvariants(nil)
+	g.rebuildDuplicates(g.listLiveWords())
+	g.validateEdges(nil).relinkSlots()
 	return nil
 }
 

@@ -22,11 +22,11 @@ type loadRepair struct {
 	recent, damaged, hasParent bitset
 }
 
-// restoreInvariants rebuilds the duplicate index and the spanning tree, and brings old rows up to date.
-func (g *Graph) restoreInvariants(ages []itemlog.Age) {
+// validateEdges drops the invalid edges, and does not use the duplicate index. It returns nil for an empty graph.
+func (g *Graph) validateEdges(ages []itemlog.Age) *loadRepair {
 	root := g.findRoot()
 	if root == NoSlot {
-		return
+		return nil
 	}
 	g.setEntries(root, NoSlot)
 	r := &loadRepair{Graph: g, ages: ages}
@@ -46,41 +46,55 @@ func (g *Graph) restoreInvariants(ages []itemlog.Age) {
 	for i := range r.recent.words {
 		r.recent.words[i].Or(^g.slots.occupied.words[i].Load())
 	}
-	r.visitSlots(g.rebuildDuplicates, r.validateSlots)
-	r.visitSlots(func() {}, func(w *worker, slots []uint32) {
+	r.visitSlots(r.validateSlots)
+	return r
+}
+
+// relinkSlots completes the spanning tree, and brings old rows up to date. It does nothing if r is nil.
+func (r *loadRepair) relinkSlots() {
+	if r == nil {
+		return
+	}
+	r.visitSlots(func(w *worker, slots []uint32) {
 		for _, slot := range slots {
 			r.restoreInEdges(w, slot)
 		}
 	})
-	r.visitSlots(func() {}, func(w *worker, slots []uint32) {
+	r.visitSlots(func(w *worker, slots []uint32) {
 		for _, slot := range slots {
-			if r.damaged.contains(slot) && g.slots.live.contains(slot) {
+			if r.damaged.contains(slot) && r.slots.live.contains(slot) {
 				w.linkSlot(slot, 0)
 			}
 		}
 	})
 }
 
-// visitSlots calls visit for the occupied slots of each bitset word, and sideTask once, in parallel.
-func (r *loadRepair) visitSlots(sideTask func(), visit func(w *worker, slots []uint32)) {
+// visitSlots calls visit for the occupied slots of each bitset word, in parallel.
+func (r *loadRepair) visitSlots(visit func(w *worker, slots []uint32)) {
 	wordCount := r.slots.getWordCount()
-	taskCount := 1 + (wordCount+minWordsPerWorker-1)/minWordsPerWorker
+	taskCount := (wordCount + minWordsPerWorker - 1) / minWordsPerWorker
 	r.runForEach(taskCount, wordCount/minWordsPerWorker, func(w *worker, task int) {
-		if task == 0 {
-			sideTask()
-			return
-		}
 		buffer := make([]uint32, 0, slotsPerWord)
-		for wordIndex := (task - 1) * minWordsPerWorker; wordIndex < min(wordCount, task*minWordsPerWorker); wordIndex++ {
+		for wordIndex := task * minWordsPerWorker; wordIndex < min(wordCount, (task+1)*minWordsPerWorker); wordIndex++ {
 			visit(w, slices.AppendSeq(buffer, iterateSlots(wordIndex, r.slots.occupied.words[wordIndex].Load())))
 		}
 	})
 }
 
-func (g *Graph) rebuildDuplicates() {
+// listLiveWords returns a copy of the bitset of live slots.
+func (g *Graph) listLiveWords() []uint64 {
+	words := make([]uint64, g.slots.getWordCount())
+	for i := range words {
+		words[i] = g.slots.live.words[i].Load()
+	}
+	return words
+}
+
+// rebuildDuplicates takes a result of listLiveWords.
+func (g *Graph) rebuildDuplicates(liveWords []uint64) {
 	var buffer, hashes [slotsPerWord]uint32
-	for wordIndex := range g.slots.getWordCount() {
-		slots := slices.AppendSeq(buffer[:0], iterateSlots(wordIndex, g.slots.live.words[wordIndex].Load()))
+	for wordIndex, word := range liveWords {
+		slots := slices.AppendSeq(buffer[:0], iterateSlots(wordIndex, word))
 		for group := range slices.Chunk(slots, lookupCount) {
 			for i, slot := range group {
 				hashes[i] = g.codes.ComputeSlotHash(slot)
