@@ -28,6 +28,23 @@ a partial set with the peers', and found none. The node's copyset names them all
 
 **No split begins while a replica recovers.** The first fault test waited 45 s for one. It now reserves the split before the recipient loses its checkpoint.
 
+## Result
+
+Three nodes of 1 GiB and a spare held 200,000 x 768, under 1,000 changes/s, with the default `--snapshot-rate` and `--change-retention 5s`. They shared 8 cores of
+an AMD EPYC virtual machine with the driver and with other jobs (a load average above 200 on 32 cores). Each run killed a node, and the runs alternate.
+The rebuild is the same build without a `CheckpointSource`. Times are seconds from the spare's first listing as a replica.
+
+| | shipped | rebuilt |
+|---|---|---|
+| records installed | 2.5, 3.2, 2.7 | 3.1, 3.3, 2.9 |
+| checkpoint of 219-230 MB received | 3.7, 4.6, 4.0 | |
+| all replicas serve | 4.1, 5.1, 4.6 | 11.5, 12.0, 10.7 |
+| the spare's CPU seconds | 4.7, 4.5, 4.7 | 26.1, 22.9, 25.6 |
+| its peak RSS in MiB | 367, 364, 369 | 360, 357, 363 |
+
+The spare serves after 1.11-1.15 times the measured duration of the transfers. The checkpoint took 1.2-1.3 s with the sender's save, against 0.82-0.86 s at the rate limit.
+`verify` found no difference afterwards. A larger node, and one at its memory limit, were not measured.
+
 ## Not built
 
 - A transfer does not resume. After a broken connection the other survivor sends everything again.
