@@ -92,6 +92,32 @@ The first round had `--rate 100000` and was overloaded. In parentheses is the ru
 Neither of the last two showed a gain beyond that variation. The target is still missed when the two other nodes are saturated.
 With 1,480,000 records and an overload of `churn`, the restarted node took 16.5 s. Its peak RSS was 481 MiB, and that of the others 482-483 MiB.
 
+## The load at 768 dimensions
+
+The target is a load that is 3x faster than that of `c303037`, or within 1.5x of reading its files. **It is missed.**
+`BenchmarkLoad` measures it. The checkpoints here follow only creates, so they have one version of each item, which is the cheap case.
+
+A profile of 2,000,000 rows had 3.2 µs of CPU time a row. Copying the codes into fresh pages took 24%, the rows' fields 14%, validating the edges 13%, storing them 9%,
+and the read calls 4%. On 32 cores the CPU time matters less than the steps that use few of them.
+
+The first changes restore the cells' positions and tags in parallel, store loaded edges without atomics, and remove redundant work from the keyword indexes and the row links.
+They were not measured one by one. Seconds for 10,000,000 x 768 (9.3 GiB, written by `c303037`) on an idle 32-core AMD EPYC, in alternating runs:
+
+| | `c303037` | with those changes | `cat` of the files, 32 at a time |
+|---|---|---|---|
+| evicted from the page cache | 5.8, 5.5, 5.9 | 4.9, 4.8, 5.4 | 2.2, 2.4, 2.4 |
+| in the page cache | 3.8, 3.6, 4.4 | 2.9, 3.7, 3.6 | 0.2 |
+
+The warm gain is within the variation. The phases of the cold load showed why it takes twice the read: the rows shared the disk with the codes, and ended with them after 2.8-3.1 s.
+The ordered indexes (0.8-0.9 s), the links (0.3 s) and the cells (0.8 s, or 0.5 s warm) then followed one after the other. The duplicate index took 0.55 s on one goroutine.
+So the rows now get the disk first, the duplicate index is filled beside the edges, and the cells' log is prefetched during the links.
+
+That second step has not been measured on an idle machine.
+
+Wrong guess: that the rows' workers lose time to a lock convoy beside the codes' workers. A `runtime.Gosched` after each frame gained nothing on 8 busy cores (1.54-1.96 s against 1.54-1.89 s), and was removed.
+
+What remains is serial: the ordered indexes, the links and the cells. Saving the ordered indexes and the links in the checkpoint would remove most of it, but changes the format.
+
 ## Not built
 
 - **Serving before the replayed embeddings are linked,** with a scan of the unlinked slots in each search. It is the only
