@@ -43,7 +43,8 @@ The rebuild is the same build without a `CheckpointSource`. Times are seconds fr
 | its peak RSS in MiB | 367, 364, 369 | 360, 357, 363 |
 
 The spare serves after 1.11-1.15 times the measured duration of the transfers. The checkpoint took 1.2-1.3 s with the sender's save, against 0.82-0.86 s at the rate limit.
-`verify` found no difference afterwards. A larger node, and one at its memory limit, were not measured.
+`verify` found no difference afterwards. A larger node was not measured. A node of 128 MiB that text had filled, with three embeddings, had a peak RSS of 95 MiB
+as the recipient, against 96 MiB while it was filled (one run of `TestFullNodeReceivesTextAndEmbeddingIndexesWithinTheSnapshotRate`).
 
 ## Not built
 

@@ -39,7 +39,10 @@ type Config struct {
 	// ReplaceAfter is how long a node stays down before its replicas are re-created.
 	// The Raft log is kept for it that long.
 	ReplaceAfter time.Duration
-	// IsSpare keeps the node without replicas until it succeeds a lost node.
+	// IsSpare keeps the node without replicas until it succeeds a lost node. No other node then gets fuller, no shard
+	// splits, and the spare copies an index instead of rebuilding it, which took a fifth of the CPU time. It is off
+	// because a spare stores nothing meanwhile. Turn it on for a further machine in each zone of a cluster whose nodes
+	// are too full or too busy to share a lost node's load. See journal/index-shipping.md and journal/zone-recovery.md.
 	IsSpare bool
 	// PostponeFinalization keeps the cluster from finalizing an upgrade by itself.
 	PostponeFinalization bool

@@ -22,6 +22,7 @@ import (
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
 	"github.com/lagbound/lagbound/internal/storage/store"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const (
@@ -225,4 +226,27 @@ func TestExportOutlastsLaterCheckpoints(t *testing.T) {
 	node.requireConsistent()
 	require.True(t, source.hasLogged(validMessage))
 	require.False(t, source.hasLogged(rebuildMessage))
+}
+
+// A schema without the keyword field stands for any index that is smaller than the sender's.
+func TestIndexIsRebuiltIfTheImportedCheckpointExceedsTheBudget(t *testing.T) {
+	testtier.RequireIntegration(t)
+	var stream bytes.Buffer
+	fs, dropped := vfs.NewMem(), *machinetest.Schema
+	dropped.Dropped = record.NewFieldSet(1)
+	sender := startNode(t, fs)
+	sender.applyInBatches(newKeywordPuts(20_000))
+	sender.waitUntilIndexed()
+	require.NoError(t, errors.Join(sender.builder.ExportCheckpoint(t.Context(), &stream), fs.Remove(checkpointPath)))
+	sender.close()
+
+	source := &fakeSource{stream: &stream}
+	node := startNodeWithConfig(t, builder.Config{
+		FS: fs, Source: source, Logger: slog.New(slog.NewTextHandler(source, nil)),
+		Index: index.Config{Schema: &dropped, Budget: memory.NewBudget("index", 8<<20), Workers: 2},
+	})
+	defer node.close()
+	source.waitForMessage(t, memory.ErrExhausted.Error())
+	node.requireConsistent()
+	require.True(t, source.hasLogged(validMessage) && source.hasLogged(rebuildMessage))
 }
