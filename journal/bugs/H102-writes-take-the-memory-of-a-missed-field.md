@@ -21,4 +21,7 @@ against 76,560 with this release alone. Its backfill then waited for 7 MB. The p
 **A race in its test.** On a busy machine the restarted node sometimes reported that its records exceed the index memory, instead of a waiting backfill. 16 runs did not repeat that.
 From reading: a node without a checkpoint took the missed field for complete if the new schema arrived before its first row, and so could not suspend it.
 Such a field now stays pending. `TestRebuildOmitsAnUnfinishedOrMissedFieldThatDoesNotFit` forces that order, and fails without the fix.
-A node that restarts once more before its first checkpoint still builds the field with the others.
+
+**A second restart.** The stored schema then had the field, so a node without a checkpoint still built it with the others. A node now saves its first checkpoint at once,
+and a field that a loaded checkpoint lacks counts as missed. `TestMissedFieldStaysPendingAfterASecondRestart` fails without either half.
+A separate file of complete fields was rejected as a second record of the same fact. So a node that loses its checkpoint while such a field waits still builds it with the others.

@@ -129,13 +129,12 @@ func (r *run) indexFields(schema *record.Schema) error {
 	return nil
 }
 
-// findMissedFields returns those of fields that were not ready when the node started, if it has any record.
+// findMissedFields returns those of fields that may not fit in the memory, if the node has any record.
 func (b *Builder) findMissedFields(fields record.FieldSet) record.FieldSet {
 	if !slices.ContainsFunc(b.listFeeds(), func(feed *Feed) bool { return feed.getPosition().state.RecordCount > 0 }) {
 		return 0
 	}
-	initial := b.config.Index.Schema
-	return fields &^ (record.CollectFieldIDs(initial.ListIndexedFields()) &^ initial.Building)
+	return fields &^ b.fittingFields
 }
 
 func (r *run) setColumns(fields []record.Field) error {

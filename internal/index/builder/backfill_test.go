@@ -154,6 +154,40 @@ func TestRebuildOmitsAnUnfinishedOrMissedFieldThatDoesNotFit(t *testing.T) {
 	}
 }
 
+// At its second restart, the node's stored schema has the field, and only a checkpoint shows that the node missed it.
+func TestMissedFieldStaysPendingAfterASecondRestart(t *testing.T) {
+	testtier.RequireIntegration(t)
+	fs, dropped := vfs.NewMem(), *machinetest.Schema
+	dropped.Dropped = record.NewFieldSet(1)
+	node := startNode(t, fs)
+	defer node.close()
+	node.applyInBatches(newKeywordPuts(20_000))
+	restartBuilder := func(stored *record.Schema, hasReplica bool) {
+		node.builder.Close()
+		node.builder = builder.New(builder.Config{
+			FS: fs, CheckpointPath: checkpointPath, Store: node.store, Logger: newErrorLogger(t),
+			Index: index.Config{Schema: stored, Budget: memory.NewBudget("index", 8<<20), Workers: 2},
+		})
+		if hasReplica {
+			node.feeds[0] = node.builder.Attach(node.state)
+		}
+		node.builder.Start()
+	}
+	restartBuilder(&dropped, false)
+	require.Eventually(t, func() bool {
+		_, err := fs.Stat(checkpointPath)
+		return err == nil
+	}, waitTimeout/2, time.Millisecond, "an idle builder has no checkpoint")
+
+	restartBuilder(machinetest.Schema, true)
+	require.Eventually(t, func() bool {
+		progress := node.feeds[0].GetProgress()
+		return progress.Ready || progress.IndexFull
+	}, waitTimeout, time.Millisecond)
+	require.False(t, node.feeds[0].GetProgress().IndexFull)
+	node.waitUntilBackfillBlocked()
+}
+
 func TestEstimateExtrapolatesAKeywordThatOneListRepeats(t *testing.T) {
 	const recordCount, keywordBytes = 20_000, 250
 	node := startNode(t, vfs.NewMem())

@@ -64,6 +64,9 @@ type Builder struct {
 	meter  admission.Meter
 	// schema names the fields to index.
 	schema atomic.Pointer[record.Schema]
+	// fittingFields were ready in the schema at the start, and complete in each loaded checkpoint. It changes only
+	// between runs.
+	fittingFields record.FieldSet
 	// run is nil while no index is loaded.
 	run atomic.Pointer[run]
 	// history is guarded by the truncation mutex of the current run.
@@ -105,6 +108,7 @@ func New(config Config) *Builder {
 	history := logHistory{retention: config.Retention}
 	b := &Builder{config: config, history: history, preload: config.Preload, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), cancel: func() {}}
 	b.attached = make(chan struct{}, 1)
+	b.fittingFields = record.CollectFieldIDs(config.Index.Schema.ListIndexedFields()) &^ config.Index.Schema.Building
 	b.schema.Store(config.Index.Schema)
 	return b
 }

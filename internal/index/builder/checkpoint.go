@@ -38,7 +38,8 @@ func (r *run) saveCheckpoints() error {
 		r.turn.Unlock()
 		elapsed := time.Since(previous)
 		isRefreshDue := elapsed >= config.CheckpointInterval && r.needsRefresh()
-		if before.Unsaved == 0 && !before.HasUnsavedComponents() && !isRefreshDue &&
+		hasUnsavedSchema := r.lacksCheckpoint.Load() || before.Unsaved != 0 || before.HasUnsavedComponents()
+		if !hasUnsavedSchema && !isRefreshDue &&
 			!scheduler.IsCheckpointDue(config.CheckpointInterval, elapsed, busyTime, isCatchingUp) {
 			continue
 		}
@@ -155,6 +156,7 @@ func (r *run) saveCheckpoint(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	r.lacksCheckpoint.Store(false)
 	r.turn.Lock()
 	checkpoint.Commit()
 	r.busyTime -= savedBusyTime
