@@ -33,7 +33,8 @@ const (
 type Config struct {
 	// SlowQueryThreshold is 0 if no query is logged.
 	SlowQueryThreshold time.Duration
-	// Endpoint is the URL of an OTLP/HTTP collector, or "".
+	// Endpoint is the URL of an OTLP/HTTP collector, which shows the steps of a request beside the caller's own spans.
+	// It is "" by default, because no collector's address is known. Set it if callers trace (journal/tracing.md).
 	Endpoint          string
 	NodeName, Version string
 	Logger            *slog.Logger
