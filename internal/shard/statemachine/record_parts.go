@@ -53,15 +53,17 @@ func computeChangedParts(operation *record.Operation, target *row) (changed reco
 	if len(operation.Parts)+len(target.record.Parts) == 0 || operation.Kind == record.Delete {
 		return nil
 	}
-	if textPatch, hasText := operation.Parts.Get(record.TextPart); hasText || !operation.KeepsFields() {
-		var base record.Fields
-		if operation.KeepsFields() {
-			base = target.text
-		}
-		text := make(record.Fields, 0, len(base)+len(textPatch)).AppendPatched(base, textPatch)
-		if len(text) > 0 || target.record.HasPart(record.TextPart) {
-			changed = changed.Append(record.TextPart, text)
-		}
+	textPatch, hasText := operation.Parts.Get(record.TextPart)
+	if !hasText && (operation.KeepsFields() || !target.record.HasPart(record.TextPart)) {
+		return slices.Clip(operation.Parts)
+	}
+	var base record.Fields
+	if operation.KeepsFields() {
+		base = target.text
+	}
+	text := make(record.Fields, 0, len(base)+len(textPatch)).AppendPatched(base, textPatch)
+	if len(text) > 0 || target.record.HasPart(record.TextPart) {
+		changed = changed.Append(record.TextPart, text)
 	}
 	for id, value := range operation.Parts.All() {
 		if id > record.TextPart {

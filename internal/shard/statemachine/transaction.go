@@ -54,7 +54,9 @@ type transaction struct {
 }
 
 var buffersPool = sync.Pool{New: func() any {
-	return &transactionBuffers{rowIndexes: map[record.Key]int{}, results: map[resultKey][]byte{}}
+	return &transactionBuffers{
+		rowIndexes: map[record.Key]int{}, results: map[resultKey][]byte{}, changes: store.ChangeWriter{SharesParts: true},
+	}
 }}
 
 type transactionBuffers struct {
@@ -209,6 +211,7 @@ func (t *transaction) restart() error {
 	return err
 }
 
+// writeRows shares the parts with batch. Each is in a log entry or has its own allocation, and never changes.
 func (t *transaction) writeRows(batch *store.Batch) {
 	for i := range t.rows {
 		changed := &t.rows[i]
@@ -219,13 +222,13 @@ func (t *transaction) writeRows(batch *store.Batch) {
 			continue
 		}
 		if changed.embeddingChanged {
-			batch.SetEmbedding(changed.key, changed.embedding)
+			batch.SetSharedPart(changed.key, record.EmbeddingPart, changed.embedding)
 		}
 		if changed.payloadChanged {
-			batch.SetPayload(changed.key, changed.payload)
+			batch.SetSharedPart(changed.key, record.PayloadPart, changed.payload)
 		}
 		for _, part := range changed.changedParts {
-			batch.SetPart(changed.key, part.id, part.value)
+			batch.SetSharedPart(changed.key, part.id, part.value)
 		}
 		if changed.recordChanged || changed.isRewritten {
 			batch.SetRecord(changed.key, &changed.record)

@@ -13,7 +13,7 @@ import (
 const maxRetainedBytes = 2 << 20
 
 // Batch collects writes that commit atomically. Its methods copy their
-// arguments, and Commit reports their errors.
+// arguments, except shared parts, and Commit reports their errors.
 type Batch struct {
 	store        *Store
 	writes       []write
@@ -116,8 +116,15 @@ func (b *Batch) SetRecord(key record.Key, value *record.Record) {
 
 // SetPart writes a part of a record that exists after the batch, or deletes the part if value is empty.
 func (b *Batch) SetPart(key record.Key, id record.PartID, value []byte) {
+	b.SetSharedPart(key, id, b.copyValue(value))
+}
+
+// SetSharedPart is SetPart without a copy, so value must not change until the batch is committed.
+func (b *Batch) SetSharedPart(key record.Key, id record.PartID, value []byte) {
 	target := b.getWrite(key).getPart(id)
-	target.value, target.hasValue = b.copyValue(value), true
+	if target.value, target.hasValue = nil, true; len(value) > 0 {
+		target.value = value
+	}
 }
 
 // SetEmbedding is SetPart for record.EmbeddingPart.

@@ -95,8 +95,8 @@ func (b *Batch) getBlob(change *partWrite) pendingBlob {
 }
 
 // isLoggedAsBlob is false in a snapshot, whose items do not share the parts of its changes.
-func (b *Batch) isLoggedAsBlob(logged loggedPart) bool {
-	return b.staged == nil && b.store.needsBlob(logged.id, int(logged.end-logged.start))
+func (b *Batch) isLoggedAsBlob(id record.PartID, value []byte) bool {
+	return b.staged == nil && b.store.needsBlob(id, len(value))
 }
 
 // listBlobs adds those of the changes first, in order, and then those of the parts that cannot share them.
@@ -106,8 +106,8 @@ func (b *Batch) listBlobs() error {
 	}
 	for _, pending := range b.chunks {
 		for _, logged := range pending.parts {
-			if b.isLoggedAsBlob(logged) {
-				b.addBlob(b.getWrite(logged.key), logged.id, pending.data[logged.start:logged.end])
+			if value := logged.getValue(pending.data); b.isLoggedAsBlob(logged.id, value) {
+				b.addBlob(b.getWrite(logged.key), logged.id, value)
 			}
 		}
 	}

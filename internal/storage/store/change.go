@@ -72,6 +72,16 @@ type loggedPart struct {
 	// A pointer replaces the bytes from lengthOffset to end, if pointerFlag is set in the byte at flagsOffset.
 	pointerFlag                           byte
 	flagsOffset, lengthOffset, start, end int32
+	// shared, unless nil, is the value. The chunk then omits it, so start equals end.
+	shared []byte
+}
+
+// getValue returns the part's value, given the bytes of its chunk.
+func (p *loggedPart) getValue(chunkData []byte) []byte {
+	if p.shared != nil {
+		return p.shared
+	}
+	return chunkData[p.start:p.end]
 }
 
 // appendChange appends change to buffer, which ends with the chunk.
@@ -121,10 +131,17 @@ func (c *chunk) appendPart(
 	flagsOffset := int32(len(buffer) - c.start)
 	buffer = binary.AppendUvarint(buffer, flags)
 	lengthOffset := int32(len(buffer) - c.start)
-	buffer = wire.AppendBytes(buffer, value)
-	if end := int32(len(buffer) - c.start); len(value) > 0 {
-		c.parts = append(c.parts, loggedPart{key, id, pointerFlag, flagsOffset, lengthOffset, end - int32(len(value)), end})
+	if buffer = binary.AppendUvarint(buffer, uint64(len(value))); len(value) == 0 {
+		return buffer
 	}
+	start := int32(len(buffer) - c.start)
+	logged := loggedPart{key, id, pointerFlag, flagsOffset, lengthOffset, start, start, nil}
+	if c.sharesParts {
+		logged.shared, c.sharedBytes = value, c.sharedBytes+len(value)
+	} else {
+		buffer, logged.end = append(buffer, value...), start+int32(len(value))
+	}
+	c.parts = append(c.parts, logged)
 	return buffer
 }
 

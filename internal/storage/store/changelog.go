@@ -22,8 +22,13 @@ var ErrChangesMissing = errors.New("the change log has a gap")
 
 // ChangeWriter encodes consecutive changes. Its zero value is empty.
 type ChangeWriter struct {
+	// With SharesParts, the values of parts are not copied, and must not change until their batch is committed.
+	SharesParts bool
+
 	buffer []byte
 	chunks []chunk
+	// size includes the shared values.
+	size int
 }
 
 type chunk struct {
@@ -32,7 +37,12 @@ type chunk struct {
 	parts                       []loggedPart
 	// committedAtMicros is that of the last change.
 	committedAtMicros uint64
+	sharesParts       bool
+	// sharedBytes sums the values that the bytes from start to end omit.
+	sharedBytes int
 }
+
+func (c *chunk) getSize() int { return c.end - c.start + c.sharedBytes }
 
 type pendingChunk struct {
 	chunk
@@ -41,20 +51,27 @@ type pendingChunk struct {
 }
 
 // Reset empties the writer and keeps its memory.
-func (w *ChangeWriter) Reset() { w.buffer, w.chunks = w.buffer[:0], w.chunks[:0] }
+func (w *ChangeWriter) Reset() {
+	clear(w.chunks)
+	w.buffer, w.chunks, w.size = w.buffer[:0], w.chunks[:0], 0
+}
 
 // GetSize returns the size of the encoded changes in bytes.
-func (w *ChangeWriter) GetSize() int { return len(w.buffer) }
+func (w *ChangeWriter) GetSize() int { return w.size }
 
 // Append adds the change that follows the previous one.
 func (w *ChangeWriter) Append(change *Change) {
-	if count := len(w.chunks); count == 0 || len(w.buffer)-w.chunks[count-1].start >= chunkBytes {
-		w.chunks = append(w.chunks, chunk{start: len(w.buffer), firstSequence: change.Sequence})
+	if count := len(w.chunks); count == 0 || w.chunks[count-1].getSize() >= chunkBytes {
+		w.chunks = append(w.chunks, chunk{
+			start: len(w.buffer), end: len(w.buffer), firstSequence: change.Sequence, sharesParts: w.SharesParts,
+		})
 		w.buffer = binary.AppendUvarint(w.buffer, change.Sequence)
 	}
 	last := &w.chunks[len(w.chunks)-1]
+	previousSize := last.getSize()
 	w.buffer = last.appendChange(w.buffer, change)
 	last.end, last.lastSequence = len(w.buffer), change.Sequence
+	w.size += last.getSize() - previousSize
 }
 
 // AppendChanges adds the writer's changes to a shard's log.
@@ -77,7 +94,7 @@ func (b *Batch) encodeChunks(frame *datalog.Frame, logs map[uint64]changeLog) {
 		start := len(frame.Data)
 		frame.Data = previous.Append(frame.Data)
 		blobs = b.encodeChunk(frame, pending, blobs)
-		cost := max(uint64(len(pending.data)), minChunkCost)
+		cost := max(uint64(pending.getSize()), minChunkCost)
 		run := chunkRun{pending.firstSequence, pending.lastSequence, cost, frame.GetPointer(start)}
 		b.edit.chunks = append(b.edit.chunks, loggedChunk{pending.shardID, run})
 	}
@@ -87,7 +104,9 @@ func (b *Batch) encodeChunks(frame *datalog.Frame, logs map[uint64]changeLog) {
 func (b *Batch) encodeChunk(frame *datalog.Frame, pending *pendingChunk, blobs []pendingBlob) []pendingBlob {
 	offset := 0
 	for _, logged := range pending.parts {
-		if !b.isLoggedAsBlob(logged) {
+		if !b.isLoggedAsBlob(logged.id, logged.getValue(pending.data)) {
+			frame.Data = append(append(frame.Data, pending.data[offset:logged.end]...), logged.shared...)
+			offset = int(logged.end)
 			continue
 		}
 		pointer := blobs[0].pointer
