@@ -47,6 +47,8 @@ type Disk struct {
 // inode is a file, or a directory if entries is not nil.
 type inode struct {
 	modificationTime time.Time
+	// wasLinked means that the file may have several names.
+	wasLinked bool
 
 	entries, durableEntries map[string]*inode
 

@@ -56,12 +56,22 @@ func (d *Disk) setLink(name string, target *inode, others ...link) error {
 	if err != nil {
 		return err
 	}
-	if entry.target != nil {
-		entry.target.walk(name, func(_ string, node *inode) { d.FreeBytes += int64(len(node.data)) })
-	}
+	previous := entry.target
 	entry.target = target
 	d.changeDirectories(append(others, entry)...)
+	if previous != nil {
+		previous.walk(name, func(_ string, node *inode) {
+			if !node.wasLinked || !d.containsInode(node) {
+				d.FreeBytes += int64(len(node.data))
+			}
+		})
+	}
 	return nil
+}
+
+func (d *Disk) containsInode(target *inode) (exists bool) {
+	d.root.walk("/", func(_ string, node *inode) { exists = exists || node == target })
+	return exists
 }
 
 // Create implements vfs.FS.
@@ -76,8 +86,21 @@ func (d *Disk) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
 	return &file{disk: d, node: node, name: name, isWritable: true}, nil
 }
 
-// Link implements vfs.FS for a file system without hard links.
-func (d *Disk) Link(_, newName string) error { return newError("link", newName, syscall.ENOTSUP) }
+// Link implements vfs.FS. The new name is durable only once its directory is synced.
+func (d *Disk) Link(oldName, newName string) error {
+	if err := d.intercept(Create, newName); err != nil {
+		return err
+	}
+	node, err := d.findInode(oldName)
+	if err != nil {
+		return err
+	}
+	if _, err := d.findInode(newName); err == nil {
+		return newError(Create, newName, syscall.EEXIST)
+	}
+	node.wasLinked = true
+	return d.setLink(newName, node)
+}
 
 // Open implements vfs.FS.
 func (d *Disk) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
