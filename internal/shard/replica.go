@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/invariant"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
@@ -120,9 +121,18 @@ type durableIndex struct{ index, flushCount uint64 }
 func newRaftMachine(replica *Replica) *raftMachine {
 	config := statemachine.Config{
 		Store: replica.set.config.Store, Limiter: replica.set.config.ApplyLimiter, IsMember: replica.set.isMember,
-		OnAbandon: replica.narrowRange, OnCommit: replica.publishCommit,
+		OnAbandon: replica.narrowRange, OnCommit: replica.publishCommit, LocateEntry: replica.locateEntry,
 	}
 	return &raftMachine{replica: replica, machine: statemachine.New(config, replica.GetState())}
+}
+
+func (r *Replica) locateEntry(entry statemachine.Entry) (store.SourceLocation, bool) {
+	config := &r.set.config
+	if !config.VersionGate.IsActive(version.SharedBlobs) {
+		return store.SourceLocation{}, false
+	}
+	location, exists := config.Host.LocateEntry(membership.GroupID(r.id), host.Entry(entry))
+	return store.SourceLocation(location), exists
 }
 
 // decodeMembers returns nil if raftState is invalid.

@@ -248,3 +248,8 @@ func (h *Host) fail(err error) {
 // SetRecovering says whether the node is catching up after a restart. While it is,
 // its replicas count as behind: they hand over leadership and get none.
 func (h *Host) SetRecovering(isRecovering bool) { h.isRecovering.Store(isRecovering) }
+
+// LocateEntry returns where the data of a group's entry is durable. It returns false once the entry has left the log.
+func (h *Host) LocateEntry(id membership.GroupID, entry Entry) (wal.DataLocation, bool) {
+	return h.log.GetGroup(uint64(id)).LocateData(wal.EntryID{Index: entry.Index, Term: entry.Term}, len(entry.Data))
+}

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/base/wire"
 )
@@ -13,7 +15,7 @@ import (
 // replaySegments rebuilds the in-memory tables from the newest checkpoint, the
 // older segments that it lists, and the frames that follow it.
 func (l *Log) replaySegments() error {
-	numbers, err := l.listSegmentNumbers()
+	numbers, err := ListSegmentNumbers(l.config.FS, l.config.Directory)
 	if err != nil || len(numbers) == 0 {
 		return err
 	}
@@ -42,8 +44,9 @@ func (l *Log) replaySegments() error {
 	return err
 }
 
-func (l *Log) listSegmentNumbers() (numbers []uint32, err error) {
-	names, err := l.config.FS.List(l.config.Directory)
+// ListSegmentNumbers returns the numbers of the segment files in directory.
+func ListSegmentNumbers(fileSystem vfs.FS, directory string) (numbers []uint32, err error) {
+	names, err := fileSystem.List(directory)
 	for _, name := range names {
 		var number uint32
 		if _, err := fmt.Sscanf(name, segmentNameFormat, &number); err == nil && name == formatSegmentName(number) {

@@ -73,6 +73,8 @@ type Config struct {
 	OnAbandon func(remaining record.Range)
 	// OnCommit is called after each commit, before the next command applies.
 	OnCommit func(Commit) error
+	// LocateEntry, if set, returns where the Data of an entry is durable, so that the store can share its blobs.
+	LocateEntry func(Entry) (store.SourceLocation, bool)
 }
 
 // Machine is the state machine of one replica. One goroutine may use it at a time.
@@ -85,7 +87,8 @@ func New(config Config, state *store.ShardState) *Machine {
 	if config.Limiter == nil {
 		config.Limiter = NewLimiter(1)
 	}
-	return &Machine{transaction: transaction{config: config, commit: Commit{State: state}}}
+	sources := sourceLocator{locateEntry: config.LocateEntry}
+	return &Machine{transaction: transaction{config: config, commit: Commit{State: state}, sources: sources}}
 }
 
 // Apply applies entries and stores raftState with them. It returns the results
@@ -95,6 +98,8 @@ func (m *Machine) Apply(entries []Entry, raftState []byte) ([][]Result, error) {
 	t := &m.transaction
 	acquireWeight(t.config.Limiter.transactions, 1)
 	defer t.config.Limiter.transactions.Release(1)
+	t.sources.setEntries(entries)
+	defer t.sources.setEntries(nil)
 	t.begin()
 	defer t.closeView()
 	defer t.abortGroup()

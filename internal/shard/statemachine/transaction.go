@@ -33,8 +33,9 @@ type row struct {
 // transaction buffers the effects of consecutive entries, so that a key that
 // changes often is read and written once.
 type transaction struct {
-	config Config
-	commit Commit
+	config  Config
+	commit  Commit
+	sources sourceLocator
 	// state starts as a copy of previous.
 	previous, state *store.ShardState
 
@@ -81,6 +82,9 @@ func (t *transaction) begin() {
 
 // moveRowsToBatch empties the buffers, apart from the saved results.
 func (t *transaction) moveRowsToBatch() {
+	if t.config.LocateEntry != nil {
+		t.batch.SetSourceLocator(t.sources.locateValue)
+	}
 	t.writeRows(t.batch)
 	t.batch.AppendChanges(t.state.ID, &t.changes)
 	clear(t.rows)

@@ -32,6 +32,8 @@ type Frame struct {
 	Data []byte
 	// stream is set by StartFrame.
 	stream Stream
+	// lastShared is the result of AddSharedBlob with the highest offset.
+	lastShared Pointer
 	// trailerBytes is set by ScanFrames.
 	trailerBytes int
 }
@@ -125,6 +127,9 @@ func (l *Log) ScanFrames(segment Segment, offset uint64, visit func(*Frame) erro
 		return classifyError(err)
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
+	if segment.Stream == SharedBlobs {
+		l.PrefetchSegment(segment, 0) // The scan of another segment reads its blobs into the page cache too.
+	}
 	reader := bufio.NewReaderSize(io.NewSectionReader(file, int64(offset), maxOffset), scanBufferBytes)
 	frame := Frame{Position: Position{segment.Number, offset}}
 	if segment.epoch != 0 {

@@ -12,8 +12,11 @@ import (
 const manifestName = "manifest"
 
 // The manifest's version also covers the frames. Version 1 has only the number and size
-// of each segment. Version 2 adds the stamps, and version 3 the streams.
-var manifestFormat = safefile.Format{Name: "data-log-manifest", Version: 3, OldestVersion: 1}
+// of each segment. Version 2 adds the stamps, and version 3 the streams. Version 4 adds SharedBlobs.
+var manifestFormat = safefile.Format{Name: "data-log-manifest", Version: 4, OldestVersion: 1}
+
+// unsharedVersion is written unless a segment is in SharedBlobs. Release 0.5.0 reads it.
+const unsharedVersion = 3
 
 // manifest describes the durable part of the log.
 type manifest struct {
@@ -31,11 +34,16 @@ func (c Config) getManifestPath() string { return c.FS.PathJoin(c.Directory, man
 
 func (c Config) writeManifest(m *manifest) error {
 	content := wire.AppendUvarints(m.witnessStamp.Append(m.history.Append(nil)), m.lastRetired, m.lastNumber)
+	format := manifestFormat
+	format.Version = unsharedVersion
 	for _, segment := range m.segments {
 		content = wire.AppendUvarints(content, segment.Number, segment.Size, segment.epoch,
 			uint64(segment.Stream), segment.WrittenAt.Segment, segment.WrittenAt.Offset)
+		if segment.Stream == SharedBlobs {
+			content, format = wire.AppendUvarints(segment.lastShared.Append(content), uint64(segment.SourceNumber)), manifestFormat
+		}
 	}
-	return safefile.WriteBytes(c.FS, c.getManifestPath(), manifestFormat, content)
+	return safefile.WriteBytes(c.FS, c.getManifestPath(), format, content)
 }
 
 func (c Config) readManifest() (*manifest, error) {
@@ -71,6 +79,9 @@ func (m *manifest) decode(decoder *wire.Decoder, version uint32) {
 		if hasStreams {
 			segment.Stream = Stream(decoder.ReadUvarint())
 			segment.WrittenAt = Position{decoder.ReadUvarint(), decoder.ReadUvarint()}
+		}
+		if segment.Stream == SharedBlobs {
+			segment.lastShared, segment.SourceNumber = ReadPointer(decoder), uint32(decoder.ReadUvarint())
 		}
 		m.segments, m.lastNumber = append(m.segments, segment), max(m.lastNumber, segment.Number)
 	}

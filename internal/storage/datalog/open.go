@@ -54,25 +54,19 @@ func (l *Log) openSegments() error {
 	}
 	smallCount := 0
 	for _, segment := range stored.segments {
-		path := l.getSegmentPath(segment.Number)
-		file, err := fs.Open(path, vfs.RandomReadsOption)
+		opened, err := l.openSegment(segment, &smallCount)
 		if err != nil {
 			return err
 		}
-		if segment.IsSmall(l.config.SegmentBytes) {
-			if smallCount++; smallCount > maxOpenSmallSegments {
-				if err := file.Close(); err != nil {
-					return err
-				}
-				file = onDemandFile{file, fs, path}
-			}
-		}
-		l.segments = append(l.segments, &segmentFile{Segment: segment, file: file, syncedSize: segment.Size})
-		files[GetSlot(segment.Number)] = file
+		files[GetSlot(segment.Number)] = opened.getValueFile()
 		if segment.Stream == MainStream {
 			l.end = segment.getEnd()
 		}
-		l.Prefetch(GetSlot(segment.Number), uint32(segment.Size-frameTrailerBytes), frameTrailerBytes)
+		if last := segment.lastShared; last.Size > 0 {
+			l.Prefetch(last.Slot, last.Offset, int(last.Size))
+		} else {
+			l.Prefetch(GetSlot(segment.Number), uint32(segment.Size-frameTrailerBytes), frameTrailerBytes)
+		}
 	}
 	for _, segment := range l.segments {
 		if err := l.checkSegment(segment); err != nil {
@@ -83,6 +77,28 @@ func (l *Log) openSegments() error {
 	l.synced, l.lastNumber, l.history = l.end, stored.lastNumber, slices.Clone(stored.history)
 	l.history.BeginEpoch()
 	return nil
+}
+
+// openSegment adds a listed segment to l.segments, and counts it in smallCount if it is small.
+func (l *Log) openSegment(segment Segment, smallCount *int) (_ *segmentFile, err error) {
+	opened, path := &segmentFile{Segment: segment, syncedSize: segment.Size}, l.getSegmentPath(segment.Number)
+	if opened.file, err = l.config.FS.Open(path, vfs.RandomReadsOption); err != nil {
+		return nil, err
+	}
+	l.segments = append(l.segments, opened)
+	valueFile := &opened.file
+	if segment.Stream == SharedBlobs {
+		if err := l.openShared(opened); err != nil {
+			return nil, err
+		}
+		valueFile, path = &opened.shared, l.getSharedPath(segment.Number)
+	}
+	if opened.IsSmall(l.config.SegmentBytes) {
+		if *smallCount++; *smallCount > maxOpenSmallSegments {
+			*valueFile, err = l.makeOnDemand(*valueFile, path)
+		}
+	}
+	return opened, err
 }
 
 // checkSegment requires the trailer of the last listed frame. Only one epoch appends to a
@@ -97,6 +113,9 @@ func (l *Log) checkSegment(segment *segmentFile) error {
 		return fmt.Errorf("%w: %s has no frame of epoch %016x that ends at offset %d",
 			safefile.ErrMixedFiles, path, segment.epoch, segment.Size)
 	}
+	if segment.Stream == SharedBlobs {
+		return l.checkShared(segment)
+	}
 	return nil
 }
 
@@ -106,6 +125,7 @@ func (l *Log) RemoveUnlisted() error {
 	fs, isListed := l.config.FS, map[string]bool{l.config.getManifestPath(): true}
 	for _, segment := range l.ListSegments() {
 		isListed[l.getSegmentPath(segment.Number)] = true
+		isListed[l.getSharedPath(segment.Number)] = segment.Stream == SharedBlobs
 	}
 	names, err := fs.List(l.config.Directory)
 	for _, name := range names {

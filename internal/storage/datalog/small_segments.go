@@ -14,13 +14,23 @@ const (
 )
 
 // IsSmall reports whether the segment is far below segmentBytes, the size of a full one.
-func (s Segment) IsSmall(segmentBytes uint64) bool { return s.Size < segmentBytes/smallSegmentDivisor }
+func (s Segment) IsSmall(segmentBytes uint64) bool {
+	return s.GetDiskBytes() < segmentBytes/smallSegmentDivisor
+}
 
 // onDemandFile is a synced segment that is open only during a read. It embeds a closed file, so that writes fail.
 type onDemandFile struct {
 	vfs.File
 	fs   vfs.FS
 	path string
+}
+
+// makeOnDemand closes file, unless it is an onDemandFile already.
+func (l *Log) makeOnDemand(file vfs.File, path string) (vfs.File, error) {
+	if _, isOnDemand := file.(onDemandFile); isOnDemand {
+		return file, nil
+	}
+	return onDemandFile{file, l.config.FS, path}, file.Close()
 }
 
 func (f onDemandFile) ReadAt(data []byte, offset int64) (int, error) {

@@ -44,6 +44,11 @@ func (l *Log) Sync(end Position, witnessStamp lineage.Stamp) error {
 				}
 				file.syncedSize = segment.Size
 			}
+			if segment.Stream == SharedBlobs && !segment.IsOpen {
+				if err := l.closeFrames(file); err != nil {
+					return err
+				}
+			}
 			next.segments, next.lastNumber = append(next.segments, segment), max(next.lastNumber, segment.Number)
 		}
 	}

@@ -31,6 +31,8 @@ type Batch struct {
 	// edit holds everything else, and the commit completes it.
 	edit   edit
 	digest digestEdit
+	// locateSource is the argument of SetSourceLocator, or nil.
+	locateSource func(value []byte) (SourceLocation, bool)
 
 	// With isRelocation, each write copies what its key has in sourceSlot.
 	isRelocation bool

@@ -20,12 +20,15 @@ type pendingBlob struct {
 	hash    uint64
 	value   []byte
 	pointer datalog.Pointer
+	// These are from the blob's SourceLocation, or 0.
+	sourceNumber, sourceOffset uint32
 }
 
 // blobWriter is the state of the blob streams.
 type blobWriter struct {
 	// streamMutexes serialize the frames of each stream. None is held together with writer.mutex.
 	streamMutexes [datalog.StreamCount]sync.Mutex
+	source        sourceFile
 	// mutex guards uncommittedSlots, which has an element for each frame whose commit has not ended.
 	mutex            sync.Mutex
 	uncommittedSlots []datalog.Slot
@@ -149,8 +152,11 @@ func (s *Store) writeBlobs(b *Batch) error {
 	if err := b.listBlobs(); err != nil {
 		return err
 	}
+	if err := s.shareBlobs(b); err != nil {
+		return err
+	}
 	for stream := range datalog.StreamCount {
-		if b.sumBlobBytes(stream) == 0 {
+		if stream == datalog.SharedBlobs || b.sumBlobBytes(stream) == 0 {
 			continue
 		}
 		if err := s.appendBlobFrame(b, stream); err != nil {
@@ -176,6 +182,11 @@ func (s *Store) appendBlobFrame(b *Batch, stream datalog.Stream) error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}
+	return s.appendBlobFrameLocked(b, stream)
+}
+
+// appendBlobFrameLocked requires the mutex of stream.
+func (s *Store) appendBlobFrameLocked(b *Batch, stream datalog.Stream) error {
 	frame := blobFramePool.Get().(*datalog.Frame)
 	defer blobFramePool.Put(frame)
 	defer releaseLargeFrame(frame)
@@ -185,14 +196,21 @@ func (s *Store) appendBlobFrame(b *Batch, stream datalog.Stream) error {
 	slot := datalog.GetSlot(frame.Position.Segment)
 	s.blobWriter.addUncommitted(slot)
 	b.blobSlots = append(b.blobSlots, slot)
-	frame.Data = slices.Grow(frame.Data, b.sumBlobBytes(stream))
+	if stream != datalog.SharedBlobs {
+		frame.Data = slices.Grow(frame.Data, b.sumBlobBytes(stream))
+	}
 	var metadata edit
 	for i := range b.blobs {
 		blob := &b.blobs[i]
 		if blob.stream != stream {
 			continue
 		}
-		blob.pointer, metadata.blobHashes = frame.AppendBlob(blob.value), append(metadata.blobHashes, blob.hash)
+		if stream == datalog.SharedBlobs {
+			blob.pointer = frame.AddSharedBlob(blob.sourceOffset, blob.value)
+		} else {
+			blob.pointer = frame.AppendBlob(blob.value)
+		}
+		metadata.blobHashes = append(metadata.blobHashes, blob.hash)
 		b.blobFramingBytes -= int64(blob.pointer.Size)
 		if uint64(blob.pointer.Offset+blob.pointer.Size)%(s.config.SegmentBytes/samplesPerSegment) < uint64(blob.pointer.Size) {
 			b.edit.blobSamples = append(b.edit.blobSamples, blobSample{slot, blob.hash})

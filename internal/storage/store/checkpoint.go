@@ -48,7 +48,7 @@ func (s *Store) isCheckpointDue() bool {
 				smallCount++
 			}
 		case !segment.CreatedAt.IsBefore(start):
-			blobBytes += segment.Size
+			blobBytes += segment.GetDiskBytes()
 		}
 	}
 	if smallCount > maxSmallSegmentCount {

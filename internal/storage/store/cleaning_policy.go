@@ -47,7 +47,7 @@ func (p *segmentPool) add(segment datalog.Segment, liveBytes, framingBytes float
 	if !isCleanable {
 		return
 	}
-	size := float64(segment.Size) - framingBytes
+	size := float64(segment.GetDiskBytes()) - framingBytes
 	p.garbageBytes += max(size-liveBytes, 0)
 	if ratio := liveBytes / max(size, 1); ratio < p.lowestRatio {
 		p.sparsest, p.lowestRatio = segment, ratio
@@ -81,6 +81,7 @@ func (s *Store) isCleanableLocked(segment datalog.Segment) bool {
 func (s *Store) measurePools() (main, blobs *segmentPool) {
 	main = &segmentPool{garbageRatio: mainGarbageRatio, lowestRatio: 1}
 	blobs = &segmentPool{garbageRatio: blobGarbageRatio, lowestRatio: 1}
+	sources := s.listRetainedSources()
 	s.writer.mutex.Lock()
 	defer s.writer.mutex.Unlock()
 	retained := s.listChangeSlotsLocked()
@@ -89,7 +90,7 @@ func (s *Store) measurePools() (main, blobs *segmentPool) {
 		if segment.Stream == datalog.MainStream {
 			pool = main
 		}
-		isCleanable := retained[slot] == nil && s.isCleanableLocked(segment)
+		isCleanable := retained[slot] == nil && s.isCleanableLocked(segment) && !slices.Contains(sources, segment.SourceNumber)
 		pool.add(segment, float64(s.writer.usage.getLiveBytes(slot)), float64(s.writer.usage.getFramingBytes(slot)), isCleanable)
 		if isCleanable && segment.IsSmall(s.config.SegmentBytes) {
 			pool.smallSegments = append(pool.smallSegments, segment)
@@ -114,16 +115,18 @@ func (s *Store) selectSegment() (selected datalog.Segment, exists, isShortage bo
 	if pool == nil || !s.exceedsSpareSpace(main.garbageBytes+blobs.garbageBytes) {
 		selected, exists = selectSmallSegment(main, blobs)
 		isShortage = exists && s.isDiskFull()
-		return selected, exists && (!isShortage || s.canCopyOnFullDisk(float64(selected.Size))), isShortage
+		return selected, exists && (!isShortage || s.canCopyOnFullDisk(float64(selected.GetDiskBytes()))), isShortage
 	}
-	return pool.sparsest, s.canCopyOnFullDisk(pool.lowestRatio * float64(pool.sparsest.Size)), true
+	return pool.sparsest, s.canCopyOnFullDisk(pool.lowestRatio * float64(pool.sparsest.GetDiskBytes())), true
 }
 
 // selectSmallSegment returns the smallest segment of a pool that has too many small ones.
 func selectSmallSegment(pools ...*segmentPool) (selected datalog.Segment, exists bool) {
 	for _, pool := range pools {
 		if len(pool.smallSegments) > maxSmallSegmentCount {
-			return slices.MinFunc(pool.smallSegments, func(a, b datalog.Segment) int { return cmp.Compare(a.Size, b.Size) }), true
+			return slices.MinFunc(pool.smallSegments, func(a, b datalog.Segment) int {
+				return cmp.Compare(a.GetDiskBytes(), b.GetDiskBytes())
+			}), true
 		}
 	}
 	return datalog.Segment{}, false

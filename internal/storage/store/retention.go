@@ -80,7 +80,7 @@ func (s *Store) ListExcessChanges(maxBytes uint64) (map[uint64]uint64, error) {
 	states, err := pinned.listStates()
 	sequences, totalBytes := map[uint64]uint64{}, uint64(0)
 	for _, segment := range slices.Backward(segments) {
-		totalBytes += segment.Size
+		totalBytes += segment.GetDiskBytes()
 		if totalBytes <= maxBytes {
 			continue
 		}

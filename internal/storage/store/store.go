@@ -62,7 +62,9 @@ type Config struct {
 	GetAvailableBytes func() int64
 	// SetCheckpointBytes, which may be nil, is told the disk space that the next checkpoint still needs.
 	SetCheckpointBytes func(int64)
-	Logger             *slog.Logger
+	// ListSourceFiles, which may be nil, returns the SourceLocation.FileNumber of each file that its writer still keeps.
+	ListSourceFiles func() ([]uint32, error)
+	Logger          *slog.Logger
 	// MaxRecordCount, unless 0, makes Open refuse a store with more records.
 	MaxRecordCount int
 	// OnFailure is called when the store finds corruption or cannot continue.
@@ -79,6 +81,8 @@ type Store struct {
 	results *resultstore.Store
 	// maxInlineBytes is maxInlinePartBytes, except in a simulation.
 	maxInlineBytes int
+	// minSharedPercent is the constant of that name, except in a simulation.
+	minSharedPercent int64
 
 	// ownershipMutex keeps an install apart from the deletion of unowned data, and
 	// from the opening of snapshots.
@@ -115,6 +119,7 @@ func Open(config Config) (*Store, error) {
 	config.BulkFS = cmp.Or(config.BulkFS, config.FS)
 	config.Budget = cmp.Or(config.Budget, memory.NewBudget("store memory", defaultBudgetBytes))
 	s := &Store{config: config, current: version{undo: &undoNode{}}, maxInlineBytes: failpoint.Vary(maxInlinePartBytes, 1)}
+	s.minSharedPercent = failpoint.Vary[int64](minSharedPercent, 1)
 	s.writer.usage, s.writer.stagingStarts, s.pins.pinned = segmentUsages{}, map[uint64]datalog.Position{}, map[*pin]struct{}{}
 	s.flusher.wakeups, s.maintenance.wakeups = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.tableCount.Store(rand.Uint64() >> 1)
@@ -178,7 +183,7 @@ type Load struct {
 func (s *Store) GetLoad() Load {
 	diskBytes, debt := s.results.GetLoad()
 	for _, segment := range s.log.ListSegments() {
-		diskBytes += segment.Size
+		diskBytes += segment.GetDiskBytes()
 	}
 	return Load{DiskBytes: diskBytes + s.maintenance.checkpointBytes.Load(), CompactionDebt: max(debt, s.maintenance.getDebt())}
 }
