@@ -19,7 +19,9 @@ type Batch struct {
 	writes       []write
 	writeIndexes map[record.Key]int
 	chunks       []pendingChunk
-	blobs        []pendingBlob
+	// loggedParts holds the parts of chunks.
+	loggedParts []loggedPart
+	blobs       []pendingBlob
 	// blobSlots holds the segment of each frame of blobs.
 	blobSlots []datalog.Slot
 	// blobFramingBytes is the size of those frames without their blobs.
@@ -51,8 +53,8 @@ func (s *Store) NewBatch() *Batch {
 }
 
 func (b *Batch) release() {
-	const writeBytes = 208
-	if cap(b.arena)+writeBytes*cap(b.writes) > maxRetainedBytes {
+	const writeBytes, loggedPartBytes = 208, 64
+	if cap(b.arena)+writeBytes*cap(b.writes)+loggedPartBytes*cap(b.loggedParts) > maxRetainedBytes {
 		return
 	}
 	for i := range b.writes {
@@ -62,7 +64,12 @@ func (b *Batch) release() {
 	}
 	clear(b.writeIndexes)
 	clear(b.blobs)
-	*b = Batch{writes: b.writes[:0], writeIndexes: b.writeIndexes, blobs: b.blobs[:0], arena: b.arena[:0]}
+	clear(b.chunks)
+	clear(b.loggedParts)
+	*b = Batch{
+		writes: b.writes[:0], writeIndexes: b.writeIndexes, blobs: b.blobs[:0], arena: b.arena[:0],
+		chunks: b.chunks[:0], loggedParts: b.loggedParts[:0],
+	}
 	batchPool.Put(b)
 }
 

@@ -52,7 +52,9 @@ type pendingChunk struct {
 
 // Reset empties the writer and keeps its memory.
 func (w *ChangeWriter) Reset() {
-	clear(w.chunks)
+	for i := range w.chunks {
+		clear(w.chunks[i].parts)
+	}
 	w.buffer, w.chunks, w.size = w.buffer[:0], w.chunks[:0], 0
 }
 
@@ -62,9 +64,12 @@ func (w *ChangeWriter) GetSize() int { return w.size }
 // Append adds the change that follows the previous one.
 func (w *ChangeWriter) Append(change *Change) {
 	if count := len(w.chunks); count == 0 || w.chunks[count-1].getSize() >= chunkBytes {
-		w.chunks = append(w.chunks, chunk{
+		// A chunk from before Reset keeps the memory of its parts.
+		w.chunks = slices.Grow(w.chunks, 1)[:count+1]
+		w.chunks[count] = chunk{
 			start: len(w.buffer), end: len(w.buffer), firstSequence: change.Sequence, sharesParts: w.SharesParts,
-		})
+			parts: w.chunks[count].parts[:0],
+		}
 		w.buffer = binary.AppendUvarint(w.buffer, change.Sequence)
 	}
 	last := &w.chunks[len(w.chunks)-1]
@@ -77,6 +82,8 @@ func (w *ChangeWriter) Append(change *Change) {
 // AppendChanges adds the writer's changes to a shard's log.
 func (b *Batch) AppendChanges(shardID uint64, writer *ChangeWriter) {
 	for _, chunk := range writer.chunks {
+		b.loggedParts = append(b.loggedParts, chunk.parts...)
+		chunk.parts = b.loggedParts[len(b.loggedParts)-len(chunk.parts):]
 		b.chunks = append(b.chunks, pendingChunk{chunk, shardID, b.copyValue(writer.buffer[chunk.start:chunk.end])})
 	}
 }
