@@ -5,7 +5,6 @@ import (
 	"io"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -92,24 +91,43 @@ func (d *chunkDecoder) failOperation(data []byte, cause error) (int, error) {
 }
 
 // mergeFields decodes complete fields that have been measured. An operation with invalid UTF-8 fails alone.
-func (d *chunkDecoder) mergeFields(data []byte) error {
-	options := proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}
-	batch, isBatch := d.request.(*lagboundv1.WriteRequest)
-	operationCount := len(batch.GetOperations())
-	err := options.Unmarshal(data, d.request)
-	if err != nil && isBatch {
-		batch.Operations = batch.Operations[:operationCount]
-		for err = nil; len(data) > 0 && err == nil; operationCount = len(batch.Operations) {
-			number, _, length := protowire.ConsumeField(data)
-			if err = options.Unmarshal(data[:length], batch); err != nil && number == operationsNumber {
-				batch.Operations = batch.Operations[:operationCount]
-				_, err = d.failOperation(data, err)
-			}
-			data = data[length:]
-		}
+func (d *chunkDecoder) mergeFields(data []byte) (err error) {
+	if batch, isBatch := d.request.(*lagboundv1.WriteRequest); isBatch {
+		err = d.mergeBatchFields(batch, data)
+	} else {
+		err = mergeOptions.Unmarshal(data, d.request)
 	}
 	if err != nil {
 		return apierror.New(apierror.InvalidArgument, "the request message is invalid: %v", err)
 	}
+	return nil
+}
+
+func (d *chunkDecoder) mergeBatchFields(batch *lagboundv1.WriteRequest, data []byte) error {
+	for len(data) > 0 {
+		field, length, err := consumeField(batch.ProtoReflect().Descriptor(), data)
+		switch {
+		case err != nil:
+		case field.number == operationsNumber && field.isDelimited:
+			err = d.appendOperation(batch, field.content, data)
+		default:
+			err = mergeOptions.Unmarshal(data[:length], batch)
+		}
+		if err != nil {
+			return err
+		}
+		data = data[length:]
+	}
+	return nil
+}
+
+// appendOperation decodes content, which is that of the first field of data.
+func (d *chunkDecoder) appendOperation(batch *lagboundv1.WriteRequest, content, data []byte) error {
+	operation, err := d.operations.decodeOperation(content)
+	if err != nil {
+		_, err = d.failOperation(data, err)
+		return err
+	}
+	batch.Operations = append(batch.Operations, operation)
 	return nil
 }

@@ -120,6 +120,7 @@ type chunkDecoder struct {
 	pending          []byte
 	peakPendingBytes int
 	meter            messageMeter
+	operations       operationDecoder
 	// invalid is the latest operation in operationErrors.
 	invalid         invalidOperation
 	operationErrors jsonapi.OperationErrors
