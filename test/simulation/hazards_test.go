@@ -33,6 +33,16 @@ func listConfirmationHazards() []revert {
 	}
 }
 
+// listSharingHazards returns mistakes in the sharing of the Raft log's files that some seed must expose.
+func listSharingHazards() []revert {
+	return []revert{
+		{"shared-blob-at-entry-start", replaceText("shard/statemachine/source.go", "+= uint32(offset)", "+= 0*uint32(offset)")},
+		{"shared-blob-of-older-file", replaceText("storage/store/shared_blobs.go",
+			"current.isShared && blob.sourceNumber == current.number", "current.isShared && blob.sourceNumber != 0")},
+		{"unlisted-shared-file", replaceText("storage/datalog/open.go", "] = segment.Stream == SharedBlobs", "] = false")},
+	}
+}
+
 // directedHazard is a mistake that one regular test must expose, because the simulation rarely or never does.
 type directedHazard struct {
 	name, packagePath, testName string
@@ -43,7 +53,14 @@ func listDirectedHazards() []directedHazard {
 	const host, operations, faults = "./internal/replication/host", "./test/operations", "./test/faults"
 	const cluster, anonymousTest = "./internal/control/cluster", "TestAnonymousCallerInstallsNoMetadataOrAddress"
 	const upgradeTest = "TestRestoredDiskWaitsAtEveryStepOfAnUpgradeAndItsRollback"
+	const machine = "./internal/shard/statemachine"
 	return []directedHazard{
+		{"shared-before-sync", "./internal/replication/wal", "TestDataIsLocatedOnlyAfterBothSyncs",
+			replaceText("replication/wal/location.go", "> g.log.syncedEnd.Load()", "== 0")},
+		{"shared-file-of-another-log", machine, "TestStoreRefusesAMissingOrReplacedSharedFile",
+			replaceText("storage/datalog/open.go", "return l.checkShared(segment)", "return nil")},
+		{"cleaning-that-frees-nothing", machine, "TestCleanerRemovesSharedFilesOnlyAfterTheRaftLog",
+			replaceText("storage/store/shared_blobs.go", "return numbers", "return numbers[:0]")},
 		{"stamp-after-sending", "./internal/replication/wal", "TestLocalStampPrecedesDone", replaceText("replication/wal/writer.go",
 			"if err := l.recordSync();", "defer l.recordSync()\nif err := error(nil);")},
 		{"majority-without-new-entry", host, "TestMajorityConfirmsOnlyByCommittingANewEntry", replaceText(groupSource,

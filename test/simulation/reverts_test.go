@@ -30,7 +30,7 @@ func returnEarly(path, signature, results string) []overlay.Patch {
 func listReverts() []revert {
 	const ready, install = "replication/replica/ready.go", "replication/host/snapshot_install.go"
 	const applier = "replication/host/applier.go"
-	return append(listConfirmationHazards(), []revert{
+	return append(slices.Concat(listConfirmationHazards(), listSharingHazards()), []revert{
 		{"mixed-files", slices.Concat(
 			returnEarly("storage/store/lineage.go", "checkLineage(checkpointStamp lineage.Stamp) error", "nil"),
 			returnEarly("storage/store/lineage.go", "CheckStamp(dependent string, stamp lineage.Stamp) error", "nil"))},
