@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +22,19 @@ func (l *Log) getSharedPath(number uint64) string {
 
 // GetDiskBytes returns the size of the segment's files.
 func (s Segment) GetDiskBytes() uint64 { return s.Size + s.sharedBytes }
+
+// measureFile includes the space that the file's writer has preallocated and not used.
+func measureFile(file vfs.File) (uint64, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	const blockBytes = 512
+	if status, hasBlocks := info.Sys().(*syscall.Stat_t); hasBlocks {
+		return uint64(max(info.Size(), status.Blocks*blockBytes)), nil
+	}
+	return uint64(info.Size()), nil
+}
 
 // ShareFile opens a segment of SharedBlobs for the file at path, whose written bytes must never change.
 // It returns false if the file cannot be linked. The stream must have no open segment.
@@ -50,12 +64,12 @@ func (l *Log) CloseSharedSegment() error {
 	if head == nil {
 		return nil
 	}
-	info, err := head.shared.Stat()
+	sharedBytes, err := measureFile(head.shared)
 	if err != nil {
 		return err
 	}
 	l.mutex.Lock()
-	head.IsOpen, head.sharedBytes, l.heads[SharedBlobs] = false, uint64(info.Size()), nil
+	head.IsOpen, head.sharedBytes, l.heads[SharedBlobs] = false, sharedBytes, nil
 	if head.Size > 0 {
 		l.mutex.Unlock()
 		return nil
@@ -93,11 +107,9 @@ func (l *Log) openShared(segment *segmentFile) error {
 		return err
 	}
 	segment.shared = shared
-	info, err := shared.Stat()
-	if err != nil {
+	if segment.sharedBytes, err = measureFile(shared); err != nil {
 		return err
 	}
-	segment.sharedBytes = uint64(info.Size())
 	return l.closeFrames(segment)
 }
 
