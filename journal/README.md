@@ -42,6 +42,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Locations and orders with several keys](geo-points.md)
 - [Base store: an append-only log instead of Pebble](base-store.md)
 - [Blob streams and packed floats](blob-streams.md)
+- [Writing an embedding once](write-once.md)
 - [Disk growth, and an index that does not fit](disk-growth.md)
 - [One disk budget, and what a node does on a full disk](disk-budget.md)
 - [Incremental index checkpoints](incremental-checkpoints.md)
