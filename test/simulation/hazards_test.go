@@ -36,7 +36,8 @@ func listConfirmationHazards() []revert {
 // listSharingHazards returns mistakes in the sharing of the Raft log's files that some seed must expose.
 func listSharingHazards() []revert {
 	return []revert{
-		{"shared-blob-at-entry-start", replaceText("shard/statemachine/source.go", "+= uint32(offset)", "+= 0*uint32(offset)")},
+		{"shared-blob-at-entry-start", replaceText("shard/statemachine/source.go",
+			"+= uint32(offset)", "+= 0 * uint32(offset)")},
 		{"shared-blob-of-older-file", replaceText("storage/store/shared_blobs.go",
 			"current.isShared && blob.sourceNumber == current.number", "current.isShared && blob.sourceNumber != 0")},
 		{"unlisted-shared-file", replaceText("storage/datalog/open.go", "] = segment.Stream == SharedBlobs", "] = false")},

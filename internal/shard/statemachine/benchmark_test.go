@@ -34,6 +34,8 @@ type churnShard struct {
 	ids        []int
 	nextID     int
 	entryCount uint64
+	// logEntry, unless nil, is called before an entry is applied.
+	logEntry func(statemachine.Entry)
 
 	retainedBytes, peakDiskBytes uint64
 }
@@ -80,6 +82,9 @@ func (c *churnShard) generateEntries(b *testing.B, count int, isCreate bool) []s
 
 func (c *churnShard) applyEntries(b *testing.B, entries []statemachine.Entry) {
 	for i := range entries {
+		if c.logEntry != nil {
+			c.logEntry(entries[i])
+		}
 		_, err := c.machine.Apply(entries[i:i+1], nil)
 		require.NoError(b, err)
 	}

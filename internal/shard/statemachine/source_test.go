@@ -105,7 +105,9 @@ func (r *sharingReplica) applyLogged(machine *statemachine.Machine, firstIndex u
 	for batch := range slices.Chunk(logged, 3) {
 		var entries []statemachine.Entry
 		for _, entry := range batch {
-			entries = append(entries, statemachine.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.GetData()})
+			entries = append(entries, statemachine.Entry{
+				Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.GetData(),
+			})
 		}
 		_, err := machine.Apply(entries, nil)
 		require.NoError(r.t, err)

@@ -40,7 +40,8 @@ func (c Config) writeManifest(m *manifest) error {
 		content = wire.AppendUvarints(content, segment.Number, segment.Size, segment.epoch,
 			uint64(segment.Stream), segment.WrittenAt.Segment, segment.WrittenAt.Offset)
 		if segment.Stream == SharedBlobs {
-			content, format = wire.AppendUvarints(segment.lastShared.Append(content), uint64(segment.SourceNumber)), manifestFormat
+			content = wire.AppendUvarints(segment.lastShared.Append(content), uint64(segment.SourceNumber))
+			format = manifestFormat
 		}
 	}
 	return safefile.WriteBytes(c.FS, c.getManifestPath(), format, content)

@@ -44,7 +44,7 @@ func (l *Log) ShareFile(path string, sourceNumber uint32) (isShared bool, err er
 	number := l.takeNumberLocked()
 	fs, sharedPath := l.config.FS, l.getSharedPath(number)
 	if fs.Link(path, sharedPath) != nil {
-		return false, nil //nolint:nilerr // The file is gone or on another file system, so the caller copies its blobs.
+		return false, nil // The file is gone or on another file system, so the caller copies its blobs.
 	}
 	failpoint.Reach("datalog/after-link")
 	shared, err := fs.Open(sharedPath, vfs.RandomReadsOption)

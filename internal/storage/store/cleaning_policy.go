@@ -90,7 +90,8 @@ func (s *Store) measurePools() (main, blobs *segmentPool) {
 		if segment.Stream == datalog.MainStream {
 			pool = main
 		}
-		isCleanable := retained[slot] == nil && s.isCleanableLocked(segment) && !slices.Contains(sources, segment.SourceNumber)
+		isCleanable := retained[slot] == nil && s.isCleanableLocked(segment) &&
+			!slices.Contains(sources, segment.SourceNumber)
 		pool.add(segment, float64(s.writer.usage.getLiveBytes(slot)), float64(s.writer.usage.getFramingBytes(slot)), isCleanable)
 		if isCleanable && segment.IsSmall(s.config.SegmentBytes) {
 			pool.smallSegments = append(pool.smallSegments, segment)
