@@ -52,3 +52,51 @@ keep 20 MiB, which also count toward the change feed's retention. The first file
 The simulated disk now has hard links, whose names are lost in a power loss like any other. Seeds 1-96 pass. Three planted mistakes each failed seed 1: a wrong
 offset, a pointer into the wrong file, and a start that removes the links. Three more each fail their regular test. The new threshold changes the draws of the seeds with small thresholds.
 
+A cluster of three processes at 768 dimensions was killed twice, with 8 and 22 shared files on one node. Every record was read back, and `verify` found equal replicas.
+
+## Results
+
+All runs used 8 virtual cores of a heavily shared AMD EPYC with ext4, at 768 dimensions. Rates varied threefold, so only bytes and shares of a profile are reliable.
+
+| written per change and replica, kB | copied | shared | runs |
+|---|---|---|---|
+| Load of three replicas, 100,000 records | 7.1-7.4 | 4.6-5.0 | three, alternating |
+| Their next 15 s of `churn`, before the cleaner's steady state | 5.1-5.2 | 3.2-3.5 | the same |
+| One node, 500,000 records, after 1,000,000 changes of `churn` | 7.1 | 5.8 | one, with two periods of 35 s |
+| `BenchmarkSharedBlobs`, which has no index: creates | 6.2 | 3.5 | three, alternating |
+| Its steady state | 4.8 | 3.4-3.5 | the same |
+
+In that steady state, the Raft log and the store took 22.0-24.6 us of CPU time per change with copies, and 19.6-20.7 us without.
+
+Each change by itself, in the three alternating runs of `churn`:
+
+| change | measure | before | after |
+|---|---|---|---|
+| Apply shares the entry's parts with the batch, which removes three copies | apply's share of the profile | 10.6-11.7% | 10.3-10.6% |
+| Shared blobs | share of writing blobs, with the cleaner's | 3.0-3.5% | 1.5-1.6%, and 0.7% in a run with little cleaning |
+| Operations are decoded without reflection | share of decoding | 1.2-1.4% | 0.6-0.8% |
+| | `BenchmarkDecodeOperation` at 768; 64 dimensions | 11.6-13.9; 3.7-5.3 us | 3.4-5.7; 2.1-2.9 us |
+
+Together they save about 3% of the CPU time. The totals, 240-288 us per change before and 233-261 us after, overlap.
+
+The target of 4.5 kB in the steady state is missed. The Raft log takes 1.6 of the 5.8 kB, so the rest has to come from the cleaner and the index checkpoint.
+
+## Costs and limits
+
+- Shared blobs are not packed, and the rest of their entries is garbage. The store was 15% larger after a load, and 7-11% in the steady state.
+  It also saves the Raft log's 320 MiB, which outweighed that up to 500,000 records. At larger sizes the target for disk use must be measured again.
+- Created and replacing blobs share a file, which [raises the cleaner's copies](blob-streams.md). The one-node result includes that.
+- A node's reported disk use counts a file twice while both logs have it.
+- Deleting a record frees no space while the Raft log still has its entry's segment.
+- A restore that overwrites files in place writes through both names. Checksums detect a wrong result.
+- No test fills a real file system while blobs are shared. The simulation's `ENOSPC` does, but it does not check that cleaning frees space.
+- `float16`, `marketplace`, single writes and 64 dimensions were not measured on a cluster.
+
+## Not built
+
+| idea | most that it can save | obstacle |
+|---|---|---|
+| Transcoding requests into operations without messages | about 1%, after the new decoder | The coordinator reads the messages again for a changed schema and before finalization, so validation would exist twice. |
+| The builder quantizes from the entry | 1.2% | Entries would stay in memory for the builder's lag, and need a budget. |
+| Batching apply's lookups | 3% | The directory is already prefetched. Each record is one `pread` at a random position, so it takes a cache or another system call. |
+| One checksum for an entry and its frame, or for a blob and its fingerprint | 0.1-0.3% each | Both are stored formats. |
