@@ -23,6 +23,8 @@ type clusterBinding struct {
 	configuredAddresses []string
 	// clusterID is a value of lagboundv1.ClusterHeader, or nil.
 	clusterID atomic.Pointer[string]
+	// acceptsPackedEmbeddings is set once the cluster has sent lagboundv1.PackedEmbeddingsHeader.
+	acceptsPackedEmbeddings atomic.Bool
 }
 
 // GetClusterID returns the value of lagboundv1.ClusterHeader that the client sends, or "" until a node has reported one.
@@ -69,6 +71,9 @@ func (b *clusterBinding) newInterceptor(target *endpoint) grpc.UnaryClientInterc
 		}
 		actualID := strings.Join(trailer[lagboundv1.ClusterHeader], ",")
 		if b.acceptClusterID(target.address, actualID, strings.Join(trailer[lagboundv1.SuccessorHeader], ",")) {
+			if len(trailer[lagboundv1.PackedEmbeddingsHeader]) > 0 {
+				b.acceptsPackedEmbeddings.Store(true)
+			}
 			return err
 		}
 		target.markDown()

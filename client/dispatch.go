@@ -221,9 +221,14 @@ func (w *writeCall) attemptInSlots(ctx context.Context, key string, groups []*id
 func (w *writeCall) attemptBatch(ctx context.Context, key string, groups []*idGroup, remote *writeRPC) {
 	request := &lagboundv1.WriteRequest{IdempotencyKey: key, Elastic: w.isElastic, Operations: make([]*lagboundv1.Operation, 0, len(groups))}
 	remote.request, remote.operations = request, make([]*operationState, 0, len(groups))
+	isPacked := w.client.pool.binding.acceptsPackedEmbeddings.Load()
 	for _, group := range groups {
 		for _, state := range group.operations {
-			request.Operations = append(request.Operations, state.operation)
+			operation := state.operation
+			if isPacked {
+				operation = packEmbeddings(operation)
+			}
+			request.Operations = append(request.Operations, operation)
 			remote.operations = append(remote.operations, state)
 		}
 	}

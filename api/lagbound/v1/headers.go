@@ -23,3 +23,7 @@ const CallStartHeader = "lagbound-call-start"
 // ElasticHeader is an optional HTTP header and gRPC metadata of an elastic write, with the value "true". It lets a node
 // hold the request back before reading it, so that it takes no memory or processor time from other writes.
 const ElasticHeader = "lagbound-elastic"
+
+// PackedEmbeddingsHeader is an HTTP header and a gRPC trailer, with the value "true". The response to a Write has it
+// once every node of the cluster accepts Operation.Float16Embeddings, and base64 embeddings in JSON.
+const PackedEmbeddingsHeader = "lagbound-packed-embeddings"

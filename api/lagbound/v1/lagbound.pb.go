@@ -1766,10 +1766,13 @@ type Operation struct {
 	Upsert         bool                   `protobuf:"varint,9,opt,name=upsert,proto3" json:"upsert,omitempty"`
 	ReplaceFields  bool                   `protobuf:"varint,10,opt,name=replace_fields,json=replaceFields,proto3" json:"replace_fields,omitempty"`
 	Embeddings     map[string]*Embedding  `protobuf:"bytes,70,rep,name=embeddings,proto3" json:"embeddings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	SourceVersion  *uint64                `protobuf:"varint,80,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
-	Increment      map[string]int64       `protobuf:"bytes,81,rep,name=increment,proto3" json:"increment,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Embeddings as little-endian float16, in half the bytes. The key "default" stands for embedding, and any other
+	// for that entry of embeddings. The embedding's element type may be either.
+	Float16Embeddings map[string][]byte `protobuf:"bytes,71,rep,name=float16_embeddings,json=float16Embeddings,proto3" json:"float16_embeddings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	SourceVersion     *uint64           `protobuf:"varint,80,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
+	Increment         map[string]int64  `protobuf:"bytes,81,rep,name=increment,proto3" json:"increment,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -1875,6 +1878,13 @@ func (x *Operation) GetReplaceFields() bool {
 func (x *Operation) GetEmbeddings() map[string]*Embedding {
 	if x != nil {
 		return x.Embeddings
+	}
+	return nil
+}
+
+func (x *Operation) GetFloat16Embeddings() map[string][]byte {
+	if x != nil {
+		return x.Float16Embeddings
 	}
 	return nil
 }
@@ -9147,7 +9157,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\":\n" +
 	"\vGetResponse\x12+\n" +
-	"\x06record\x18\x01 \x01(\v2\x13.lagbound.v1.RecordR\x06record\"\xab\x06\n" +
+	"\x06record\x18\x01 \x01(\v2\x13.lagbound.v1.RecordR\x06record\"\xcf\a\n" +
 	"\tOperation\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.lagbound.v1.OperationKindR\x02op\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12:\n" +
@@ -9163,7 +9173,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	" \x01(\bR\rreplaceFields\x12F\n" +
 	"\n" +
 	"embeddings\x18F \x03(\v2&.lagbound.v1.Operation.EmbeddingsEntryR\n" +
-	"embeddings\x12*\n" +
+	"embeddings\x12\\\n" +
+	"\x12float16_embeddings\x18G \x03(\v2-.lagbound.v1.Operation.Float16EmbeddingsEntryR\x11float16Embeddings\x12*\n" +
 	"\x0esource_version\x18P \x01(\x04H\x01R\rsourceVersion\x88\x01\x01\x12C\n" +
 	"\tincrement\x18Q \x03(\v2%.lagbound.v1.Operation.IncrementEntryR\tincrement\x1aM\n" +
 	"\vFieldsEntry\x12\x10\n" +
@@ -9171,7 +9182,10 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.lagbound.v1.ValueR\x05value:\x028\x01\x1aU\n" +
 	"\x0fEmbeddingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.EmbeddingR\x05value:\x028\x01\x1a<\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.lagbound.v1.EmbeddingR\x05value:\x028\x01\x1aD\n" +
+	"\x16Float16EmbeddingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a<\n" +
 	"\x0eIncrementEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\r\n" +
@@ -9976,7 +9990,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 160)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 161)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                  // 0: lagbound.v1.ErrorCode
 	(ErrorReason)(0),                // 1: lagbound.v1.ErrorReason
@@ -10118,35 +10132,36 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	nil,                             // 137: lagbound.v1.PatchResponse.FieldsEntry
 	nil,                             // 138: lagbound.v1.Operation.FieldsEntry
 	nil,                             // 139: lagbound.v1.Operation.EmbeddingsEntry
-	nil,                             // 140: lagbound.v1.Operation.IncrementEntry
-	nil,                             // 141: lagbound.v1.OperationResult.FieldsEntry
-	nil,                             // 142: lagbound.v1.Filter.ConditionsEntry
-	nil,                             // 143: lagbound.v1.QueryRequest.FilterEntry
-	nil,                             // 144: lagbound.v1.QueryRequest.FacetsEntry
-	nil,                             // 145: lagbound.v1.QueryResponse.CorrectionsEntry
-	nil,                             // 146: lagbound.v1.QueryResponse.FacetsEntry
-	nil,                             // 147: lagbound.v1.CountRequest.FilterEntry
-	nil,                             // 148: lagbound.v1.CountResponse.CorrectionsEntry
-	nil,                             // 149: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                             // 150: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                             // 151: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                             // 152: lagbound.v1.FacetsResponse.CorrectionsEntry
-	nil,                             // 153: lagbound.v1.SearchRequest.FilterEntry
-	nil,                             // 154: lagbound.v1.SearchRequest.FacetsEntry
-	nil,                             // 155: lagbound.v1.SearchResponse.CorrectionsEntry
-	nil,                             // 156: lagbound.v1.SearchResponse.FacetsEntry
-	nil,                             // 157: lagbound.v1.NodeProfile.WorkEntry
-	nil,                             // 158: lagbound.v1.NodeProfile.StageUsEntry
-	nil,                             // 159: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                             // 160: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	nil,                             // 161: lagbound.v1.CreateUpdateRequest.FilterEntry
-	nil,                             // 162: lagbound.v1.CreateUpdateRequest.FieldsEntry
-	nil,                             // 163: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                             // 164: lagbound.v1.Schema.FieldsEntry
-	nil,                             // 165: lagbound.v1.Schema.FieldOptionsEntry
-	nil,                             // 166: lagbound.v1.Schema.EmbeddingsEntry
-	nil,                             // 167: lagbound.v1.BackupEmbeddings.DeclaredEntry
-	nil,                             // 168: lagbound.v1.BackupEmbeddings.SerialsEntry
+	nil,                             // 140: lagbound.v1.Operation.Float16EmbeddingsEntry
+	nil,                             // 141: lagbound.v1.Operation.IncrementEntry
+	nil,                             // 142: lagbound.v1.OperationResult.FieldsEntry
+	nil,                             // 143: lagbound.v1.Filter.ConditionsEntry
+	nil,                             // 144: lagbound.v1.QueryRequest.FilterEntry
+	nil,                             // 145: lagbound.v1.QueryRequest.FacetsEntry
+	nil,                             // 146: lagbound.v1.QueryResponse.CorrectionsEntry
+	nil,                             // 147: lagbound.v1.QueryResponse.FacetsEntry
+	nil,                             // 148: lagbound.v1.CountRequest.FilterEntry
+	nil,                             // 149: lagbound.v1.CountResponse.CorrectionsEntry
+	nil,                             // 150: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                             // 151: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                             // 152: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                             // 153: lagbound.v1.FacetsResponse.CorrectionsEntry
+	nil,                             // 154: lagbound.v1.SearchRequest.FilterEntry
+	nil,                             // 155: lagbound.v1.SearchRequest.FacetsEntry
+	nil,                             // 156: lagbound.v1.SearchResponse.CorrectionsEntry
+	nil,                             // 157: lagbound.v1.SearchResponse.FacetsEntry
+	nil,                             // 158: lagbound.v1.NodeProfile.WorkEntry
+	nil,                             // 159: lagbound.v1.NodeProfile.StageUsEntry
+	nil,                             // 160: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                             // 161: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	nil,                             // 162: lagbound.v1.CreateUpdateRequest.FilterEntry
+	nil,                             // 163: lagbound.v1.CreateUpdateRequest.FieldsEntry
+	nil,                             // 164: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                             // 165: lagbound.v1.Schema.FieldsEntry
+	nil,                             // 166: lagbound.v1.Schema.FieldOptionsEntry
+	nil,                             // 167: lagbound.v1.Schema.EmbeddingsEntry
+	nil,                             // 168: lagbound.v1.BackupEmbeddings.DeclaredEntry
+	nil,                             // 169: lagbound.v1.BackupEmbeddings.SerialsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
@@ -10165,235 +10180,236 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	2,   // 13: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
 	138, // 14: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
 	139, // 15: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
-	140, // 16: lagbound.v1.Operation.increment:type_name -> lagbound.v1.Operation.IncrementEntry
-	24,  // 17: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
-	9,   // 18: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
-	141, // 19: lagbound.v1.OperationResult.fields:type_name -> lagbound.v1.OperationResult.FieldsEntry
-	26,  // 20: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
-	15,  // 21: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
-	29,  // 22: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
-	10,  // 23: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
-	10,  // 24: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
-	31,  // 25: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
-	31,  // 26: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
-	10,  // 27: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
-	10,  // 28: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
-	10,  // 29: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
-	10,  // 30: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
-	31,  // 31: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
-	34,  // 32: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
-	12,  // 33: lagbound.v1.Condition.within:type_name -> lagbound.v1.Circle
-	33,  // 34: lagbound.v1.Condition.text:type_name -> lagbound.v1.TextQuery
-	3,   // 35: lagbound.v1.TextQuery.match:type_name -> lagbound.v1.TextMatch
-	142, // 36: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
-	11,  // 37: lagbound.v1.OrderBy.near:type_name -> lagbound.v1.GeoPoint
-	143, // 38: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
-	35,  // 39: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
-	35,  // 40: lagbound.v1.QueryRequest.then_by:type_name -> lagbound.v1.OrderBy
-	4,   // 41: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
-	144, // 42: lagbound.v1.QueryRequest.facets:type_name -> lagbound.v1.QueryRequest.FacetsEntry
-	13,  // 43: lagbound.v1.QueryRequest.with_fields:type_name -> lagbound.v1.KeywordList
-	15,  // 44: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
-	37,  // 45: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 46: lagbound.v1.QueryResponse.text_match:type_name -> lagbound.v1.TextMatch
-	145, // 47: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
-	146, // 48: lagbound.v1.QueryResponse.facets:type_name -> lagbound.v1.QueryResponse.FacetsEntry
-	52,  // 49: lagbound.v1.QueryResponse.profile:type_name -> lagbound.v1.Profile
-	147, // 50: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
-	4,   // 51: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
-	37,  // 52: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 53: lagbound.v1.CountResponse.text_match:type_name -> lagbound.v1.TextMatch
-	148, // 54: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
-	10,  // 55: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
-	149, // 56: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	150, // 57: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
-	4,   // 58: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
-	10,  // 59: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
-	10,  // 60: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
-	10,  // 61: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
-	43,  // 62: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	151, // 63: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
-	37,  // 64: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 65: lagbound.v1.FacetsResponse.text_match:type_name -> lagbound.v1.TextMatch
-	152, // 66: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
-	153, // 67: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
-	4,   // 68: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
-	46,  // 69: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
-	33,  // 70: lagbound.v1.SearchRequest.text:type_name -> lagbound.v1.TextQuery
-	154, // 71: lagbound.v1.SearchRequest.facets:type_name -> lagbound.v1.SearchRequest.FacetsEntry
-	13,  // 72: lagbound.v1.SearchRequest.with_fields:type_name -> lagbound.v1.KeywordList
-	48,  // 73: lagbound.v1.SearchRequest.boosts:type_name -> lagbound.v1.Boost
-	34,  // 74: lagbound.v1.Boost.filter:type_name -> lagbound.v1.Filter
-	49,  // 75: lagbound.v1.Boost.decay:type_name -> lagbound.v1.Decay
-	50,  // 76: lagbound.v1.Boost.saturate:type_name -> lagbound.v1.Saturate
-	10,  // 77: lagbound.v1.Decay.origin:type_name -> lagbound.v1.Value
-	15,  // 78: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	37,  // 79: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 80: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
-	155, // 81: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
-	156, // 82: lagbound.v1.SearchResponse.facets:type_name -> lagbound.v1.SearchResponse.FacetsEntry
-	52,  // 83: lagbound.v1.SearchResponse.profile:type_name -> lagbound.v1.Profile
-	53,  // 84: lagbound.v1.Profile.nodes:type_name -> lagbound.v1.NodeProfile
-	157, // 85: lagbound.v1.NodeProfile.work:type_name -> lagbound.v1.NodeProfile.WorkEntry
-	158, // 86: lagbound.v1.NodeProfile.stage_us:type_name -> lagbound.v1.NodeProfile.StageUsEntry
-	159, // 87: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	160, // 88: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	5,   // 89: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 90: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	161, // 91: lagbound.v1.CreateUpdateRequest.filter:type_name -> lagbound.v1.CreateUpdateRequest.FilterEntry
-	162, // 92: lagbound.v1.CreateUpdateRequest.fields:type_name -> lagbound.v1.CreateUpdateRequest.FieldsEntry
-	5,   // 93: lagbound.v1.GetUpdateResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 94: lagbound.v1.CancelUpdateResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 95: lagbound.v1.UpdateStatus.state:type_name -> lagbound.v1.PurgeState
-	6,   // 96: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	163, // 97: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
-	7,   // 98: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
-	72,  // 99: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	164, // 100: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
-	77,  // 101: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
-	165, // 102: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
-	166, // 103: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
-	78,  // 104: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
-	5,   // 105: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
-	71,  // 106: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
-	73,  // 107: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
-	75,  // 108: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	114, // 109: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	126, // 110: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
-	79,  // 111: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	93,  // 112: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
-	68,  // 113: lagbound.v1.StatusResponse.updates:type_name -> lagbound.v1.UpdateStatus
-	83,  // 114: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	75,  // 115: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	96,  // 116: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	99,  // 117: lagbound.v1.ReadChangesRequest.partition:type_name -> lagbound.v1.Partition
-	15,  // 118: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	101, // 119: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	37,  // 120: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	167, // 121: lagbound.v1.BackupEmbeddings.declared:type_name -> lagbound.v1.BackupEmbeddings.DeclaredEntry
-	168, // 122: lagbound.v1.BackupEmbeddings.serials:type_name -> lagbound.v1.BackupEmbeddings.SerialsEntry
-	15,  // 123: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	104, // 124: lagbound.v1.ReadBackupResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
-	75,  // 125: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	15,  // 126: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	8,   // 127: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	77,  // 128: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
-	126, // 129: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	10,  // 130: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	14,  // 131: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 132: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	14,  // 133: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 134: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	14,  // 135: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 136: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
-	10,  // 137: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	14,  // 138: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 139: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
-	32,  // 140: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
-	32,  // 141: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	41,  // 142: lagbound.v1.QueryRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	13,  // 143: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	44,  // 144: lagbound.v1.QueryResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	32,  // 145: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	13,  // 146: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	32,  // 147: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	41,  // 148: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	44,  // 149: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	13,  // 150: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	32,  // 151: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	41,  // 152: lagbound.v1.SearchRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	13,  // 153: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	44,  // 154: lagbound.v1.SearchResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	32,  // 155: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	32,  // 156: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
-	32,  // 157: lagbound.v1.CreateUpdateRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	10,  // 158: lagbound.v1.CreateUpdateRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	76,  // 159: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
-	74,  // 160: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	74,  // 161: lagbound.v1.BackupEmbeddings.DeclaredEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	16,  // 162: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	18,  // 163: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	20,  // 164: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	22,  // 165: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	25,  // 166: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	28,  // 167: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	36,  // 168: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	39,  // 169: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	42,  // 170: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	47,  // 171: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	54,  // 172: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
-	56,  // 173: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	58,  // 174: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	60,  // 175: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	62,  // 176: lagbound.v1.Lagbound.CreateUpdate:input_type -> lagbound.v1.CreateUpdateRequest
-	64,  // 177: lagbound.v1.Lagbound.GetUpdate:input_type -> lagbound.v1.GetUpdateRequest
-	66,  // 178: lagbound.v1.Lagbound.CancelUpdate:input_type -> lagbound.v1.CancelUpdateRequest
-	69,  // 179: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	80,  // 180: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	82,  // 181: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	85,  // 182: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	87,  // 183: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
-	89,  // 184: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	91,  // 185: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
-	94,  // 186: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	97,  // 187: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
-	100, // 188: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	103, // 189: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	106, // 190: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	108, // 191: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	110, // 192: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	112, // 193: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	115, // 194: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	117, // 195: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	123, // 196: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
-	119, // 197: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
-	121, // 198: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
-	125, // 199: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	128, // 200: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	17,  // 201: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	19,  // 202: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	21,  // 203: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	23,  // 204: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	27,  // 205: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	30,  // 206: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	38,  // 207: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	40,  // 208: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	45,  // 209: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	51,  // 210: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	55,  // 211: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
-	57,  // 212: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	59,  // 213: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	61,  // 214: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	63,  // 215: lagbound.v1.Lagbound.CreateUpdate:output_type -> lagbound.v1.CreateUpdateResponse
-	65,  // 216: lagbound.v1.Lagbound.GetUpdate:output_type -> lagbound.v1.GetUpdateResponse
-	67,  // 217: lagbound.v1.Lagbound.CancelUpdate:output_type -> lagbound.v1.CancelUpdateResponse
-	70,  // 218: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	81,  // 219: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	84,  // 220: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	86,  // 221: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	88,  // 222: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
-	90,  // 223: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	92,  // 224: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
-	95,  // 225: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	98,  // 226: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
-	102, // 227: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	105, // 228: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	107, // 229: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	109, // 230: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	111, // 231: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	113, // 232: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	116, // 233: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	118, // 234: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	124, // 235: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
-	120, // 236: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
-	122, // 237: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
-	127, // 238: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	129, // 239: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	201, // [201:240] is the sub-list for method output_type
-	162, // [162:201] is the sub-list for method input_type
-	162, // [162:162] is the sub-list for extension type_name
-	162, // [162:162] is the sub-list for extension extendee
-	0,   // [0:162] is the sub-list for field type_name
+	140, // 16: lagbound.v1.Operation.float16_embeddings:type_name -> lagbound.v1.Operation.Float16EmbeddingsEntry
+	141, // 17: lagbound.v1.Operation.increment:type_name -> lagbound.v1.Operation.IncrementEntry
+	24,  // 18: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
+	9,   // 19: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
+	142, // 20: lagbound.v1.OperationResult.fields:type_name -> lagbound.v1.OperationResult.FieldsEntry
+	26,  // 21: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
+	15,  // 22: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
+	29,  // 23: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
+	10,  // 24: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
+	10,  // 25: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
+	31,  // 26: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
+	31,  // 27: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
+	10,  // 28: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
+	10,  // 29: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
+	10,  // 30: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
+	10,  // 31: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
+	31,  // 32: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
+	34,  // 33: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
+	12,  // 34: lagbound.v1.Condition.within:type_name -> lagbound.v1.Circle
+	33,  // 35: lagbound.v1.Condition.text:type_name -> lagbound.v1.TextQuery
+	3,   // 36: lagbound.v1.TextQuery.match:type_name -> lagbound.v1.TextMatch
+	143, // 37: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	11,  // 38: lagbound.v1.OrderBy.near:type_name -> lagbound.v1.GeoPoint
+	144, // 39: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	35,  // 40: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
+	35,  // 41: lagbound.v1.QueryRequest.then_by:type_name -> lagbound.v1.OrderBy
+	4,   // 42: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
+	145, // 43: lagbound.v1.QueryRequest.facets:type_name -> lagbound.v1.QueryRequest.FacetsEntry
+	13,  // 44: lagbound.v1.QueryRequest.with_fields:type_name -> lagbound.v1.KeywordList
+	15,  // 45: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
+	37,  // 46: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 47: lagbound.v1.QueryResponse.text_match:type_name -> lagbound.v1.TextMatch
+	146, // 48: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
+	147, // 49: lagbound.v1.QueryResponse.facets:type_name -> lagbound.v1.QueryResponse.FacetsEntry
+	52,  // 50: lagbound.v1.QueryResponse.profile:type_name -> lagbound.v1.Profile
+	148, // 51: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	4,   // 52: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
+	37,  // 53: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 54: lagbound.v1.CountResponse.text_match:type_name -> lagbound.v1.TextMatch
+	149, // 55: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
+	10,  // 56: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
+	150, // 57: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	151, // 58: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	4,   // 59: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
+	10,  // 60: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
+	10,  // 61: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
+	10,  // 62: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
+	43,  // 63: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
+	152, // 64: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	37,  // 65: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 66: lagbound.v1.FacetsResponse.text_match:type_name -> lagbound.v1.TextMatch
+	153, // 67: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
+	154, // 68: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	4,   // 69: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
+	46,  // 70: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
+	33,  // 71: lagbound.v1.SearchRequest.text:type_name -> lagbound.v1.TextQuery
+	155, // 72: lagbound.v1.SearchRequest.facets:type_name -> lagbound.v1.SearchRequest.FacetsEntry
+	13,  // 73: lagbound.v1.SearchRequest.with_fields:type_name -> lagbound.v1.KeywordList
+	48,  // 74: lagbound.v1.SearchRequest.boosts:type_name -> lagbound.v1.Boost
+	34,  // 75: lagbound.v1.Boost.filter:type_name -> lagbound.v1.Filter
+	49,  // 76: lagbound.v1.Boost.decay:type_name -> lagbound.v1.Decay
+	50,  // 77: lagbound.v1.Boost.saturate:type_name -> lagbound.v1.Saturate
+	10,  // 78: lagbound.v1.Decay.origin:type_name -> lagbound.v1.Value
+	15,  // 79: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
+	37,  // 80: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 81: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
+	156, // 82: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
+	157, // 83: lagbound.v1.SearchResponse.facets:type_name -> lagbound.v1.SearchResponse.FacetsEntry
+	52,  // 84: lagbound.v1.SearchResponse.profile:type_name -> lagbound.v1.Profile
+	53,  // 85: lagbound.v1.Profile.nodes:type_name -> lagbound.v1.NodeProfile
+	158, // 86: lagbound.v1.NodeProfile.work:type_name -> lagbound.v1.NodeProfile.WorkEntry
+	159, // 87: lagbound.v1.NodeProfile.stage_us:type_name -> lagbound.v1.NodeProfile.StageUsEntry
+	160, // 88: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	161, // 89: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	5,   // 90: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 91: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	162, // 92: lagbound.v1.CreateUpdateRequest.filter:type_name -> lagbound.v1.CreateUpdateRequest.FilterEntry
+	163, // 93: lagbound.v1.CreateUpdateRequest.fields:type_name -> lagbound.v1.CreateUpdateRequest.FieldsEntry
+	5,   // 94: lagbound.v1.GetUpdateResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 95: lagbound.v1.CancelUpdateResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 96: lagbound.v1.UpdateStatus.state:type_name -> lagbound.v1.PurgeState
+	6,   // 97: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
+	164, // 98: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	7,   // 99: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
+	72,  // 100: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
+	165, // 101: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	77,  // 102: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
+	166, // 103: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
+	167, // 104: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
+	78,  // 105: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
+	5,   // 106: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
+	71,  // 107: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
+	73,  // 108: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
+	75,  // 109: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
+	114, // 110: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	126, // 111: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	79,  // 112: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
+	93,  // 113: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
+	68,  // 114: lagbound.v1.StatusResponse.updates:type_name -> lagbound.v1.UpdateStatus
+	83,  // 115: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	75,  // 116: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	96,  // 117: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	99,  // 118: lagbound.v1.ReadChangesRequest.partition:type_name -> lagbound.v1.Partition
+	15,  // 119: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	101, // 120: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	37,  // 121: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	168, // 122: lagbound.v1.BackupEmbeddings.declared:type_name -> lagbound.v1.BackupEmbeddings.DeclaredEntry
+	169, // 123: lagbound.v1.BackupEmbeddings.serials:type_name -> lagbound.v1.BackupEmbeddings.SerialsEntry
+	15,  // 124: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	104, // 125: lagbound.v1.ReadBackupResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
+	75,  // 126: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	15,  // 127: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	8,   // 128: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	77,  // 129: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
+	126, // 130: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	10,  // 131: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	14,  // 132: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 133: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	14,  // 134: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 135: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	14,  // 136: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 137: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
+	10,  // 138: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	14,  // 139: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 140: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
+	32,  // 141: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	32,  // 142: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	41,  // 143: lagbound.v1.QueryRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	13,  // 144: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	44,  // 145: lagbound.v1.QueryResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	32,  // 146: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	13,  // 147: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	32,  // 148: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	41,  // 149: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	44,  // 150: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	13,  // 151: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	32,  // 152: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	41,  // 153: lagbound.v1.SearchRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	13,  // 154: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	44,  // 155: lagbound.v1.SearchResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	32,  // 156: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	32,  // 157: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
+	32,  // 158: lagbound.v1.CreateUpdateRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	10,  // 159: lagbound.v1.CreateUpdateRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	76,  // 160: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
+	74,  // 161: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	74,  // 162: lagbound.v1.BackupEmbeddings.DeclaredEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	16,  // 163: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	18,  // 164: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	20,  // 165: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	22,  // 166: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	25,  // 167: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	28,  // 168: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	36,  // 169: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	39,  // 170: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	42,  // 171: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	47,  // 172: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	54,  // 173: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
+	56,  // 174: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	58,  // 175: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	60,  // 176: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	62,  // 177: lagbound.v1.Lagbound.CreateUpdate:input_type -> lagbound.v1.CreateUpdateRequest
+	64,  // 178: lagbound.v1.Lagbound.GetUpdate:input_type -> lagbound.v1.GetUpdateRequest
+	66,  // 179: lagbound.v1.Lagbound.CancelUpdate:input_type -> lagbound.v1.CancelUpdateRequest
+	69,  // 180: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	80,  // 181: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	82,  // 182: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	85,  // 183: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	87,  // 184: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
+	89,  // 185: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	91,  // 186: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
+	94,  // 187: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	97,  // 188: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
+	100, // 189: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	103, // 190: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	106, // 191: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	108, // 192: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	110, // 193: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	112, // 194: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	115, // 195: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	117, // 196: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	123, // 197: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
+	119, // 198: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
+	121, // 199: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
+	125, // 200: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	128, // 201: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	17,  // 202: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	19,  // 203: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	21,  // 204: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	23,  // 205: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	27,  // 206: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	30,  // 207: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	38,  // 208: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	40,  // 209: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	45,  // 210: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	51,  // 211: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	55,  // 212: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
+	57,  // 213: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	59,  // 214: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	61,  // 215: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	63,  // 216: lagbound.v1.Lagbound.CreateUpdate:output_type -> lagbound.v1.CreateUpdateResponse
+	65,  // 217: lagbound.v1.Lagbound.GetUpdate:output_type -> lagbound.v1.GetUpdateResponse
+	67,  // 218: lagbound.v1.Lagbound.CancelUpdate:output_type -> lagbound.v1.CancelUpdateResponse
+	70,  // 219: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	81,  // 220: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	84,  // 221: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	86,  // 222: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	88,  // 223: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
+	90,  // 224: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	92,  // 225: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
+	95,  // 226: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	98,  // 227: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
+	102, // 228: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	105, // 229: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	107, // 230: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	109, // 231: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	111, // 232: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	113, // 233: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	116, // 234: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	118, // 235: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	124, // 236: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
+	120, // 237: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
+	122, // 238: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
+	127, // 239: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	129, // 240: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	202, // [202:241] is the sub-list for method output_type
+	163, // [163:202] is the sub-list for method input_type
+	163, // [163:163] is the sub-list for extension type_name
+	163, // [163:163] is the sub-list for extension extendee
+	0,   // [0:163] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -10445,7 +10461,7 @@ func file_lagbound_v1_lagbound_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   160,
+			NumMessages:   161,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

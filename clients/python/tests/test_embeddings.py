@@ -1,7 +1,9 @@
 """Named embeddings."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from http.client import HTTPConnection
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -48,3 +50,31 @@ def test_embedding_is_added_filled_searched_and_dropped(client: Client) -> None:
         client.search([1, 2, 3, 4])
     with pytest.raises(InvalidArgumentError, match="has 1 rows, expected 2"):
         client.put_many(["a", "b"], named_embeddings={"image": images[:1]})
+
+
+def test_embeddings_are_packed_once_the_cluster_has_accepted_that(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bodies: list[bytes] = []
+    send_request: Callable[..., None] = HTTPConnection.request
+
+    def record_request(*arguments: Any) -> None:  # noqa: ANN401
+        bodies.append(arguments[3])
+        send_request(*arguments)
+
+    monkeypatch.setattr(HTTPConnection, "request", record_request)
+    values = np.array([0.1, -0.0, 1e-40, 3], dtype=np.float32)
+    for embedding, expected_text in (
+        (values, b'"embedding":[0.1,'),
+        (values, b'{"float32":'),
+        (values.astype(np.float16), b'{"float16":'),
+        (values.astype(">f4"), b'{"float32":'),
+        (np.repeat(values, 2)[::2], b'{"float32":'),
+        (values.tolist(), b'{"float32":'),
+    ):
+        client.put("a", embedding=embedding)
+        assert expected_text in bodies[-1]
+        stored = np.asarray(client.get("a").embedding)
+        assert stored.tobytes() == np.asarray(embedding, np.float32).tobytes()
+    with pytest.raises(InvalidArgumentError, match=r"embedding\[1\] is nan"):
+        client.put("a", embedding=[0, np.nan, 0, 0])

@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -112,4 +113,17 @@ func (e Embedding) Decode(values []float32) []float32 {
 		values = append(values, math.Float32frombits(binary.LittleEndian.Uint32(e)))
 	}
 	return values
+}
+
+// UnpackEmbedding returns a copy of the values that a client has sent as little-endian bytes.
+// The caller prefixes an error with the parameter's name.
+func UnpackEmbedding(elementType vector.ElementType, encoded []byte) ([]float32, error) {
+	size := elementType.GetSize()
+	if len(encoded) == 0 || len(encoded)%size != 0 || len(encoded) > MaxDimensions*size {
+		return nil, fmt.Errorf("has %d bytes, expected %d for each of 1 to %d dimensions", len(encoded), size, MaxDimensions)
+	}
+	if elementType == vector.Float16 {
+		return vector.DecodeFloat16(nil, encoded), nil
+	}
+	return Embedding(encoded).Decode(nil), nil
 }

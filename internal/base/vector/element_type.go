@@ -3,6 +3,7 @@ package vector
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/x448/float16"
@@ -60,4 +61,18 @@ func DecodeFloat16(values []float32, encoded []byte) []float32 {
 		values = append(values, float16.Frombits(binary.LittleEndian.Uint16(encoded)).Float32())
 	}
 	return values
+}
+
+// EncodeExactFloat16 returns values as Float16, or nil if there are none or that would round one.
+func EncodeExactFloat16(values []float32) []byte {
+	const droppedBits = 1<<13 - 1
+	if len(values) == 0 || len(values) > MaxDimensions || math.Float32bits(values[0])&droppedBits != 0 {
+		return nil
+	}
+	var decoded [MaxDimensions]float32
+	encoded := AppendFloat16(nil, values)
+	if !slices.Equal(DecodeFloat16(decoded[:0], encoded), values) {
+		return nil
+	}
+	return encoded
 }

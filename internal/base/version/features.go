@@ -45,6 +45,9 @@ var (
 	// NamedEmbeddings adds and drops embeddings, and stores them as float16.
 	NamedEmbeddings = Feature{"named embeddings", Current}
 
+	// PackedEmbeddings tells clients that they may send embeddings as bytes to any node.
+	PackedEmbeddings = Feature{"packed embeddings", Current}
+
 	// SharedBlobs lets the store keep its blobs in the files of the Raft log.
 	SharedBlobs = Feature{"shared blobs", Current}
 

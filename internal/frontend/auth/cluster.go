@@ -15,6 +15,8 @@ type Cluster struct {
 	PredecessorIDs []string
 	// DetachedError is not nil if the node waits at an unrecorded peer address.
 	DetachedError error
+	// AcceptsPackedEmbeddings means that no node can run a release that refuses them.
+	AcceptsPackedEmbeddings bool
 }
 
 // CheckRequest refuses a request whose lagboundv1.ClusterHeader, expectedID, names another cluster.
@@ -38,12 +40,15 @@ func (c Cluster) CheckRequest(rpcName, expectedID string) error {
 
 // SetHeaders calls set for each header of the response to a request with expectedID. A predecessor's ID is
 // repeated, because a client that ignores lagboundv1.SuccessorHeader discards a response with any other.
-func (c Cluster) SetHeaders(expectedID string, set func(name, value string)) {
+func (c Cluster) SetHeaders(rpcName, expectedID string, set func(name, value string)) {
 	switch {
 	case slices.Contains(c.PredecessorIDs, expectedID):
 		set(lagboundv1.ClusterHeader, expectedID)
 		set(lagboundv1.SuccessorHeader, c.ID)
 	case c.ID != "":
 		set(lagboundv1.ClusterHeader, c.ID)
+	}
+	if rpcName == "Write" && c.AcceptsPackedEmbeddings && c.CheckRequest(rpcName, expectedID) == nil {
+		set(lagboundv1.PackedEmbeddingsHeader, "true")
 	}
 }

@@ -124,6 +124,9 @@ func (d *chunkDecoder) mergeBatchFields(batch *lagboundv1.WriteRequest, data []b
 // appendOperation decodes content, which is that of the first field of data.
 func (d *chunkDecoder) appendOperation(batch *lagboundv1.WriteRequest, content, data []byte) error {
 	operation, err := d.operations.decodeOperation(content)
+	if err == nil {
+		err = unpackEmbeddings(operation)
+	}
 	if err != nil {
 		_, err = d.failOperation(data, err)
 		return err

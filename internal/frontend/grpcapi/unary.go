@@ -62,7 +62,7 @@ func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
 		}
 	}
 	// The call itself may have made the node a member.
-	m.server.getCluster().SetHeaders(expectedClusterID, func(name, value string) {
+	m.server.getCluster().SetHeaders(m.rpcName, expectedClusterID, func(name, value string) {
 		stream.SetTrailer(metadata.MD{name: {value}})
 	})
 	m.requests.Record(start, failure)

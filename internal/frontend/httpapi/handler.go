@@ -153,7 +153,7 @@ func (h *handler) checkCluster(e *exchange, route route) error {
 		return nil
 	}
 	cluster, expectedID := h.config.GetCluster(), e.request.Header.Get(lagboundv1.ClusterHeader)
-	cluster.SetHeaders(expectedID, e.writer.Header().Set)
+	cluster.SetHeaders(route.rpcName, expectedID, e.writer.Header().Set)
 	return cluster.CheckRequest(route.rpcName, expectedID)
 }
 

@@ -33,9 +33,9 @@ type decoder struct {
 	// skipsLongValues is set for a batch. It makes a value above maxValueBytes or maxTokenizerDepth,
 	// or invalid UTF-8, an error after which reading can resume.
 	skipsLongValues bool
-	// text and floats are scratch space.
-	text   []byte
-	floats []float32
+	// text, packed and floats are scratch space.
+	text, packed []byte
+	floats       []float32
 	// names interns field names across documents.
 	names map[string]string
 }

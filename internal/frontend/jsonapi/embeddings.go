@@ -1,10 +1,13 @@
 package jsonapi
 
 import (
+	"encoding/base64"
 	"maps"
 	"slices"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 const embeddingHeapBytes = 80
@@ -43,6 +46,32 @@ func (d *decoder) readNullableEmbedding() (*lagboundv1.Embedding, error) {
 		return nil, err
 	}
 	return embedding, d.charge(embeddingHeapBytes)
+}
+
+// readPackedEmbedding reads an object whose only key is an element type, and whose value has the elements in base64.
+func (d *decoder) readPackedEmbedding() (values []float32, err error) {
+	err = d.readObject([]string{"float32", "float16"}, func(key string) error {
+		text, err := d.readText()
+		if err != nil {
+			return err
+		} else if values != nil {
+			return d.newError(" is a second element type, expected one")
+		}
+		if d.packed, err = base64.StdEncoding.AppendDecode(d.packed[:0], text); err != nil {
+			return d.newError(" is not base64 with padding: %v", err)
+		}
+		elementType, _ := vector.ParseElementType(key) // readObject has checked key.
+		if values, err = record.UnpackEmbedding(elementType, d.packed); err != nil {
+			return d.newError(" %v", err)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	} else if values == nil {
+		return nil, d.newError(" is an empty object, expected an array of numbers, or the key float32 or float16")
+	}
+	return values, d.charge(4 * len(values))
 }
 
 func (d *decoder) readEmbeddingCondition() (*lagboundv1.Condition, error) {

@@ -169,6 +169,9 @@ func (d *decoder) readFieldName() (string, error) {
 // readEmbedding lets the tokenizer validate the whole array, then splits its
 // text, which is faster than reading a token for each number.
 func (d *decoder) readEmbedding() ([]float32, error) {
+	if d.tokens.PeekKind() == '{' {
+		return d.readPackedEmbedding()
+	}
 	text, err := d.readRaw('[', "an array of numbers")
 	if err != nil {
 		return nil, err

@@ -70,6 +70,7 @@ class Endpoint:
         self.failed_at = -math.inf
         self.clock_readings = ClockReadings()
         self.has_probed_clock = False
+        self.accepts_packed_embeddings = False
 
     def is_confidential(self) -> bool:
         """Report whether requests are encrypted or stay on this machine."""
@@ -186,6 +187,8 @@ class Endpoint:
                 data = response.read()
             if response.getheader("Lagbound-Slow"):
                 self.failed_at = time.monotonic()
+            if response.getheader("Lagbound-Packed-Embeddings"):
+                self.accepts_packed_embeddings = True
             is_reusable = is_sent and not response.will_close
             cluster_id = response.getheader(CLUSTER_HEADER)
             return response.status, data, cluster_id, response.getheader(SUCCESSOR_HEADER)

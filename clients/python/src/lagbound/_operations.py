@@ -13,10 +13,10 @@ from lagbound._values import (
     Embeddings,
     Fields,
     Unchanged,
-    convert_embeddings,
     convert_fields,
-    convert_named_embeddings,
+    encode_embedding,
     encode_json,
+    encode_named_embeddings,
     is_unread_embedding,
 )
 
@@ -84,16 +84,16 @@ def _has_unread_embedding(operation: Put | Patch) -> bool:
     return is_unread_embedding(embedding) or (shape == (0,) and bool(operation.if_version))
 
 
-def _convert_content(operation: Put | Patch) -> dict[str, object]:
+def _convert_content(operation: Put | Patch, is_packed: bool) -> dict[str, object]:
     content: dict[str, object] = {"op": "patch"}
     if operation.fields is not None:
         content["fields"] = convert_fields(operation.fields)
     if operation.embedding is None:
         content["embedding"] = None
     elif not isinstance(operation.embedding, Unchanged) and not _has_unread_embedding(operation):
-        content["embedding"] = convert_embeddings("embedding", operation.embedding, 1)
-    named = {} if operation.embeddings is None else convert_named_embeddings(operation.embeddings)
-    if named:
+        content["embedding"] = encode_embedding("embedding", operation.embedding, is_packed)
+    embeddings = operation.embeddings
+    if embeddings is not None and (named := encode_named_embeddings(embeddings, is_packed)):
         content["embeddings"] = named
     if not (isinstance(operation.payload, str) and operation.payload == UNCHANGED):
         content["payload"] = operation.payload
@@ -113,8 +113,11 @@ def _convert_content(operation: Put | Patch) -> dict[str, object]:
     return {key: value for key, value in content.items() if value is not None}
 
 
-def encode_operation(operation: Operation) -> bytes:
-    """Return the JSON form of `operation`, or raise InvalidArgumentError."""
+def encode_operation(operation: Operation, is_packed: bool) -> bytes:
+    """Return the JSON form of `operation`, or raise InvalidArgumentError.
+
+    With `is_packed` its embeddings are in base64, which release 0.5.0 refuses.
+    """
     body: dict[str, object] = {"op": "delete", "id": operation.id}
     for name in "if_version", "source_version":
         if (version := getattr(operation, name)) is None:
@@ -124,7 +127,7 @@ def encode_operation(operation: Operation) -> bytes:
             raise InvalidArgumentError(f"{name} is {version!r}, expected an int")
         body[name] = version
     if not isinstance(operation, Delete):
-        body.update(_convert_content(operation))
+        body.update(_convert_content(operation, is_packed))
     encoded = encode_json(body)
     if len(encoded) > _MAX_OPERATION_BYTES:
         raise InvalidArgumentError(

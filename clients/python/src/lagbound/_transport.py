@@ -140,6 +140,10 @@ class Transport:
         for endpoint in self._endpoints:
             endpoint.close()
 
+    def accepts_packed_embeddings(self) -> bool:
+        """Report whether a node has said that the whole cluster accepts base64 embeddings."""
+        return any(endpoint.accepts_packed_embeddings for endpoint in self._endpoints)
+
     def _list_healthy_endpoints(self, started_at: float) -> list[Endpoint]:
         # An attempt may outlast _DOWN_INTERVAL, so a failure also counts for the rest of the call.
         threshold = min(time.monotonic() - _DOWN_INTERVAL, started_at)

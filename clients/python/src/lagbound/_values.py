@@ -1,5 +1,6 @@
 """Argument types, and their conversion to and from JSON."""
 
+import binascii
 import contextlib
 import dataclasses
 import enum
@@ -30,9 +31,11 @@ Metric: TypeAlias = Literal["cosine", "l2", "dot"]
 ElementType: TypeAlias = Literal["float32", "float16"]
 Filter: TypeAlias = Mapping[str, object]
 Consistency: TypeAlias = Literal["bounded", "strong"]
+FloatArray: TypeAlias = NDArray[np.float32 | np.float16]
 Ids: TypeAlias = Iterable[str] | NDArray[np.str_]
 
 _SCALAR_TYPES = (str, int, float, np.integer, np.floating, np.bool_)
+_PACKED_TYPES = (np.dtype("<f4"), np.dtype("<f2"))
 _SURROGATE = re.compile(r"[\ud800-\udfff]")
 
 
@@ -285,8 +288,10 @@ def encode_members(**members: object) -> bytes:
     return encode_json({key: value for key, value in members.items() if value is not None})
 
 
-def convert_embeddings(name: str, values: ArrayLike, axis_count: int) -> NDArray[np.float32]:
-    """Return `values` as a contiguous float32 array. The cluster checks the elements."""
+def convert_embeddings(name: str, values: ArrayLike, axis_count: int) -> FloatArray:
+    """Return `values` as a contiguous float32 or float16 array. The cluster checks the elements."""
+    if type(values) is np.ndarray and values.dtype in _PACKED_TYPES and values.ndim == axis_count:
+        return np.ascontiguousarray(values)
     rows = values if axis_count == 2 and isinstance(values, Sequence) else ()
     if np.ma.is_masked(values) or any(map(np.ma.is_masked, rows)):
         raise InvalidArgumentError(f"{name} has masked elements, expected a number in each")
@@ -300,17 +305,27 @@ def convert_embeddings(name: str, values: ArrayLike, axis_count: int) -> NDArray
             f"{name} has shape {array.shape} and dtype {array.dtype}, "
             f"expected numbers in the shape {expected_shape}"
         )
-    return np.ascontiguousarray(array, dtype=np.float32)
+    return np.ascontiguousarray(array, dtype=_PACKED_TYPES[0])
 
 
-def convert_named_embeddings(embeddings: Embeddings) -> dict[str, NDArray[np.float32] | None]:
+def encode_embedding(name: str, values: ArrayLike, is_packed: bool) -> object:
+    """Convert one embedding for `encode_json`, with `is_packed` to its bytes in base64."""
+    array = convert_embeddings(name, values, 1)
+    # The array's form has the errors for an empty embedding, and for NaN and infinity.
+    if not is_packed or not array.size or not np.isfinite(array).all():
+        return array
+    text = binascii.b2a_base64(array.data, newline=False)
+    return orjson.Fragment(b'{"float%d":"%b"}' % (8 * array.itemsize, text))
+
+
+def encode_named_embeddings(embeddings: Embeddings, is_packed: bool) -> dict[str, object]:
     """Convert each embedding. None removes one, and an unread one is omitted."""
     if not isinstance(embeddings, Mapping):
         raise InvalidArgumentError(
             f"embeddings is a {type(embeddings).__name__}, expected a mapping by name"
         )
     return {
-        name: None if values is None else convert_embeddings(f"embeddings.{name}", values, 1)
+        name: None if values is None else encode_embedding(f"embeddings.{name}", values, is_packed)
         for name, values in embeddings.items()
         if not is_unread_embedding(values)
     }

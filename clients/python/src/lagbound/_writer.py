@@ -102,13 +102,15 @@ class Writer:
         """
         batch, start, byte_count = _Batch(), 0, 0
         counts_by_id: Counter[str] = Counter()
+        is_packed = self._transport.accepts_packed_embeddings()
         for index, operation in enumerate(operations):
             if index - start == MAX_BATCH_SIZE or byte_count >= _MAX_BATCH_BYTES:
                 yield batch
                 batch, start, byte_count = _Batch(), index, 0
+                is_packed = self._transport.accepts_packed_embeddings()
             entry = _Entry(WriteResult(operation.id))
             try:
-                entry.encoded = encode_operation(operation)
+                entry.encoded = encode_operation(operation, is_packed)
             except InvalidArgumentError as error:
                 entry.result.error = error
             self._results.append(entry.result)
