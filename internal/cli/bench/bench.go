@@ -63,7 +63,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, fmt.Errorf("--%s requires --nodes", config.Faults[0].Kind)
 	}
 	// A read then leaves a faulty node as it does in a client with the default settings.
-	config.Client.HedgeReads = len(config.Faults) > 0
+	config.Client.HedgeReads = len(config.Faults) > 0 || len(config.Events) > 0
 	clients, err := openClients(config.Client)
 	if err != nil {
 		return nil, err
