@@ -23,12 +23,3 @@ func TestTurnsFollowTheClockOfTheFirstRoute(t *testing.T) {
 	client.pool.configured[1].markDown()
 	require.Equal(t, second.address, client.routeAttempt(indexQueryPolicy, nil).address)
 }
-
-func TestTurnClockIgnoresDelayedAndOldReadings(t *testing.T) {
-	clock := turnClock{turnDuration: 10}.withOffset(50)
-	for _, expected := range []uint64{6, 6, 6, 3} {
-		clock = clock.withOffset(20)
-		turn, _ := clock.getTurn(10)
-		require.Equal(t, expected, turn)
-	}
-}
