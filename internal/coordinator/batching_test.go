@@ -21,14 +21,14 @@ func TestOnlyConcurrentQueriesOfALargeClusterWait(t *testing.T) {
 			state := &metadata.State{
 				ReplicaCount: 3, Nodes: make([]metadata.Node, nodeCount), Shards: make([]metadata.Shard, nodeCount),
 			}
-			return batcher.joinBatch(state, func() []routing.Assignment { return nil })
+			return batcher.joinBatch(computeMinTurnDuration(state), nodeCount, func() []routing.Assignment { return nil })
 		}
 		for range 2 * minBatchSize {
 			batch, isBusy := joinBatch(12)
 			require.True(t, batch == nil && !isBusy)
 			batch, isBusy = joinBatch(60)
 			require.False(t, isBusy)
-			batch.leaveBatch()
+			batcher.leaveBatch(batch, time.Now())
 		}
 		first, _ := joinBatch(60)
 		for count := 2; count <= minBatchSize; count++ {

@@ -20,7 +20,7 @@ const (
 
 // Facets implements lagboundv1.LagboundServer.
 func (s Service) Facets(ctx context.Context, message *lagboundv1.FacetsRequest) (*lagboundv1.FacetsResponse, error) {
-	return readWithTimeout(ctx, s.Coordinator, (*Coordinator).Facets, message, message.TimeoutMs)
+	return readWithTimeout(ctx, s.Coordinator, withForwarding((*Coordinator).Facets), message, message.TimeoutMs)
 }
 
 // Facets counts the records that match a filter, by the values of some fields.

@@ -10,6 +10,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/requesttrace"
 	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -75,6 +76,26 @@ func (p *profiler) ListCalls() []requesttrace.Call {
 		calls[i] = requesttrace.Call{End: call.end, Profile: profile}
 	}
 	return calls
+}
+
+// encodeCalls returns the calls for the node that has forwarded the request.
+func (p *profiler) encodeCalls() []*peerpb.TracedCall {
+	encoded := make([]*peerpb.TracedCall, len(p.calls))
+	for i, call := range p.ListCalls() {
+		age := time.Since(call.End)
+		encoded[i] = &peerpb.TracedCall{Node: uint64(p.calls[i].node), AgeUs: uint64(age.Microseconds()), Profile: call.Profile}
+	}
+	return encoded
+}
+
+// newForwardedProfiler returns the profiler of a request that another node has coordinated since start.
+func (c *Coordinator) newForwardedProfiler(start time.Time, calls []*peerpb.TracedCall) *profiler {
+	forwarded := &profiler{router: c.router, start: start}
+	for _, call := range calls {
+		end := time.Now().Add(-time.Duration(call.GetAgeUs()) * time.Microsecond)
+		forwarded.calls = append(forwarded.calls, profiledCall{node: transport.NodeID(call.GetNode()), profile: call.GetProfile(), end: end})
+	}
+	return forwarded
 }
 
 // BuildProfile implements requesttrace.Source. It adds up the calls by node.

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/control/routing"
 )
 
 // routeRefreshInterval is the least time between two GetRoutes calls that ask every node.
 const routeRefreshInterval = time.Second
 
-// GetRoutes returns the address of each shard's leader.
-func (c *Coordinator) GetRoutes(ctx context.Context, _ *lagboundv1.GetRoutesRequest) (*lagboundv1.GetRoutesResponse, error) {
+// getTableWithLeaders is getTable with leaders that were recently reported.
+func (c *Coordinator) getTableWithLeaders(ctx context.Context) (*routing.Table, error) {
 	table, err := c.getTable()
 	if err != nil {
 		return nil, err
@@ -20,8 +21,17 @@ func (c *Coordinator) GetRoutes(ctx context.Context, _ *lagboundv1.GetRoutesRequ
 	if (last == nil || time.Since(*last) > routeRefreshInterval) && c.lastRouteRefresh.CompareAndSwap(last, new(time.Now())) {
 		_, table = c.collectReports(ctx)
 	}
+	return table, nil
+}
+
+// GetRoutes returns the address of each shard's leader.
+func (c *Coordinator) GetRoutes(ctx context.Context, _ *lagboundv1.GetRoutesRequest) (*lagboundv1.GetRoutesResponse, error) {
+	table, err := c.getTableWithLeaders(ctx)
+	if err != nil {
+		return nil, err
+	}
 	response := &lagboundv1.GetRoutesResponse{
-		QueryTurnUs: uint32(computeBatchDuration(table.State).Microseconds()), UnixUs: time.Now().UnixMicro(),
+		QueryTurnUs: uint32(c.batcher.computeTurnDuration(table.State).Microseconds()), UnixUs: time.Now().UnixMicro(),
 	}
 	for _, shard := range table.Shards {
 		route := &lagboundv1.Route{FirstHash: shard.Range.First}

@@ -66,17 +66,17 @@ func (s Service) Read(ctx context.Context, message *lagboundv1.ReadRequest) (*la
 
 // Query implements lagboundv1.LagboundServer.
 func (s Service) Query(ctx context.Context, message *lagboundv1.QueryRequest) (*lagboundv1.QueryResponse, error) {
-	return readWithTimeout(ctx, s.Coordinator, (*Coordinator).Query, message, message.TimeoutMs)
+	return readWithTimeout(ctx, s.Coordinator, withForwarding((*Coordinator).Query), message, message.TimeoutMs)
 }
 
 // Count implements lagboundv1.LagboundServer.
 func (s Service) Count(ctx context.Context, message *lagboundv1.CountRequest) (*lagboundv1.CountResponse, error) {
-	return readWithTimeout(ctx, s.Coordinator, (*Coordinator).Count, message, message.TimeoutMs)
+	return readWithTimeout(ctx, s.Coordinator, withForwarding((*Coordinator).Count), message, message.TimeoutMs)
 }
 
 // Search implements lagboundv1.LagboundServer.
 func (s Service) Search(ctx context.Context, message *lagboundv1.SearchRequest) (*lagboundv1.SearchResponse, error) {
-	return readWithTimeout(ctx, s.Coordinator, (*Coordinator).Search, message, message.TimeoutMs)
+	return readWithTimeout(ctx, s.Coordinator, withForwarding((*Coordinator).Search), message, message.TimeoutMs)
 }
 
 // GetRoutes implements lagboundv1.LagboundServer. An isolated node would name

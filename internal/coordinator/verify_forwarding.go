@@ -89,20 +89,12 @@ func (s *verificationServer) VerifyCluster(
 	if _, err := c.getTable(); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	response, done := &peerpb.VerifyClusterResponse{}, make(chan struct{})
-	isStarted := c.peerCalls.Start(func(lifetime context.Context) {
-		defer close(done)
-		defer context.AfterFunc(lifetime, cancel)()
-		var err error
+	response := &peerpb.VerifyClusterResponse{}
+	err := c.servePeerCall(ctx, func(ctx context.Context) (err error) {
 		if response.Result, err = c.verifications.waitForResult(ctx, c.verifyWithRetries); err != nil {
 			response.Error = apierror.From(err, apierror.Unavailable).ToProto()
 		}
+		return ctx.Err()
 	})
-	if !isStarted {
-		return nil, apierror.New(apierror.Unavailable, "the node is stopping")
-	}
-	<-done
-	return response, ctx.Err()
+	return response, err
 }

@@ -36,6 +36,20 @@ func (g *Group) Start(task func(context.Context)) bool {
 	return true
 }
 
+// Run is Start on the calling goroutine.
+func (g *Group) Run(task func(context.Context)) bool {
+	g.mutex.Lock()
+	if g.ctx.Err() != nil {
+		g.mutex.Unlock()
+		return false
+	}
+	g.running.Add(1)
+	g.mutex.Unlock()
+	defer g.running.Done()
+	task(g.ctx)
+	return true
+}
+
 // Cancel ends the tasks' context, and reports whether it is the first call to do so.
 // Unlike Stop, it may be called by a task.
 func (g *Group) Cancel() bool {

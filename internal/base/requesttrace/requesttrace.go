@@ -28,6 +28,8 @@ type Source interface {
 type Trace struct {
 	// NeedsEveryProfile asks the nodes for the profiles of quick calls too.
 	NeedsEveryProfile bool
+	// MinReportedDuration is the length of the request below which Source is not used.
+	MinReportedDuration time.Duration
 	// Source is nil unless the request reads an index.
 	Source Source
 }

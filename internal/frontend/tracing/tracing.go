@@ -3,8 +3,10 @@ package tracing
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -81,6 +83,9 @@ func (t *Tracer) StartRequest(ctx context.Context, method, requestID, traceparen
 	// Under the default threshold, the calls that the nodes do not report are about 1% of a slow query each.
 	threshold := t.config.SlowQueryThreshold
 	request.NeedsEveryProfile = request.isSampled() || threshold > 0 && threshold < 10*requesttrace.VolunteeredDuration
+	if !request.isSampled() {
+		request.MinReportedDuration = cmp.Or(threshold, math.MaxInt64)
+	}
 	return requesttrace.WithTrace(ctx, &request.Trace), request
 }
 

@@ -37,6 +37,9 @@ func NewBatch(duration time.Duration) *Batch {
 	return &Batch{end: time.Now().Add(duration), duration: duration}
 }
 
+// GetEnd returns when the first steps are due.
+func (b *Batch) GetEnd() time.Time { return b.end }
+
 // HasEnded reports whether the first steps are due.
 func (b *Batch) HasEnded() bool { return time.Until(b.end) <= 0 }
 

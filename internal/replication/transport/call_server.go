@@ -44,6 +44,7 @@ type unaryMethod struct {
 	handler         grpc.MethodHandler
 	implementation  any
 	allowsAnonymous bool
+	callCount       *atomic.Uint64
 }
 
 // callServer serves the calls of one stream.
@@ -179,6 +180,7 @@ func (t *Transport) invokeHandler(ctx context.Context, request wire.Decoder) (an
 	if !exists {
 		return nil, notSentError{status.Errorf(codes.Unimplemented, "%s has no method %q", t.config.AdvertiseAddress, name)}
 	}
+	method.callCount.Add(1)
 	response, err := method.handler(method.implementation, ctx, func(message any) error { return decodeMessage(request.Remaining(), message) }, nil)
 	if err != nil {
 		// A handler may return the error of a call of its own that was not sent.

@@ -166,8 +166,16 @@ func (t *Transport) RegisterOpenService(description *grpc.ServiceDesc, implement
 	t.server.RegisterService(description, implementation)
 	for _, method := range description.Methods {
 		name := "/" + description.ServiceName + "/" + method.MethodName
-		t.methods[name] = unaryMethod{method.Handler, implementation, slices.Contains(anonymousMethods, name)}
+		t.methods[name] = unaryMethod{method.Handler, implementation, slices.Contains(anonymousMethods, name), new(atomic.Uint64)}
 	}
+}
+
+// CountCalls returns how many calls of the registered unary methods this node has received.
+func (t *Transport) CountCalls(methods ...string) (count uint64) {
+	for _, name := range methods {
+		count += t.methods[name].callCount.Load()
+	}
+	return count
 }
 
 // RegisterStream adds the handler of OpenStream for name. It must be called before Serve.
