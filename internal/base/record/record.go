@@ -127,3 +127,12 @@ func UnpackEmbedding(elementType vector.ElementType, encoded []byte) ([]float32,
 	}
 	return Embedding(encoded).Decode(nil), nil
 }
+
+// GetValues is Decode without a copy, if e is aligned. Neither e nor the result may be modified afterwards.
+func (e Embedding) GetValues() []float32 {
+	data := unsafe.Pointer(unsafe.SliceData(e))
+	if cpu.IsBigEndian || len(e) < 4 || uintptr(data)%4 != 0 {
+		return e.Decode(nil)
+	}
+	return unsafe.Slice((*float32)(data), len(e)/4)
+}

@@ -103,6 +103,12 @@ func (v *View) GetPart(key record.Key, id record.PartID) ([]byte, error) {
 	return v.readPart(&v.partBuffer, key, &stored)
 }
 
+// SwapPartBuffer makes GetPart use buffer, and returns the one that it has used.
+func (v *View) SwapPartBuffer(buffer []byte) (previous []byte) {
+	previous, v.partBuffer = v.partBuffer, buffer
+	return previous
+}
+
 // GetRecord returns an encoded record.Record, or nil if it is absent. Its
 // payload may be SeparatedPayload.
 func (v *View) GetRecord(key record.Key) ([]byte, error) {
