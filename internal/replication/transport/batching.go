@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -112,9 +111,6 @@ func (m *batchMember) sendFrame(stream *Stream, header, body []byte) error {
 	}
 }
 
-// delayBuffers, unlike BufferPool, does not clear its buffers, which stay mostly unused.
-var delayBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, maxUnchargedFrameBytes)) }}
-
 // delayedFrames are whole frames that wait for a timer, or for the stream's next Send.
 type delayedFrames struct {
 	// buffer is nil if there are none.
@@ -138,7 +134,7 @@ func (s *Stream) sendWithin(delay time.Duration, header, body []byte) error {
 		if delay == 0 || size > maxUnchargedFrameBytes || s.GetBacklogBytes() > 0 {
 			return s.writeFrameLocked(header, body)
 		}
-		delayed.buffer = delayBuffers.Get().(*[]byte)
+		delayed.buffer = BufferPool.Get(maxUnchargedFrameBytes)
 		*delayed.buffer = (*delayed.buffer)[:0]
 		s.scheduleFlushLocked(deadline)
 	}
@@ -171,21 +167,9 @@ func (s *Stream) flushDelayed() {
 
 func (s *Stream) flushLocked() error {
 	buffer := s.delayed.buffer
-	defer delayBuffers.Put(buffer)
+	defer BufferPool.Put(buffer)
 	s.delayed.buffer = nil
 	s.delayed.timer.Stop()
 	_, err := s.writer.Write(*buffer)
 	return err
-}
-
-// timedReader records when its latest read returned. Every request read so far began before that time.
-type timedReader struct {
-	source   io.Reader
-	lastRead time.Time
-}
-
-func (r *timedReader) Read(buffer []byte) (int, error) {
-	count, err := r.source.Read(buffer)
-	r.lastRead = time.Now()
-	return count, err
 }

@@ -43,10 +43,22 @@ type encodedMessage []byte
 
 // withEncoding calls use with the encoding of message, which it must not retain.
 func withEncoding(message any, use func([]byte) error) error {
+	return withMeasuredEncoding(message, measureMessage(message), use)
+}
+
+// measureMessage returns 0 for an encodedMessage.
+func measureMessage(message any) int {
+	if typed, isMessage := message.(proto.Message); isMessage {
+		return proto.Size(typed)
+	}
+	return 0
+}
+
+// withMeasuredEncoding takes the result of measureMessage.
+func withMeasuredEncoding(message any, size int, use func([]byte) error) error {
 	if encoded, ok := message.(*encodedMessage); ok {
 		return use(*encoded)
 	}
-	size := proto.Size(message.(proto.Message))
 	if size > MaxMessageBytes {
 		return status.Errorf(codes.ResourceExhausted, "a peer message has %d bytes, expected at most %d", size, MaxMessageBytes)
 	}
@@ -62,12 +74,13 @@ func withEncoding(message any, use func([]byte) error) error {
 // withRequestEncoding is withEncoding for one large request at a time. No budget counts
 // an encoding, and a caller may send one request to many peers at once. use must not block.
 func (t *Transport) withRequestEncoding(request any, use func([]byte) error) error {
-	if message, isMessage := request.(proto.Message); isMessage && proto.Size(message) > largeRequestBytes {
+	size := measureMessage(request)
+	if size > largeRequestBytes {
 		t.encodingMutex.Lock()
 		defer t.encodingMutex.Unlock()
 		memory.CollectExcessGarbage()
 	}
-	return withEncoding(request, use)
+	return withMeasuredEncoding(request, size, use)
 }
 
 func decodeMessage(data []byte, message any) error {

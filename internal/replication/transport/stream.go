@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
@@ -36,10 +35,6 @@ const (
 )
 
 var errNoReply = errors.New("the address accepted the connection, and did not reply")
-
-// BufferPool has finer size classes than gRPC's default pool, which takes 1 MiB
-// for any message above 32 KiB.
-var BufferPool = mem.NewTieredBufferPool(512, 2<<10, 8<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, 1<<20, 2<<20)
 
 // Stream is a connection that carries frames. One goroutine may receive, and any
 // number may send. journal/request-path.md compares it with a gRPC stream.
