@@ -148,6 +148,7 @@ func (f *fixture) startTransports(nodes []metadata.Node) {
 		peer := transport.New(transport.Config{NodeID: node.ID, Listener: listeners[address], AdvertiseAddress: address, Dial: dial})
 		peerpb.RegisterDataServer(peer, &fakeServer{data: f.data, node: node.ID})
 		peerpb.RegisterVerificationServer(peer, &fixtureVerificationServer{fixture: f, node: node.ID})
+		peerpb.RegisterForwardingServer(peer, &fixtureForwardingServer{fixture: f, node: node.ID})
 		peerpb.RegisterBackupServer(peer, &f.backups)
 		peerpb.RegisterChangeLogServer(peer, &f.changeLog)
 		f.transports[node.ID], addresses[node.ID] = peer, address

@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/base/apierror"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -35,7 +37,7 @@ func (r *Router) ForwardQuery(
 	}).Stop()
 	response, err := client.ForwardQuery(callContext, request)
 	isSilent := callContext.Err() != nil
-	if err != nil && ctx.Err() == nil && (isSilent || apierror.From(err, apierror.Unavailable).Code == apierror.Unavailable) {
+	if err != nil && ctx.Err() == nil && (isSilent || status.Code(err) == codes.Unavailable) {
 		r.markSuspect(node)
 	}
 	return response, err

@@ -1,0 +1,250 @@
+package coordinator
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/requesttrace"
+	"github.com/lagbound/lagbound/internal/base/turnclock"
+	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// fixtureForwardingServer serves the latest coordinator of node, unless that is paused.
+type fixtureForwardingServer struct {
+	peerpb.UnimplementedForwardingServer
+	fixture *fixture
+	node    transport.NodeID
+}
+
+func (s *fixtureForwardingServer) getServer(ctx context.Context) peerpb.ForwardingServer {
+	var isPaused bool
+	s.fixture.change(func(data *fakeData) { isPaused = data.paused[s.node] })
+	if isPaused {
+		<-ctx.Done()
+	}
+	if coordinator, isStarted := s.fixture.coordinators.Load(s.node); isStarted && !isPaused {
+		return NewForwardingServer(coordinator.(*Coordinator))
+	}
+	return s.UnimplementedForwardingServer
+}
+
+func (s *fixtureForwardingServer) GetTurns(ctx context.Context, message *peerpb.GetTurnsRequest) (*peerpb.GetTurnsResponse, error) {
+	return s.getServer(ctx).GetTurns(ctx, message)
+}
+
+func (s *fixtureForwardingServer) ForwardQuery(
+	ctx context.Context, message *peerpb.ForwardQueryRequest,
+) (*peerpb.ForwardQueryResponse, error) {
+	if message.Request != nil {
+		s.fixture.change(func(data *fakeData) { data.calls = append(data.calls, fakeCall{s.node, message}) })
+	}
+	return s.getServer(ctx).ForwardQuery(ctx, message)
+}
+
+const forwardingTarget = transport.NodeID(8)
+
+// setScanRate makes c observe ratePerSecond remote scans.
+func setScanRate(c *Coordinator, ratePerSecond float64) {
+	start := time.Now()
+	c.turns.countRemoteScans = func() uint64 { return uint64(time.Since(start).Seconds() * ratePerSecond) }
+	c.turns.scanCount, c.turns.sampledAt = 0, start
+	time.Sleep(rateInterval)
+}
+
+func (f *fixture) updateState(update func(*metadata.State)) {
+	state := *f.metadata.state.Load()
+	update(&state)
+	f.metadata.state.Store(&state)
+}
+
+// runForwardingTest calls test with a busy cluster in which every turn belongs to forwardingTarget.
+func runForwardingTest(t *testing.T, test func(*testing.T, *fixture, Service)) {
+	t.Helper()
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 15)
+		f.updateState(func(state *metadata.State) { state.ClusterVersion = version.Current })
+		f.loadListings(100)
+		f.startCoordinator(forwardingTarget)
+		setScanRate(f.Coordinator, 10_000)
+		f.turns.isRefreshing.Store(true)
+		f.turns.schedule.Store(&turnSchedule{
+			clock:        turnclock.Clock{TurnDuration: time.Millisecond}.WithOffset(0),
+			coordinators: []transport.NodeID{forwardingTarget}, receivedAt: time.Now().Add(time.Hour),
+		})
+		test(t, f, Service{f.Coordinator})
+	})
+}
+
+func (f *fixture) takeForwardedCount() (count int) {
+	for _, calls := range takeCalls[*peerpb.ForwardQueryRequest](f) {
+		count += len(calls)
+	}
+	return count
+}
+
+// requireSearch searches outside any earlier batch, and checks the result and the number of forwarded queries.
+func (f *fixture) requireSearch(expectedForwardedCount int) {
+	f.t.Helper()
+	time.Sleep(maxBatchDuration + turnJitter)
+	response, err := Service{f.Coordinator}.Search(f.t.Context(), &lagboundv1.SearchRequest{Embedding: origin})
+	require.NoError(f.t, err)
+	require.Equal(f.t, listIDs(0, 10), extractIDs(response.GetRecords()))
+	require.Equal(f.t, expectedForwardedCount, f.takeForwardedCount())
+}
+
+func requireEqualWhenForwarded[Request any, Response proto.Message](
+	f *fixture, local, forwarding func(context.Context, Request) (Response, error), message Request,
+) {
+	f.t.Helper()
+	time.Sleep(maxBatchDuration)
+	actual, err := forwarding(f.t.Context(), message)
+	require.NoError(f.t, err)
+	require.Equal(f.t, 1, f.takeForwardedCount())
+	expected, err := local(f.t.Context(), message)
+	require.NoError(f.t, err)
+	require.True(f.t, proto.Size(expected) > 0 && proto.Equal(expected, actual), "%v, expected %v", actual, expected)
+}
+
+func TestForwardedQueriesHaveEqualResponses(t *testing.T) {
+	runForwardingTest(t, func(_ *testing.T, f *fixture, service Service) {
+		requireEqualWhenForwarded(f, f.Search, service.Search, &lagboundv1.SearchRequest{Embedding: origin})
+		requireEqualWhenForwarded(f, f.Query, service.Query, &lagboundv1.QueryRequest{})
+		requireEqualWhenForwarded(f, f.Count, service.Count, &lagboundv1.CountRequest{})
+		f.buildRealIndex()
+		requireEqualWhenForwarded(f, f.Facets, service.Facets, &lagboundv1.FacetsRequest{Facets: map[string]*lagboundv1.Facet{"seller": {}}})
+	})
+}
+
+func TestOnlyABusyFinalizedClusterForwards(t *testing.T) {
+	runForwardingTest(t, func(_ *testing.T, f *fixture, _ Service) {
+		f.requireSearch(1)
+		f.updateState(func(state *metadata.State) { state.ClusterVersion = version.Previous })
+		f.requireSearch(0)
+		f.updateState(func(state *metadata.State) { state.ClusterVersion = version.Current })
+		setScanRate(f.Coordinator, 1000)
+		f.requireSearch(0)
+	})
+}
+
+func TestPausedCoordinatorDelaysOneQueryBriefly(t *testing.T) {
+	runForwardingTest(t, func(t *testing.T, f *fixture, _ Service) {
+		f.change(func(data *fakeData) { data.paused[forwardingTarget] = true })
+		start := time.Now()
+		f.requireSearch(1)
+		require.Less(t, time.Since(start), 120*time.Millisecond)
+		f.requireSearch(0)
+		f.change(func(data *fakeData) { data.paused[forwardingTarget] = false })
+		time.Sleep(2 * time.Second)
+		f.requireSearch(1)
+	})
+}
+
+func TestSlowForwardedQueryRunsOnceAndIsTraced(t *testing.T) {
+	runForwardingTest(t, func(t *testing.T, f *fixture, service Service) {
+		f.data.searchDelay = time.Second
+		trace, start := &requesttrace.Trace{MinReportedDuration: time.Second, NeedsEveryProfile: true}, time.Now()
+		response, err := service.Search(requesttrace.WithTrace(t.Context(), trace), &lagboundv1.SearchRequest{Embedding: origin, Profile: true})
+		require.NoError(t, err)
+		require.Less(t, time.Since(start), f.data.searchDelay+10*time.Millisecond)
+		require.False(t, f.batcher.finishedAt.After(start), "the forwarding node has coordinated a query")
+		require.NotEmpty(t, response.GetProfile().GetNodes())
+		require.True(t, proto.Equal(response.GetProfile(), trace.Source.BuildProfile()))
+	})
+}
+
+func TestTimeoutEndsAForwardedQuery(t *testing.T) {
+	runForwardingTest(t, func(t *testing.T, f *fixture, service Service) {
+		f.data.searchDelay = time.Minute
+		start := time.Now()
+		_, err := service.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: origin, TimeoutMs: new(uint32(300))})
+		require.ErrorContains(t, err, "timeout_ms of 300")
+		require.Equal(t, 300*time.Millisecond, time.Since(start))
+		require.Equal(t, 1, f.takeForwardedCount())
+		require.True(t, f.router.IsHealthy(forwardingTarget))
+	})
+}
+
+func TestForwardedQueryReportsAnUnavailableShard(t *testing.T) {
+	runForwardingTest(t, func(t *testing.T, f *fixture, service Service) {
+		f.change(func(data *fakeData) {
+			data.refuse = func(_ transport.NodeID, shard *fakeShard) *apierror.Error {
+				if shard.id == 3 {
+					return apierror.New(apierror.Unavailable, "injected refusal")
+				}
+				return nil
+			}
+		})
+		start := time.Now()
+		_, err := service.Count(t.Context(), &lagboundv1.CountRequest{})
+		require.ErrorContains(t, err, "injected refusal")
+		require.Less(t, time.Since(start), 3*retryTimeout/2, "the query was repeated")
+		response, err := service.Count(t.Context(), &lagboundv1.CountRequest{AllowPartial: true})
+		require.NoError(t, err)
+		require.Equal(t, []uint64{3}, response.GetMissingShards())
+		require.Equal(t, 2, f.takeForwardedCount())
+	})
+}
+
+func TestQueryRunsLocallyIfTheCoordinatorLacksMemory(t *testing.T) {
+	runForwardingTest(t, func(_ *testing.T, f *fixture, _ Service) {
+		f.startCoordinatorWithBudget(forwardingTarget, 1<<10)
+		f.requireSearch(1)
+	})
+}
+
+func TestLargeResponseSuspendsForwarding(t *testing.T) {
+	runForwardingTest(t, func(t *testing.T, f *fixture, service Service) {
+		f.putLargeRecords([]string{"large0", "large1"})
+		response, err := service.Query(t.Context(), &lagboundv1.QueryRequest{Limit: new(uint32(110))})
+		require.NoError(t, err)
+		require.Len(t, response.GetRecords(), 102)
+		require.Equal(t, 1, f.takeForwardedCount())
+		f.requireSearch(0)
+		time.Sleep(oversizeSuspension)
+		f.requireSearch(1)
+	})
+}
+
+func TestCoordinatorWithAnOlderSchemaRefusesAForwardedQuery(t *testing.T) {
+	runForwardingTest(t, func(t *testing.T, f *fixture, _ Service) {
+		forwarded := newForwardedRequest(&lagboundv1.CountRequest{})
+		forwarded.SchemaVersion = f.metadata.state.Load().Schema.Version + 1
+		response, err := f.router.ForwardQuery(t.Context(), forwardingTarget, forwarded, 0)
+		require.NoError(t, err)
+		require.Contains(t, response.GetError().GetMessage(), "schema version")
+	})
+}
+
+func TestNodesAgreeOnTheTurnsOfAGoClient(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 15)
+		f.updateState(func(state *metadata.State) { state.ClusterVersion = version.Current })
+		follower, state := f.startCoordinator(forwardingTarget), f.metadata.state.Load()
+		setScanRate(follower, 10_000)
+		forwardedCount := 0
+		for range 1000 {
+			time.Sleep(time.Millisecond)
+			routes, err := f.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
+			require.NoError(t, err)
+			if target := follower.findForwardingTarget(state); target != 0 {
+				expected := routes.Routes[routes.UnixUs/int64(routes.QueryTurnUs)%int64(len(routes.Routes))]
+				require.Equal(t, expected.GetGrpcAddress(), state.FindNode(target).GRPCAddress)
+				forwardedCount++
+			}
+		}
+		require.Greater(t, forwardedCount, 800)
+		require.EqualValues(t, 1, follower.turns.schedule.Load().source)
+	})
+}
