@@ -16,6 +16,16 @@ func WithStartTime(ctx context.Context, start time.Time) context.Context {
 	return context.WithValue(ctx, startTimeKey{}, start)
 }
 
+type batchedKey struct{}
+
+// WithBatchedCall marks a peer call that shares its packet with those of other requests.
+func WithBatchedCall(ctx context.Context) context.Context {
+	return context.WithValue(ctx, batchedKey{}, true)
+}
+
+// IsBatchedCall reports whether ctx derives from WithBatchedCall.
+func IsBatchedCall(ctx context.Context) bool { return ctx.Value(batchedKey{}) != nil }
+
 // GetStartTime returns the time of WithStartTime, or else the current time.
 func GetStartTime(ctx context.Context) (start time.Time, isRecorded bool) {
 	if start, isRecorded = ctx.Value(startTimeKey{}).(time.Time); !isRecorded {

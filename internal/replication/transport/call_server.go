@@ -51,6 +51,8 @@ type unaryMethod struct {
 type callServer struct {
 	transport *Transport
 	stream    *Stream
+	// batchContext is the parent context of batched calls.
+	batchContext context.Context
 	// batchedCount counts the batched calls that have no response yet.
 	batchedCount atomic.Int64
 	mutex        sync.Mutex
@@ -61,7 +63,9 @@ func (t *Transport) serveCalls(ctx context.Context, _ NodeID, stream *Stream) (e
 	// The server tracks its calls, so their parent context need not. The stream is closed when ctx ends.
 	ctx = context.WithoutCancel(ctx)
 	stream.budgets = t.backlogs
-	server := &callServer{transport: t, stream: stream, cancels: map[uint64]context.CancelFunc{}}
+	server := &callServer{
+		transport: t, stream: stream, batchContext: peerpb.WithBatchedCall(ctx), cancels: map[uint64]context.CancelFunc{},
+	}
 	defer server.cancelAllCalls()
 	for err == nil {
 		err = server.readRequest(ctx)
@@ -86,7 +90,7 @@ func (s *callServer) readRequest(ctx context.Context) error {
 	if isBatched {
 		s.batchedCount.Add(1)
 		// Calls that arrive together get equal start times, and so share their read barriers.
-		ctx = peerpb.WithStartTime(ctx, s.stream.input.lastRead)
+		ctx = peerpb.WithStartTime(s.batchContext, s.stream.input.lastRead)
 	}
 	if err := t.admitCall(size, isBatched); err != nil {
 		s.sendResponse(id, nil, notSentError{apierror.NewOverloaded(overloadRetryDelay, "node %s: %v", t.config.AdvertiseAddress, err)})
