@@ -53,6 +53,7 @@ type callServer struct {
 	stream    *Stream
 	// batchContext is the parent context of batched calls.
 	batchContext context.Context
+	batchedCalls *callQueue
 	// batchedCount counts the batched calls that have no response yet.
 	batchedCount atomic.Int64
 	mutex        sync.Mutex
@@ -65,7 +66,9 @@ func (t *Transport) serveCalls(ctx context.Context, _ NodeID, stream *Stream) (e
 	stream.budgets = t.backlogs
 	server := &callServer{
 		transport: t, stream: stream, batchContext: peerpb.WithBatchedCall(ctx), cancels: map[uint64]context.CancelFunc{},
+		batchedCalls: newCallQueue(t.workers),
 	}
+	defer server.batchedCalls.startAllCalls() // Close waits only for workers that a task has started.
 	defer server.cancelAllCalls()
 	for err == nil {
 		err = server.readRequest(ctx)
@@ -103,13 +106,18 @@ func (s *callServer) readRequest(ctx context.Context) error {
 	}
 	decoder := wire.NewDecoder(*buffer)
 	ctx = s.addCall(ctx, id, time.Duration(decoder.ReadUvarint())*time.Microsecond)
-	t.workers.Go(func() {
+	call := func() {
 		defer t.releaseCall(size)
 		defer BufferPool.Put(buffer)
 		defer s.cancelCall(id)
 		response, err := t.invokeHandler(ctx, decoder)
 		s.sendResponse(id, response, err)
-	})
+	}
+	if isBatched {
+		s.batchedCalls.addCall(call)
+	} else {
+		t.workers.Go(call)
+	}
 	return nil
 }
 
