@@ -117,6 +117,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Latency of wide fan-outs](fan-out.md)
 - [Batching index queries in a large cluster](query-batching.md)
 - [Keeping a batch together](batch-steps.md)
+- [Forwarding queries to the batching coordinator](query-forwarding.md)
 - [Runs on 60 and 200 machines](large-runs.md)
 
 ## Interfaces

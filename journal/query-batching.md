@@ -71,7 +71,7 @@ lost each of three pairs by 1-9%, and equal runs differed by 30%. None of the va
 
 ## What remains
 
-- The Python client and HTTP callers do not take turns, so their batches are small.
+- The Python client and HTTP callers do not take turns, so their batches are small. Nodes now [forward their queries](query-forwarding.md).
 - Log entries and periodic tasks align to the wall clock, which shares nothing between machines whose clocks differ this much.
 - On the slowest machine of a load, gRPC handlers took 18% of the CPU time, while most batches were refused.
 - While a node indexes a replica that it has received, its other replicas fall behind, and sorted queries time out. On the slowest destination, 1,600,000
