@@ -68,16 +68,16 @@ func TestTurnsFollowTheTypicalLatency(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var batcher queryBatcher
 		state := &metadata.State{ReplicaCount: 3, Nodes: make([]metadata.Node, 30), Shards: make([]metadata.Shard, 30)}
-		for _, test := range []struct{ latencyMs, expectedTurnMs time.Duration }{
+		for _, test := range []struct{ latencyMs, expectedTurnMs int }{
 			{3, 2}, {12, 4}, {7, 4}, {4, 2}, {1000, 12}, {3, 2}, {24, 8},
 		} {
 			for range 100 {
 				batcher.recordLatency(time.Minute) // A minority of expensive queries changes nothing.
 				for range 4 {
-					batcher.recordLatency(test.latencyMs * time.Millisecond)
+					batcher.recordLatency(time.Duration(test.latencyMs) * time.Millisecond)
 				}
 			}
-			require.Equal(t, test.expectedTurnMs*time.Millisecond, batcher.computeTurnDuration(state), test)
+			require.Equal(t, time.Duration(test.expectedTurnMs)*time.Millisecond, batcher.computeTurnDuration(state), test)
 		}
 		time.Sleep(2 * latencyTTL)
 		require.Equal(t, 2*time.Millisecond, batcher.computeTurnDuration(state))

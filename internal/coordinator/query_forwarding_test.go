@@ -15,6 +15,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/turnclock"
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -114,6 +115,15 @@ func requireEqualWhenForwarded[Request any, Response proto.Message](
 	expected, err := local(f.t.Context(), message)
 	require.NoError(f.t, err)
 	require.True(f.t, proto.Size(expected) > 0 && proto.Equal(expected, actual), "%v, expected %v", actual, expected)
+
+	time.Sleep(maxBatchDuration)
+	undecoded, err := forwarding(request.WithEncodedRecords(f.t.Context()), message)
+	require.NoError(f.t, err)
+	require.Equal(f.t, 1, f.takeForwardedCount())
+	encoded, err := proto.Marshal(undecoded)
+	require.NoError(f.t, err)
+	require.NoError(f.t, proto.Unmarshal(encoded, actual))
+	require.True(f.t, proto.Equal(expected, actual), "%v, expected %v", actual, expected)
 }
 
 func TestForwardedQueriesHaveEqualResponses(t *testing.T) {
