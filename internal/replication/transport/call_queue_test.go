@@ -29,7 +29,9 @@ func TestQueuedCallsShareWorkersUntilTheTimeout(t *testing.T) {
 			synctest.Wait()
 			require.EqualValues(t, 10, startedCount.Load())
 			time.Sleep(2 * duration)
+			queue.mutex.Lock()
 			require.Zero(t, queue.workerCount)
+			queue.mutex.Unlock()
 		}
 	})
 }
