@@ -3,8 +3,8 @@
 ## Problem
 
 On 30 nodes, a search's work outside the index cost over ten times its floor. Only Go clients took [turns](query-batching.md),
-so a search over HTTP made 36 socket writes where theirs made 14. The target was a third of c303037's CPU time outside the index.
-**It was missed.** The measurements are below, and the last section has what remains.
+so a search over HTTP made 32 socket writes where theirs made 11. The target was a third of c303037's CPU time outside the index.
+**It was missed:** the gain is 1.3x for HTTP and 1.1x for Go clients. The last section has what remains.
 
 ## Floor
 
@@ -38,13 +38,40 @@ The coordinator takes its barriers after the forwarded call has arrived, and so 
 
 ## Measurements
 
-RESULTS
+Thirty nodes with `GOMAXPROCS=4` and the driver shared one otherwise idle 32-core AMD EPYC VM. They held 90,000 clustered records of 768 dimensions.
+Closed-loop callers sent unfiltered searches with k=10, drawn from 4,096 queries, for 4 s after a warm-up of 3 s. The driver checked only the number of results.
+The time outside the index is the nodes' CPU time, less the share that their profiles have in `Builder.ReadIndex`. It includes their idle work of 0.5 cores.
+Cells are the median and range of three alternating runs.
+
+| 64 HTTP callers at random nodes; each row adds to the one above | ms outside the index | socket writes | p50 ms | p99 ms |
+|---|---|---|---|---|
+| c303037 | 3.77 (3.49-4.23) | 31.9 | 16.8 | 32.7 |
+| before these changes | 3.78 (3.61-3.86) | 31.4 | 16.2 | 31.3 |
+| forwarding, with turns of 2 ms | 3.72 (3.41-3.83) | 21.5 | 17.9 | 31.1 |
+| turns that follow the latency | 3.26 (3.14-3.29) | 12.0 | 16.5 | 28.3 |
+| no allocated copies of embeddings | 3.14 (3.06-3.19) | 11.9 | 16.1 | 26.4 |
+| reads of 64 KiB, and no clearing of buffers | 3.03 (2.97-3.07) | 11.8 | 15.7 | 26.3 |
+| a batch's first read starts all barriers of its node | 3.00 (2.83-3.01) | 10.2 | 15.4 | 25.6 |
+| a packet's calls run in order on few goroutines | 2.87 (2.84-2.89) | 10.2 | 15.3 | 25.0 |
+
+Forwarding alone gains nothing at this rate of 4,000 searches a second, and adds over 1 ms. It pays only with the longer turns.
+The last four steps gain 1 to 4% each, which is about the spread of equal runs. An [earlier form](batch-steps.md) of the last had no gain.
+A forwarded response reaches a gRPC client without being decoded, which was not timed.
+
+| | c303037 | all changes |
+|---|---|---|
+| 64 callers of the Go client: ms outside the index | 2.57 (2.53-2.57) | 2.29 (2.20-2.45) |
+| their p50 and p99 in ms | 16.1 and 27.3 | 14.1 and 23.7 |
+| a lone caller: p50 in ms | 3.13 (2.96-3.59) | 2.96 (2.88-3.02) |
+| its p99 in ms | 5.0 (4.7-6.0) | 4.7 (4.3-5.0) |
+
+Not measured: open-loop load, text searches, whole pages, full nodes, and separate machines.
 
 ## Wrong guesses
 
-- That Go clients would never be forwarded. On a saturated machine, 30 to 55% of their queries were, most of them one or two turns late.
+- That Go clients would never be forwarded. On a saturated machine, about 30 to 55% of their queries were, most of them one or two turns late.
   Each such group used to form a batch of its own, so the writes still fell.
-- That packets were most of the cost. Batches of 20 instead of 3 halved the writes, and saved only an eighth to a third of the time outside the index.
+- That packets were most of the cost. In single runs on a busy machine, batches of 20 instead of 3 halved the writes, and saved only an eighth to a third of the time outside the index.
 
 ## Rejected on paper
 
