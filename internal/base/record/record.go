@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"runtime"
 	"slices"
 	"unsafe"
 
@@ -128,10 +129,12 @@ func UnpackEmbedding(elementType vector.ElementType, encoded []byte) ([]float32,
 	return Embedding(encoded).Decode(nil), nil
 }
 
-// GetValues is Decode without a copy, if e is aligned. Neither e nor the result may be modified afterwards.
+// GetValues is Decode without a copy, if the processor can read e as it is.
+// Neither e nor the result may be modified afterwards.
 func (e Embedding) GetValues() []float32 {
 	data := unsafe.Pointer(unsafe.SliceData(e))
-	if cpu.IsBigEndian || len(e) < 4 || uintptr(data)%4 != 0 {
+	const needsAlignment = runtime.GOARCH != "amd64" && runtime.GOARCH != "arm64"
+	if cpu.IsBigEndian || len(e) < 4 || needsAlignment && uintptr(data)%4 != 0 {
 		return e.Decode(nil)
 	}
 	return unsafe.Slice((*float32)(data), len(e)/4)

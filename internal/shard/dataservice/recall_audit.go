@@ -2,6 +2,7 @@ package dataservice
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +47,7 @@ func (s *Service) auditSearchIfDue(request *peerpb.SearchRequest, search *index.
 		return
 	}
 	scope, partID, audited := proto.CloneOf(request.GetScope()), record.PartID(request.GetEmbeddingPart()), *search
+	audited.Embedding = slices.Clone(search.Embedding) // It aliases the request's frame.
 	s.tasks.Start(func(ctx context.Context) {
 		var busyDuration time.Duration
 		// An audit that is refused, or whose shards have moved, only leaves the sample smaller.
