@@ -118,6 +118,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Batching index queries in a large cluster](query-batching.md)
 - [Keeping a batch together](batch-steps.md)
 - [Forwarding queries to the batching coordinator](query-forwarding.md)
+- [One message per node and step of a batch](batch-messages.md)
 - [Runs on 60 and 200 machines](large-runs.md)
 
 ## Interfaces

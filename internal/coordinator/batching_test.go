@@ -10,6 +10,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/routing"
 )
@@ -19,7 +20,8 @@ func TestOnlyConcurrentQueriesOfALargeClusterWait(t *testing.T) {
 		var batcher queryBatcher
 		joinBatch := func(nodeCount int) (*queryBatch, bool) {
 			state := &metadata.State{
-				ReplicaCount: 3, Nodes: make([]metadata.Node, nodeCount), Shards: make([]metadata.Shard, nodeCount),
+				ClusterVersion: version.Current,
+				ReplicaCount:   3, Nodes: make([]metadata.Node, nodeCount), Shards: make([]metadata.Shard, nodeCount),
 			}
 			return batcher.joinBatch(computeMinTurnDuration(state), nodeCount, func() []routing.Assignment { return nil })
 		}
@@ -51,6 +53,9 @@ func TestBatchedSearchesAvoidDeletedRecordsAndAPausedNode(t *testing.T) {
 		f := newFixture(t, 15)
 		f.loadListings(200)
 		f.deleteUnindexed(50)
+		f.updateState(func(state *metadata.State) { state.ClusterVersion = version.Previous })
+		require.Zero(t, f.getTurnDuration(f.metadata.state.Load()), "release 0.5.0 cannot read a batch message")
+		f.updateState(func(state *metadata.State) { state.ClusterVersion = version.Current })
 		routes, err := f.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
 		require.NoError(t, err)
 		require.EqualValues(t, 1000, routes.GetQueryTurnUs())
@@ -67,7 +72,9 @@ func TestBatchedSearchesAvoidDeletedRecordsAndAPausedNode(t *testing.T) {
 func TestTurnsFollowTheTypicalLatency(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var batcher queryBatcher
-		state := &metadata.State{ReplicaCount: 3, Nodes: make([]metadata.Node, 30), Shards: make([]metadata.Shard, 30)}
+		state := &metadata.State{
+			ClusterVersion: version.Current, ReplicaCount: 3, Nodes: make([]metadata.Node, 30), Shards: make([]metadata.Shard, 30),
+		}
 		for _, test := range []struct{ latencyMs, expectedTurnMs int }{
 			{3, 2}, {12, 4}, {7, 4}, {4, 2}, {1000, 12}, {3, 2}, {24, 8},
 		} {

@@ -32,8 +32,8 @@ type stubNode struct {
 
 func (*stubNode) NodeID() transport.NodeID { return 1 }
 
-func (*stubNode) TryStartCall(context.Context, transport.NodeID, string, any, transport.Completion) (transport.Call, bool) {
-	return transport.Call{}, false
+func (*stubNode) TryStartCall(context.Context, transport.NodeID, string, any, any, transport.Completion) (transport.Call, bool) {
+	return nil, false
 }
 
 func (*stubNode) GetConnection(transport.NodeID) grpc.ClientConnInterface { return nil }

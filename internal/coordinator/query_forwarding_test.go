@@ -147,6 +147,21 @@ func TestOnlyABusyFinalizedClusterForwards(t *testing.T) {
 	})
 }
 
+func TestLateQueryIsDeclinedOnlyAFewTimes(t *testing.T) {
+	runForwardingTest(t, func(t *testing.T, f *fixture, _ Service) {
+		// The target believes that every turn belongs to the first node, which believes the reverse.
+		target := f.startCoordinator(forwardingTarget)
+		setScanRate(target, 10_000)
+		schedule := *f.turns.schedule.Load()
+		schedule.coordinators = []transport.NodeID{f.self}
+		target.turns.isRefreshing.Store(true)
+		target.turns.schedule.Store(&schedule)
+		f.requireSearch(1 + maxDeclineCount)
+		forwardedCount, repeatedCount := f.CountForwardedQueries()
+		require.Equal(t, []uint64{1, 0}, []uint64{forwardedCount, repeatedCount})
+	})
+}
+
 func TestPausedCoordinatorDelaysOneQueryBriefly(t *testing.T) {
 	runForwardingTest(t, func(t *testing.T, f *fixture, _ Service) {
 		f.change(func(data *fakeData) { data.paused[forwardingTarget] = true })

@@ -7,6 +7,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/diskspace"
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/coordinator"
 	"github.com/lagbound/lagbound/internal/frontend/metrics"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -39,9 +40,11 @@ func (n *node) completeReport(report *peerpb.NodeReport) {
 	}
 }
 
-func (n *node) getMetricsState() (metrics.NodeState, error) {
+func (n *node) getMetricsState(queries *coordinator.Coordinator) (metrics.NodeState, error) {
 	report, err := n.service.GetReport(context.Background(), &peerpb.GetReportRequest{})
 	result := metrics.NodeState{Report: report, IsReady: n.checkReady() == nil, RunningPurges: map[uint64]uint64{}}
+	result.BatchMessageCount, result.BatchedCallCount = n.transport.CountBatches()
+	result.ForwardedQueryCount, result.RepeatedQueryCount = queries.CountForwardedQueries()
 	if state := n.cluster.GetState(); state != nil {
 		result.LagBound, result.ReplicaCount, result.ShardCount = state.LagBound, state.ReplicaCount, len(state.Shards)
 		result.IsUpgradePending = !state.IsFinalized()

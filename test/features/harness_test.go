@@ -16,6 +16,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/test/clustertest"
 	"github.com/lagbound/lagbound/test/testtier"
@@ -24,6 +25,7 @@ import (
 const dimensions = 4
 
 func TestMain(m *testing.M) {
+	failpoint.ForwardsEveryQuery = os.Getenv(forwardingVariable) != ""
 	clustertest.RunSubcommand()
 	testtier.RequireIntegrationPackage()
 	os.Exit(m.Run())

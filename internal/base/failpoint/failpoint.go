@@ -10,6 +10,9 @@ var hook atomic.Pointer[func(name string)]
 // Only the fault build changes it, before a node starts.
 var LoggedTimeFactor uint64 = 1
 
+// ForwardsEveryQuery makes a coordinator forward index queries at any rate. Only tests set it, before a node starts.
+var ForwardsEveryQuery bool
+
 // Reach reports that the caller is at the step called name, such as
 // "checkpoint/before-rename". Without a hook it costs one atomic load.
 func Reach(name string) {

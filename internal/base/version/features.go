@@ -51,8 +51,9 @@ var (
 	// SharedBlobs lets the store keep its blobs in the files of the Raft log.
 	SharedBlobs = Feature{"shared blobs", Current}
 
-	// QueryForwarding lets a node pass an index query to the coordinator whose turn it is.
-	QueryForwarding = Feature{"forwarded queries", Current}
+	// QueryBatches sends the calls of concurrent index queries in batch messages, and lets a node pass such a query to
+	// the coordinator whose turn it is.
+	QueryBatches = Feature{"batched queries", Current}
 
 	// Boosts multiplies the scores of a search.
 	Boosts = Feature{"boosts", Current}

@@ -53,7 +53,7 @@ func (g *Gather[T]) runFanOut(
 			callCount++
 		}
 	}
-	transport.AdvanceBatchStep(ctx)
+	transport.EndBatchStep(ctx)
 	f.takeResponses(ctx, callCount)
 	for i, slow := range f.pending {
 		if slow != nil {

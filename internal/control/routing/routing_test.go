@@ -25,8 +25,8 @@ func (firstNode) NodeID() transport.NodeID { return 1 }
 
 func (firstNode) GetConnection(transport.NodeID) grpc.ClientConnInterface { return nil }
 
-func (firstNode) TryStartCall(context.Context, transport.NodeID, string, any, transport.Completion) (transport.Call, bool) {
-	return transport.Call{}, false
+func (firstNode) TryStartCall(context.Context, transport.NodeID, string, any, any, transport.Completion) (transport.Call, bool) {
+	return nil, false
 }
 
 func (firstNode) GetSilence() time.Duration { return 0 }

@@ -28,6 +28,10 @@ type NodeState struct {
 	RecallStats map[string]vectorindex.RecallStats
 	// LastDivergenceTime is in Unix seconds, or 0.
 	LastDivergenceTime int64
+	// RepeatedQueryCount of the forwarded queries also ran on this node.
+	ForwardedQueryCount, RepeatedQueryCount uint64
+	// BatchedCallCount counts the calls in the batch messages that the node has received.
+	BatchMessageCount, BatchedCallCount uint64
 }
 
 // ObserveNode exports the result of getState at each scrape.
@@ -48,6 +52,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	e := emitter{output: output}
 	e.emitNode(state)
+	e.emitBatching(state)
 	for _, replica := range state.Report.GetReplicas() {
 		e.withLabel("shard", strconv.FormatUint(replica.GetShard().GetId(), 10)).emitReplica(replica, state.Report.GetNode())
 	}
@@ -89,6 +94,14 @@ func (e emitter) emitFlag(name, help string, isSet bool) {
 		value = 1
 	}
 	e.emitGauge(name, help, value)
+}
+
+func (e emitter) emitBatching(state NodeState) {
+	emitCounter := func(name, help string, count uint64) { e.emit(prometheus.CounterValue, name, help, float64(count)) }
+	emitCounter("forwarded_queries_total", "Index queries passed to the coordinator whose turn it was.", state.ForwardedQueryCount)
+	emitCounter("forwarded_queries_repeated_total", "Forwarded queries that this node then ran itself.", state.RepeatedQueryCount)
+	emitCounter("batch_messages_total", "Batch messages received from coordinators.", state.BatchMessageCount)
+	emitCounter("batched_calls_total", "Calls in those messages.", state.BatchedCallCount)
 }
 
 func (e emitter) emitNode(state NodeState) {

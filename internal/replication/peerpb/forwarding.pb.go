@@ -135,8 +135,10 @@ type ForwardQueryRequest struct {
 	TraceAfterUs *uint64 `protobuf:"varint,6,opt,name=trace_after_us,json=traceAfterUs,proto3,oneof" json:"trace_after_us,omitempty"`
 	// Asks the nodes for the profiles of quick calls too.
 	NeedsEveryProfile bool `protobuf:"varint,7,opt,name=needs_every_profile,json=needsEveryProfile,proto3" json:"needs_every_profile,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Lets a recipient whose turn is over decline the query, which would otherwise be a batch by itself.
+	MayDecline    bool `protobuf:"varint,8,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForwardQueryRequest) Reset() {
@@ -233,6 +235,13 @@ func (x *ForwardQueryRequest) GetNeedsEveryProfile() bool {
 	return false
 }
 
+func (x *ForwardQueryRequest) GetMayDecline() bool {
+	if x != nil {
+		return x.MayDecline
+	}
+	return false
+}
+
 type isForwardQueryRequest_Request interface {
 	isForwardQueryRequest_Request()
 }
@@ -269,8 +278,10 @@ type ForwardQueryResponse struct {
 	// Why the query failed.
 	Error *v1.Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// The response was omitted, because it exceeds what the caller has reserved.
-	IsTooLarge    bool          `protobuf:"varint,3,opt,name=is_too_large,json=isTooLarge,proto3" json:"is_too_large,omitempty"`
-	Calls         []*TracedCall `protobuf:"bytes,4,rep,name=calls,proto3" json:"calls,omitempty"`
+	IsTooLarge bool          `protobuf:"varint,3,opt,name=is_too_large,json=isTooLarge,proto3" json:"is_too_large,omitempty"`
+	Calls      []*TracedCall `protobuf:"bytes,4,rep,name=calls,proto3" json:"calls,omitempty"`
+	// The query has not run, because the turn is over.
+	IsDeclined    bool `protobuf:"varint,5,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +342,13 @@ func (x *ForwardQueryResponse) GetCalls() []*TracedCall {
 		return x.Calls
 	}
 	return nil
+}
+
+func (x *ForwardQueryResponse) GetIsDeclined() bool {
+	if x != nil {
+		return x.IsDeclined
+	}
+	return false
 }
 
 // TracedCall is the profile of one call that a forwarded query made.
@@ -404,7 +422,7 @@ const file_lagbound_peer_v1_forwarding_proto_rawDesc = "" +
 	"\x10GetTurnsResponse\x12\"\n" +
 	"\fcoordinators\x18\x01 \x03(\x06R\fcoordinators\x12\x17\n" +
 	"\aturn_us\x18\x02 \x01(\rR\x06turnUs\x12\x17\n" +
-	"\aunix_us\x18\x03 \x01(\x03R\x06unixUs\"\x87\x03\n" +
+	"\aunix_us\x18\x03 \x01(\x03R\x06unixUs\"\xa8\x03\n" +
 	"\x13ForwardQueryRequest\x124\n" +
 	"\x06search\x18\x01 \x01(\v2\x1a.lagbound.v1.SearchRequestH\x00R\x06search\x121\n" +
 	"\x05query\x18\x02 \x01(\v2\x19.lagbound.v1.QueryRequestH\x00R\x05query\x121\n" +
@@ -412,15 +430,19 @@ const file_lagbound_peer_v1_forwarding_proto_rawDesc = "" +
 	"\x06facets\x18\x04 \x01(\v2\x1a.lagbound.v1.FacetsRequestH\x00R\x06facets\x12%\n" +
 	"\x0eschema_version\x18\x05 \x01(\x04R\rschemaVersion\x12)\n" +
 	"\x0etrace_after_us\x18\x06 \x01(\x04H\x01R\ftraceAfterUs\x88\x01\x01\x12.\n" +
-	"\x13needs_every_profile\x18\a \x01(\bR\x11needsEveryProfileB\t\n" +
+	"\x13needs_every_profile\x18\a \x01(\bR\x11needsEveryProfile\x12\x1f\n" +
+	"\vmay_decline\x18\b \x01(\bR\n" +
+	"mayDeclineB\t\n" +
 	"\arequestB\x11\n" +
-	"\x0f_trace_after_us\"\xb2\x01\n" +
+	"\x0f_trace_after_us\"\xd3\x01\n" +
 	"\x14ForwardQueryResponse\x12\x1a\n" +
 	"\bresponse\x18\x01 \x01(\fR\bresponse\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.lagbound.v1.ErrorR\x05error\x12 \n" +
 	"\fis_too_large\x18\x03 \x01(\bR\n" +
 	"isTooLarge\x122\n" +
-	"\x05calls\x18\x04 \x03(\v2\x1c.lagbound.peer.v1.TracedCallR\x05calls\"k\n" +
+	"\x05calls\x18\x04 \x03(\v2\x1c.lagbound.peer.v1.TracedCallR\x05calls\x12\x1f\n" +
+	"\vis_declined\x18\x05 \x01(\bR\n" +
+	"isDeclined\"k\n" +
 	"\n" +
 	"TracedCall\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x06R\x04node\x12\x15\n" +

@@ -16,15 +16,18 @@ func WithStartTime(ctx context.Context, start time.Time) context.Context {
 	return context.WithValue(ctx, startTimeKey{}, start)
 }
 
-type batchedKey struct{}
+type batchSizeKey struct{}
 
-// WithBatchedCall marks a peer call that shares its packet with those of other requests.
-func WithBatchedCall(ctx context.Context) context.Context {
-	return context.WithValue(ctx, batchedKey{}, true)
+// WithBatchSize records that a peer call is one of size calls in its message.
+func WithBatchSize(ctx context.Context, size int) context.Context {
+	return context.WithValue(ctx, batchSizeKey{}, size)
 }
 
-// IsBatchedCall reports whether ctx derives from WithBatchedCall.
-func IsBatchedCall(ctx context.Context) bool { return ctx.Value(batchedKey{}) != nil }
+// GetBatchSize returns the size of WithBatchSize, or else 1.
+func GetBatchSize(ctx context.Context) int {
+	size, _ := ctx.Value(batchSizeKey{}).(int)
+	return max(size, 1)
+}
 
 // GetStartTime returns the time of WithStartTime, or else the current time.
 func GetStartTime(ctx context.Context) (start time.Time, isRecorded bool) {

@@ -8,61 +8,46 @@ import (
 	"time"
 )
 
-const (
-	// batchedCallBit marks the ID of a batched call.
-	batchedCallBit = 1 << 63
-	// A batched request waits at least minRequestDelay for others. A response waits at most
-	// maxResponseDelay for the other batched calls that its stream has in progress.
-	minRequestDelay  = 500 * time.Microsecond
-	maxResponseDelay = 4 * time.Millisecond
-)
+// maxStepDelay is the longest that a call waits for other members after its batch has ended.
+const maxStepDelay = 2 * time.Millisecond
 
-// Batch delays the calls of concurrent reads, so that those to one peer share a packet, a wake-up and a round
-// of read barriers. The first step of each read waits for the batch's end, and its second step for that of all
-// other reads. journal/batch-steps.md has the measurements.
+// Batch sends the calls of concurrent reads as one message per peer and step. The first step waits for the batch's
+// end. A later one waits only for the members that have all their responses, and are preparing their next calls,
+// so a member whose response is late delays no other. journal/batch-messages.md has the measurements.
 type Batch struct {
-	end      time.Time
-	duration time.Duration
+	end time.Time
 
 	mutex sync.Mutex
-	// awaitedCount counts the members that have neither started their second step nor left.
-	awaitedCount int
-	// heldStreams have frames of second steps.
-	heldStreams []*Stream
+	// runnableCount counts the members that will soon start calls or leave, and the responses that are being delivered.
+	runnableCount int
+	unsent        []*batchMessage
+	// timer is active while there are unsent messages.
+	timer *time.Timer
 }
 
-// NewBatch returns a batch that ends after duration, and delays no call for longer.
-func NewBatch(duration time.Duration) *Batch {
-	return &Batch{end: time.Now().Add(duration), duration: duration}
-}
+// NewBatch returns a batch that ends after duration. All peers must support version.QueryBatches.
+func NewBatch(duration time.Duration) *Batch { return &Batch{end: time.Now().Add(duration)} }
 
-// GetEnd returns when the first steps are due.
+// GetEnd returns when the first step is due.
 func (b *Batch) GetEnd() time.Time { return b.end }
 
-// HasEnded reports whether the first steps are due.
+// HasEnded reports whether the first step is due.
 func (b *Batch) HasEnded() bool { return time.Until(b.end) <= 0 }
 
-// The values of batchMember.step. Any higher one is a later step.
-const firstStep, secondStep = 0, 1
-
+// batchMember is one read. The mutex of batch guards its fields.
 type batchMember struct {
-	batch *Batch
-	step  atomic.Int32
+	batch               *Batch
+	isRunnable, hasLeft bool
+	pendingCount        atomic.Int32
 }
 
 type batchMemberKey struct{}
 
-// Join returns the context for the calls of one read, which must call leave at its end.
+// Join returns the context for the calls of one read, which must call leave at its end. Those calls must be
+// free of side effects, and their requests must never change, because they are encoded later.
 func (b *Batch) Join(ctx context.Context) (_ context.Context, leave func()) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.awaitedCount++
 	member := &batchMember{batch: b}
-	return context.WithValue(ctx, batchMemberKey{}, member), func() {
-		if member.step.Swap(secondStep+1) <= secondStep {
-			b.removeAwaitedMember()
-		}
-	}
+	return context.WithValue(ctx, batchMemberKey{}, member), func() { member.endStep(true) }
 }
 
 func getBatchMember(ctx context.Context) *batchMember {
@@ -70,106 +55,74 @@ func getBatchMember(ctx context.Context) *batchMember {
 	return member
 }
 
-// AdvanceBatchStep declares that a read has started all calls of a step. It ignores a read outside any Batch.
-func AdvanceBatchStep(ctx context.Context) {
-	if member := getBatchMember(ctx); member != nil && member.step.Add(1) == secondStep+1 {
-		member.batch.removeAwaitedMember()
+// EndBatchStep declares that a read has started all calls of a step. It ignores a read outside any Batch.
+func EndBatchStep(ctx context.Context) {
+	if member := getBatchMember(ctx); member != nil {
+		member.endStep(false)
 	}
 }
 
-func (b *Batch) removeAwaitedMember() {
-	b.mutex.Lock()
-	var due []*Stream
-	b.awaitedCount--
-	if b.awaitedCount == 0 {
-		due, b.heldStreams = b.heldStreams, nil
-	}
-	b.mutex.Unlock()
-	for _, stream := range due {
-		stream.flushDelayed()
+func (m *batchMember) endStep(isLast bool) {
+	m.batch.mutex.Lock()
+	wasRunnable := m.isRunnable
+	m.isRunnable, m.hasLeft = false, m.hasLeft || isLast
+	m.batch.mutex.Unlock()
+	if wasRunnable {
+		m.batch.addRunnableCount(-1)
 	}
 }
 
-func (b *Batch) holdStream(stream *Stream) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if !slices.Contains(b.heldStreams, stream) {
-		b.heldStreams = append(b.heldStreams, stream)
-	}
-}
-
-// sendFrame sends at once if m is nil.
-func (m *batchMember) sendFrame(stream *Stream, header, body []byte) error {
-	switch {
-	case m == nil:
-		return stream.Send(header, body)
-	case m.step.Load() == secondStep:
-		m.batch.holdStream(stream)
-		return stream.sendWithin(m.batch.duration, header, body)
-	default:
-		return stream.sendWithin(max(time.Until(m.batch.end), minRequestDelay), header, body)
-	}
-}
-
-// delayedFrames are whole frames that wait for a timer, or for the stream's next Send.
-type delayedFrames struct {
-	// buffer is nil if there are none.
-	buffer   *[]byte
-	deadline time.Time
-	timer    *time.Timer
-}
-
-// sendWithin is Send for a frame that may wait up to delay for later ones.
-func (s *Stream) sendWithin(delay time.Duration, header, body []byte) error {
-	s.sendMutex.Lock()
-	defer s.sendMutex.Unlock()
-	delayed, size := &s.delayed, lengthBytes+len(header)+len(body)
-	if delayed.buffer != nil && len(*delayed.buffer)+size > maxUnchargedFrameBytes {
-		if err := s.flushLocked(); err != nil {
-			return err
-		}
-	}
-	deadline := time.Now().Add(delay)
-	if delayed.buffer == nil {
-		if delay == 0 || size > maxUnchargedFrameBytes || s.GetBacklogBytes() > 0 {
-			return s.writeFrameLocked(header, body)
-		}
-		delayed.buffer = BufferPool.Get(maxUnchargedFrameBytes)
-		*delayed.buffer = (*delayed.buffer)[:0]
-		s.scheduleFlushLocked(deadline)
-	}
-	*delayed.buffer = append(appendFrameStart(*delayed.buffer, header, len(body)), body...)
-	if delay == 0 {
-		return s.flushLocked()
-	}
-	if deadline.Before(delayed.deadline) {
-		s.scheduleFlushLocked(deadline)
-	}
-	return nil
-}
-
-func (s *Stream) scheduleFlushLocked(deadline time.Time) {
-	s.delayed.deadline = deadline
-	if s.delayed.timer != nil {
-		s.delayed.timer.Reset(time.Until(deadline))
+// finishCall must precede the wake-up of the call's waiter.
+func (m *batchMember) finishCall(hasResponse bool) {
+	if m.pendingCount.Add(-1) > 0 || !hasResponse {
 		return
 	}
-	s.delayed.timer = time.AfterFunc(time.Until(deadline), s.flushDelayed)
-}
-
-func (s *Stream) flushDelayed() {
-	s.sendMutex.Lock()
-	defer s.sendMutex.Unlock()
-	if s.delayed.buffer != nil && s.flushLocked() != nil {
-		s.Close()
+	m.batch.mutex.Lock()
+	defer m.batch.mutex.Unlock()
+	if !m.isRunnable && !m.hasLeft {
+		m.isRunnable = true
+		m.batch.runnableCount++
 	}
 }
 
-func (s *Stream) flushLocked() error {
-	buffer := s.delayed.buffer
-	defer BufferPool.Put(buffer)
-	s.delayed.buffer = nil
-	s.delayed.timer.Stop()
-	_, err := s.writer.Write(*buffer)
-	return err
+func (b *Batch) addRunnableCount(delta int) {
+	b.mutex.Lock()
+	b.runnableCount += delta
+	isDue := b.runnableCount == 0 && len(b.unsent) > 0 && b.HasEnded()
+	b.mutex.Unlock()
+	if isDue {
+		b.sendMessages()
+	}
+}
+
+// addCall appends call to the unsent message for calls.
+func (b *Batch) addCall(sender *client, calls *callClient, call *batchedCall) {
+	call.member.pendingCount.Add(1)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.unsent) == 0 {
+		delay := time.Until(b.end)
+		if delay <= 0 {
+			delay = maxStepDelay
+		}
+		b.timer = time.AfterFunc(delay, b.sendMessages)
+	}
+	index := slices.IndexFunc(b.unsent, func(message *batchMessage) bool {
+		return message.client == calls && message.hasRoomFor(call)
+	})
+	if index < 0 {
+		index, b.unsent = len(b.unsent), append(b.unsent, &batchMessage{batch: b, sender: *sender, client: calls})
+	}
+	b.unsent[index].appendCall(call)
+}
+
+func (b *Batch) sendMessages() {
+	b.mutex.Lock()
+	messages := b.unsent
+	b.unsent = nil
+	b.timer.Stop()
+	b.mutex.Unlock()
+	for _, message := range messages {
+		message.send()
+	}
 }

@@ -1,10 +1,8 @@
 package transport
 
 import (
-	"io"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc/mem"
 )
@@ -36,51 +34,4 @@ func (p *bufferPool) Get(size int) *[]byte {
 func (p *bufferPool) Put(buffer *[]byte) {
 	class, _ := slices.BinarySearch(bufferSizes[:], cap(*buffer))
 	p.classes[class].Put(buffer)
-}
-
-// burstBytes is what a stream reads at once after a read has filled its own small buffer.
-const burstBytes = 64 << 10
-
-// timedReader records when its latest read of source returned. Every request read so far began before that time.
-type timedReader struct {
-	source   io.Reader
-	lastRead time.Time
-	// hasMore says that the latest read of source filled its buffer.
-	hasMore bool
-	// unread is the rest of burst, which is nil if that is empty.
-	burst  *[]byte
-	unread []byte
-}
-
-func (r *timedReader) Read(buffer []byte) (int, error) {
-	if r.burst == nil {
-		// A larger buffer is for the rest of one frame, so filling it says nothing about further ones.
-		if isLarge := len(buffer) > readBufferBytes; isLarge || !r.hasMore {
-			count, err := r.readSource(buffer)
-			r.hasMore = r.hasMore && !isLarge
-			return count, err
-		}
-		r.burst = BufferPool.Get(burstBytes)
-		count, err := r.readSource(*r.burst)
-		if r.unread = (*r.burst)[:count]; count == 0 {
-			r.releaseBurst()
-			return 0, err // A connection repeats an error that follows data.
-		}
-	}
-	count := copy(buffer, r.unread)
-	if r.unread = r.unread[count:]; len(r.unread) == 0 {
-		r.releaseBurst()
-	}
-	return count, nil
-}
-
-func (r *timedReader) readSource(buffer []byte) (int, error) {
-	count, err := r.source.Read(buffer)
-	r.lastRead, r.hasMore = time.Now(), count == len(buffer)
-	return count, err
-}
-
-func (r *timedReader) releaseBurst() {
-	BufferPool.Put(r.burst)
-	r.burst, r.unread = nil, nil
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -52,24 +53,35 @@ type Completion struct {
 	Tag   int
 }
 
-type responseTarget struct {
+func (c Completion) signal() {
+	if c.Queue != nil {
+		c.Queue <- c.Tag
+	}
+}
+
+type responseTarget interface {
+	// deliverResponse takes a buffer of BufferPool, or nil if the connection has failed.
+	deliverResponse(response *[]byte)
+}
+
+// Call is a unary call whose request was sent or queued.
+type Call interface {
+	// Wait returns once the reply is decoded. If ctx ends first, it cancels the call.
+	Wait(ctx context.Context) error
+}
+
+// singleCall is a Call with a frame of its own.
+type singleCall struct {
+	client     *callClient
+	id         uint64
+	reply      any
 	responses  chan *[]byte
 	completion Completion
 }
 
-// deliverResponse takes nil if the connection has failed.
-func (t responseTarget) deliverResponse(response *[]byte) {
-	t.responses <- response
-	if t.completion.Queue != nil {
-		t.completion.Queue <- t.completion.Tag
-	}
-}
-
-// Call is a unary call whose request was sent or queued.
-type Call struct {
-	client    *callClient
-	id        uint64
-	responses chan *[]byte
+func (c *singleCall) deliverResponse(response *[]byte) {
+	c.responses <- response
+	c.completion.signal()
 }
 
 // Invoke implements grpc.ClientConnInterface. It ignores call options.
@@ -85,81 +97,104 @@ func (c *client) Invoke(ctx context.Context, method string, request, reply any, 
 	if err := calls.waitUntilOpen(ctx); err != nil {
 		return notSentError{err}
 	}
-	call, err := c.startCall(ctx, calls, method, request, Completion{})
+	call, err := c.startCall(ctx, calls, method, request, reply, Completion{})
 	if err != nil {
 		return notSentError{err}
 	}
-	return call.Wait(ctx, reply)
+	EndBatchStep(ctx)
+	return call.Wait(ctx)
 }
 
 // TryStartCall starts a call without blocking. The caller must then call Wait. If it reports false,
 // nothing was sent, and a call through GetConnection waits for the connection or returns the cause.
 func (t *Transport) TryStartCall(
-	ctx context.Context, node NodeID, method string, request any, completion Completion,
+	ctx context.Context, node NodeID, method string, request, reply any, completion Completion,
 ) (Call, bool) {
 	c := client{transport: t, recipient: node}
 	calls, err := c.findCallClient(ctx)
 	if err != nil || !calls.isDialed() || calls.stream == nil {
-		return Call{}, false
+		return nil, false
 	}
-	call, _ := c.startCall(ctx, calls, method, request, completion)
-	return call, call.client != nil
+	call, _ := c.startCall(ctx, calls, method, request, reply, completion)
+	return call, call != nil
 }
 
 // startCall has sent nothing if it fails, because the peer reads no incomplete frame. It then
 // returns a call only if the failure of the connection has completed it.
 func (c *client) startCall(
-	ctx context.Context, calls *callClient, method string, request any, completion Completion,
+	ctx context.Context, calls *callClient, method string, request, reply any, completion Completion,
 ) (Call, error) {
 	if backlog := calls.stream.GetBacklogBytes(); backlog > maxBacklogBytes {
-		return Call{}, apierror.NewOverloaded(overloadRetryDelay,
+		return nil, apierror.NewOverloaded(overloadRetryDelay,
 			"%d bytes wait to be sent to %s, and the limit is %d", backlog, calls.address, maxBacklogBytes)
 	}
-	member := getBatchMember(ctx)
-	call, err := calls.addCall(member != nil, completion)
-	if err != nil {
-		return Call{}, err
+	deadline, _ := ctx.Deadline()
+	if member := getBatchMember(ctx); member != nil && c.relayTo == 0 {
+		if message, isMessage := request.(proto.Message); isMessage {
+			call := &batchedCall{
+				member: member, method: method, request: message, requestBytes: proto.Size(message), deadline: deadline,
+				reply: reply, completion: completion,
+			}
+			if call.requestBytes <= maxBatchedRequestBytes {
+				member.batch.addCall(c, calls, call)
+				return call, nil
+			}
+		}
 	}
-	var timeout time.Duration
-	if deadline, exists := ctx.Deadline(); exists {
-		timeout = max(time.Until(deadline), time.Microsecond)
+	call := &singleCall{client: calls, reply: reply, responses: make(chan *[]byte, 1), completion: completion}
+	var err error
+	if call.id, err = calls.addTarget(call, 0, 0); err != nil {
+		return nil, err
 	}
-	header := binary.LittleEndian.AppendUint64(make([]byte, 0, 160), call.id)
-	header = wire.AppendUvarints(header, uint64(timeout.Microseconds()), uint64(c.relayTo))
-	header = wire.AppendBytes(wire.AppendBytes(header, method), c.encodeIdentity())
-	send := func(body []byte) error { return member.sendFrame(calls.stream, header, body) }
+	header := c.encodeHeader(call.id, deadline, method)
+	send := func(body []byte) error { return calls.stream.Send(header, body) }
 	if err := c.transport.withRequestEncoding(request, send); err != nil {
 		if calls.removeCall(call.id) {
-			call = Call{}
+			return nil, newConnectionError(err)
 		}
 		return call, newConnectionError(err)
 	}
 	return call, nil
 }
 
-// Wait decodes the response into reply. If ctx ends first, it cancels the call.
-func (c Call) Wait(ctx context.Context, reply any) error {
+// encodeHeader takes a zero deadline if there is none.
+func (c *client) encodeHeader(id uint64, deadline time.Time, method string) []byte {
+	var timeout time.Duration
+	if !deadline.IsZero() {
+		timeout = max(time.Until(deadline), time.Microsecond)
+	}
+	header := binary.LittleEndian.AppendUint64(make([]byte, 0, 160), id)
+	header = wire.AppendUvarints(header, uint64(timeout.Microseconds()), uint64(c.relayTo))
+	return wire.AppendBytes(wire.AppendBytes(header, method), c.encodeIdentity())
+}
+
+// Wait implements Call.
+func (c *singleCall) Wait(ctx context.Context) error {
 	if len(c.responses) > 0 {
-		return c.decodeResponse(<-c.responses, reply)
+		return c.decodeResponse(<-c.responses)
 	}
 	select {
 	case response := <-c.responses:
-		return c.decodeResponse(response, reply)
+		return c.decodeResponse(response)
 	case <-ctx.Done():
 		if c.client.removeCall(c.id) {
-			// The call also ends at its deadline, or with the stream.
-			_ = getBatchMember(ctx).sendFrame(c.client.stream, binary.LittleEndian.AppendUint64(nil, c.id), nil)
+			c.client.sendCancellation(c.id)
 		}
 		return status.FromContextError(ctx.Err()).Err()
 	}
 }
 
-func (c Call) decodeResponse(response *[]byte, reply any) error {
+func (c *singleCall) decodeResponse(response *[]byte) error {
 	if response == nil {
 		return c.client.err
 	}
 	defer BufferPool.Put(response)
-	return decodeResponse(*response, reply)
+	return decodeResponse(*response, c.reply)
+}
+
+func (c *callClient) sendCancellation(id uint64) {
+	// The call also ends at its deadline, or with the stream.
+	_ = c.stream.Send(binary.LittleEndian.AppendUint64(nil, id), nil)
 }
 
 func newConnectionError(err error) error {
@@ -323,24 +358,24 @@ func (c *callClient) readResponse() error {
 	if _, err := io.ReadFull(c.stream.reader, *buffer); err != nil {
 		return err
 	}
-	c.removeCall(id)
+	if id&batchMessageBit == 0 {
+		c.removeCall(id)
+	}
 	target.deliverResponse(buffer)
 	return nil
 }
 
-func (c *callClient) addCall(isBatched bool, completion Completion) (Call, error) {
+// addTarget returns a new ID with the bits of flags, and reserves the next extraIDCount ones.
+func (c *callClient) addTarget(target responseTarget, flags uint64, extraIDCount int) (id uint64, _ error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.err != nil {
-		return Call{}, c.err
+		return 0, c.err
 	}
-	c.lastID++
-	call := Call{client: c, id: c.lastID, responses: make(chan *[]byte, 1)}
-	if isBatched {
-		call.id |= batchedCallBit
-	}
-	c.pending[call.id] = responseTarget{call.responses, completion}
-	return call, nil
+	id = (c.lastID + 1) | flags
+	c.lastID += 1 + uint64(extraIDCount)
+	c.pending[id] = target
+	return id, nil
 }
 
 // removeCall reports false if the call has ended already.
@@ -354,10 +389,10 @@ func (c *callClient) removeCall(id uint64) bool {
 
 func (c *callClient) failCalls(err error) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.err, c.failedAt = newConnectionError(err), time.Now()
-	for _, target := range c.pending {
+	targets := c.pending
+	c.err, c.failedAt, c.pending = newConnectionError(err), time.Now(), nil
+	c.mutex.Unlock()
+	for _, target := range targets {
 		target.deliverResponse(nil)
 	}
-	c.pending = nil
 }

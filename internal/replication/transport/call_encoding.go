@@ -20,6 +20,8 @@ const (
 	responseError
 	// responseRefusal is an error from before the handler.
 	responseRefusal
+	// responseBatch has the responses of some calls of a batch message.
+	responseBatch
 )
 
 // readCallID starts a frame, and returns the number of bytes after its ID.
@@ -66,7 +68,7 @@ func withMeasuredEncoding(message any, size int, use func([]byte) error) error {
 	defer BufferPool.Put(buffer)
 	data, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], message.(proto.Message))
 	if err != nil {
-		return status.Errorf(codes.Internal, "encode a peer message: %v", err)
+		return newEncodingError(err)
 	}
 	return use(data)
 }
@@ -89,17 +91,63 @@ func decodeMessage(data []byte, message any) error {
 		return nil
 	}
 	if err := proto.Unmarshal(data, message.(proto.Message)); err != nil {
-		return status.Errorf(codes.Internal, "decode a peer message: %v", err)
+		return newDecodingError(err)
 	}
 	return nil
 }
 
+// borrowingRequest is a request that may alias its frame. Its handler must not retain it.
+type borrowingRequest interface{ UnmarshalBorrowing(data []byte) error }
+
+func decodeRequest(data []byte, message any) error {
+	request, mayBorrow := message.(borrowingRequest)
+	if !mayBorrow {
+		return decodeMessage(data, message)
+	}
+	if err := request.UnmarshalBorrowing(data); err != nil {
+		return newDecodingError(err)
+	}
+	return nil
+}
+
+func newEncodingError(err error) error {
+	return status.Errorf(codes.Internal, "encode a peer message: %v", err)
+}
+
+func newDecodingError(err error) error {
+	return status.Errorf(codes.Internal, "decode a peer message: %v", err)
+}
+
+func newResponseHeader(id uint64, kind responseKind) []byte {
+	return append(binary.LittleEndian.AppendUint64(make([]byte, 0, responseHeaderBytes), id), byte(kind))
+}
+
+// encodeResponse passes response to send. It passes an error instead if err is not nil, or if that fails.
+func encodeResponse(response any, err error, send func(responseKind, []byte) error) error {
+	if err == nil {
+		err = withEncoding(response, func(body []byte) error { return send(responseMessage, body) })
+	}
+	if err == nil {
+		return nil
+	}
+	kind := responseError
+	if WasNotSent(err) {
+		kind = responseRefusal
+	}
+	return withEncoding(convertToStatus(err).Proto(), func(body []byte) error { return send(kind, body) })
+}
+
 func decodeResponse(response []byte, reply any) error {
+	if len(response) > 0 && responseKind(response[0]) == responseMessage {
+		return decodeMessage(response[1:], reply)
+	}
+	return decodeError(response)
+}
+
+// decodeError never returns nil.
+func decodeError(response []byte) error {
 	if len(response) == 0 {
 		return status.Error(codes.Internal, "a peer response has 0 bytes, expected at least 1")
-	}
-	if responseKind(response[0]) == responseMessage {
-		return decodeMessage(response[1:], reply)
 	}
 	failure := status.New(codes.Unknown, "").Proto()
 	if err := decodeMessage(response[1:], failure); err != nil {

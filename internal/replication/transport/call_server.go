@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"sync"
@@ -16,7 +15,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/wire"
-	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
 // Unary calls share one Stream per recipient. Every frame starts with a call ID. A
@@ -24,8 +22,9 @@ import (
 // method, the caller's identity and the message. An ID alone cancels its call. A
 // response continues with a responseKind, and a message or a status.
 const (
-	callStreamName = "calls"
-	callIDBytes    = 8
+	callStreamName      = "calls"
+	callIDBytes         = 8
+	responseHeaderBytes = callIDBytes + 1
 
 	// All peers together may have one call in progress for each budgetBytesPerCall, within these bounds.
 	minInboundLimit, maxInboundLimit = 1024, 8192
@@ -44,31 +43,26 @@ type unaryMethod struct {
 	handler         grpc.MethodHandler
 	implementation  any
 	allowsAnonymous bool
-	callCount       *atomic.Uint64
+	callCount       atomic.Uint64
+	// meanDuration is a moving average of its batched calls, in nanoseconds. Concurrent updates may drop a sample.
+	meanDuration atomic.Int64
 }
 
 // callServer serves the calls of one stream.
 type callServer struct {
 	transport *Transport
 	stream    *Stream
-	// batchContext is the parent context of batched calls.
-	batchContext context.Context
-	batchedCalls *callQueue
-	// batchedCount counts the batched calls that have no response yet.
-	batchedCount atomic.Int64
-	mutex        sync.Mutex
-	cancels      map[uint64]context.CancelFunc
+	mutex     sync.Mutex
+	cancels   map[uint64]context.CancelFunc
+	// batches are those that have unfinished calls.
+	batches []*inboundBatch
 }
 
 func (t *Transport) serveCalls(ctx context.Context, _ NodeID, stream *Stream) (err error) {
 	// The server tracks its calls, so their parent context need not. The stream is closed when ctx ends.
 	ctx = context.WithoutCancel(ctx)
 	stream.budgets = t.backlogs
-	server := &callServer{
-		transport: t, stream: stream, batchContext: peerpb.WithBatchedCall(ctx), cancels: map[uint64]context.CancelFunc{},
-		batchedCalls: newCallQueue(t.workers),
-	}
-	defer server.batchedCalls.startAllCalls() // Close waits only for workers that a task has started.
+	server := &callServer{transport: t, stream: stream, cancels: map[uint64]context.CancelFunc{}}
 	defer server.cancelAllCalls()
 	for err == nil {
 		err = server.readRequest(ctx)
@@ -82,18 +76,17 @@ func (s *callServer) readRequest(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	t, isBatched := s.transport, id&batchMessageBit != 0
 	if size == 0 {
-		s.cancelCall(id)
+		if isBatched {
+			s.cancelBatchedCall(id)
+		} else {
+			s.cancelCall(id)
+		}
 		return nil
 	}
 	if s.stream.GetBacklogBytes() > maxBacklogBytes {
 		s.stream.WaitUntilDrained()
-	}
-	t, isBatched := s.transport, id&batchedCallBit != 0
-	if isBatched {
-		s.batchedCount.Add(1)
-		// Calls that arrive together get equal start times, and so share their read barriers.
-		ctx = peerpb.WithStartTime(s.batchContext, s.stream.input.lastRead)
 	}
 	if err := t.admitCall(size, isBatched); err != nil {
 		s.sendResponse(id, nil, notSentError{apierror.NewOverloaded(overloadRetryDelay, "node %s: %v", t.config.AdvertiseAddress, err)})
@@ -106,17 +99,20 @@ func (s *callServer) readRequest(ctx context.Context) error {
 	}
 	decoder := wire.NewDecoder(*buffer)
 	ctx = s.addCall(ctx, id, time.Duration(decoder.ReadUvarint())*time.Microsecond)
-	call := func() {
-		defer t.releaseCall(size)
-		defer BufferPool.Put(buffer)
-		defer s.cancelCall(id)
-		response, err := t.invokeHandler(ctx, decoder)
-		s.sendResponse(id, response, err)
+	release := func() {
+		s.cancelCall(id)
+		BufferPool.Put(buffer)
+		t.releaseCall(size)
 	}
-	if isBatched {
-		s.batchedCalls.addCall(call)
-	} else {
-		t.workers.Go(call)
+	if !isBatched {
+		t.workers.Go(func() {
+			defer release()
+			response, err := t.invokeHandler(ctx, decoder)
+			s.sendResponse(id, response, err)
+		})
+	} else if err := s.startBatch(ctx, id, decoder, release); err != nil {
+		s.sendResponse(id, nil, err)
+		release()
 	}
 	return nil
 }
@@ -180,7 +176,7 @@ func (s *callServer) cancelAllCalls() {
 func (t *Transport) invokeHandler(ctx context.Context, request wire.Decoder) (any, error) {
 	relayTo, name := NodeID(request.ReadUvarint()), request.ReadBytes()
 	method, exists := t.methods[string(name)]
-	allowsAnonymous := method.allowsAnonymous && relayTo == 0
+	allowsAnonymous := exists && method.allowsAnonymous && relayTo == 0
 	if _, err := t.checkIdentity(string(request.ReadBytes()), t.getClusterID(), allowsAnonymous); err != nil {
 		return nil, notSentError{status.Error(codes.FailedPrecondition, err.Error())}
 	}
@@ -192,8 +188,15 @@ func (t *Transport) invokeHandler(ctx context.Context, request wire.Decoder) (an
 	if !exists {
 		return nil, notSentError{status.Errorf(codes.Unimplemented, "%s has no method %q", t.config.AdvertiseAddress, name)}
 	}
+	return t.invokeMethod(ctx, method, request.Remaining())
+}
+
+func (t *Transport) invokeMethod(ctx context.Context, method *unaryMethod, request []byte) (any, error) {
+	if method == nil {
+		return nil, notSentError{status.Errorf(codes.Unimplemented, "%s lacks the method of a batched call", t.config.AdvertiseAddress)}
+	}
 	method.callCount.Add(1)
-	response, err := method.handler(method.implementation, ctx, func(message any) error { return decodeMessage(request.Remaining(), message) }, nil)
+	response, err := method.handler(method.implementation, ctx, func(message any) error { return decodeRequest(request, message) }, nil)
 	if err != nil {
 		// A handler may return the error of a call of its own that was not sent.
 		return nil, convertToStatus(err).Err()
@@ -209,23 +212,8 @@ func convertToStatus(err error) *status.Status {
 }
 
 func (s *callServer) sendResponse(id uint64, response any, err error) {
-	var header [callIDBytes + 1]byte
-	binary.LittleEndian.PutUint64(header[:], id)
-	var delay time.Duration
-	if id&batchedCallBit != 0 && s.batchedCount.Add(-1) > 0 {
-		delay = maxResponseDelay
-	}
-	send := func(body []byte) error { return s.stream.sendWithin(delay, header[:], body) }
-	if err == nil {
-		err = withEncoding(response, send)
-	}
-	if err == nil {
-		return
-	}
-	if header[callIDBytes] = byte(responseError); WasNotSent(err) {
-		header[callIDBytes] = byte(responseRefusal)
-	}
-	if withEncoding(convertToStatus(err).Proto(), send) != nil {
+	send := func(kind responseKind, body []byte) error { return s.stream.Send(newResponseHeader(id, kind), body) }
+	if encodeResponse(response, err, send) != nil {
 		s.stream.Close()
 	}
 }

@@ -18,13 +18,17 @@ func startConnectedNodes(t *testing.T) (a, b *testNode) {
 
 func (n *testNode) startCheck(ctx context.Context, t *testing.T, completion Completion) Call {
 	call, isStarted := n.TryStartCall(ctx, 2, grpc_health_v1.Health_Check_FullMethodName,
-		&grpc_health_v1.HealthCheckRequest{}, completion)
+		&grpc_health_v1.HealthCheckRequest{}, &grpc_health_v1.HealthCheckResponse{}, completion)
 	require.True(t, isStarted)
 	return call
 }
 
 func TestEachStartedCallCompletesOnce(t *testing.T) {
-	for _, isPeerClosed := range []bool{false, true} {
+	for _, test := range []struct{ isPeerClosed, isBatched bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		isPeerClosed, ctx := test.isPeerClosed, t.Context()
+		if test.isBatched {
+			ctx, _ = NewBatch(0).Join(ctx)
+		}
 		a, b := startConnectedNodes(t)
 		calls := make([]Call, 5)
 		queue := make(chan int, 2*len(calls))
@@ -35,9 +39,9 @@ func TestEachStartedCallCompletesOnce(t *testing.T) {
 			}))
 		}
 		for i := range calls {
-			calls[i] = a.startCheck(t.Context(), t, Completion{queue, i})
+			calls[i] = a.startCheck(ctx, t, Completion{queue, i})
 		}
-		_, isStarted := a.TryStartCall(t.Context(), 3, "", nil, Completion{queue, len(calls)})
+		_, isStarted := a.TryStartCall(t.Context(), 3, "", nil, nil, Completion{queue, len(calls)})
 		require.False(t, isStarted, "node 3 has no address")
 		if isPeerClosed {
 			b.Close()
@@ -46,7 +50,7 @@ func TestEachStartedCallCompletesOnce(t *testing.T) {
 		for range calls {
 			tag := <-queue
 			tags = append(tags, tag)
-			err := calls[tag].Wait(t.Context(), &grpc_health_v1.HealthCheckResponse{})
+			err := calls[tag].Wait(t.Context())
 			require.Equal(t, isPeerClosed, err != nil, err)
 		}
 		a.Close()

@@ -41,12 +41,9 @@ var errNoReply = errors.New("the address accepted the connection, and did not re
 type Stream struct {
 	socket *socket
 	// writer is the socket, or TLS over it.
-	writer io.Writer
-	reader *bufio.Reader
-	// input is what reader reads.
-	input     *timedReader
+	writer    io.Writer
+	reader    *bufio.Reader
 	sendMutex sync.Mutex
-	delayed   delayedFrames
 	// budgets is nil if the caller accounts for the backlog. It is set before the
 	// stream is shared.
 	budgets *backlogBudgets
@@ -61,30 +58,22 @@ type Stream struct {
 type StreamHandler func(ctx context.Context, sender NodeID, stream *Stream) error
 
 func newStream(base *socket, secured net.Conn, frames *frameClock) *Stream {
-	input := &timedReader{source: secured}
-	return &Stream{
-		socket: base, writer: secured,
-		reader: bufio.NewReaderSize(input, readBufferBytes), input: input, frames: frames,
-	}
+	return &Stream{socket: base, writer: secured, reader: bufio.NewReaderSize(secured, readBufferBytes), frames: frames}
 }
 
 // Send sends header and body as one frame. It never blocks, and retains neither.
 // The caller must stop sending while GetBacklogBytes is high. A frame that does not
 // fit the stream's budgets is refused whole, and the stream stays usable.
-func (s *Stream) Send(header, body []byte) error { return s.sendWithin(0, header, body) }
-
-func appendFrameStart(buffer, header []byte, bodyBytes int) []byte {
-	return append(binary.LittleEndian.AppendUint32(buffer, uint32(len(header)+bodyBytes)), header...)
-}
-
-func (s *Stream) writeFrameLocked(header, body []byte) error {
+func (s *Stream) Send(header, body []byte) error {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
 	size, copiedBytes := len(header)+len(body), len(body)
 	if size > maxCopiedBytes {
 		copiedBytes = 0
 	}
 	buffer := BufferPool.Get(lengthBytes + len(header) + copiedBytes)
 	defer BufferPool.Put(buffer)
-	start := append(appendFrameStart((*buffer)[:0], header, len(body)), body[:copiedBytes]...)
+	start := append(append(binary.LittleEndian.AppendUint32((*buffer)[:0], uint32(size)), header...), body[:copiedBytes]...)
 	if s.budgets != nil && (size > maxUnchargedFrameBytes || s.GetBacklogBytes() > 0) {
 		reserved, err := s.budgets.tryReserve(size)
 		if err != nil {

@@ -83,7 +83,7 @@ type Transport struct {
 	// encodingMutex is held while the encoding of a request above largeRequestBytes exists.
 	encodingMutex sync.Mutex
 	// methods and streamHandlers are immutable after Serve.
-	methods        map[string]unaryMethod
+	methods        map[string]*unaryMethod
 	streamHandlers map[string]StreamHandler
 
 	// Until isServing, the accept loop closes each connection.
@@ -98,6 +98,8 @@ type Transport struct {
 	// workers run handlers. Only tasks start them.
 	workers      *concurrent.Pool
 	inboundCount atomic.Int64
+	// batchMessageCount counts the received batch messages, and batchedCallCount their calls.
+	batchMessageCount, batchedCallCount atomic.Uint64
 
 	mutex       sync.RWMutex
 	addresses   map[NodeID]string
@@ -119,7 +121,7 @@ func New(config Config) *Transport {
 		config.Budget = memory.NewBudget("peer request memory", defaultBudgetBytes)
 	}
 	t := &Transport{
-		methods:     map[string]unaryMethod{},
+		methods:     map[string]*unaryMethod{},
 		callClients: map[NodeID]*callClient{},
 		config:      config,
 		frames:      frameClock{origin: time.Now()},
@@ -166,7 +168,9 @@ func (t *Transport) RegisterOpenService(description *grpc.ServiceDesc, implement
 	t.server.RegisterService(description, implementation)
 	for _, method := range description.Methods {
 		name := "/" + description.ServiceName + "/" + method.MethodName
-		t.methods[name] = unaryMethod{method.Handler, implementation, slices.Contains(anonymousMethods, name), new(atomic.Uint64)}
+		t.methods[name] = &unaryMethod{
+			handler: method.Handler, implementation: implementation, allowsAnonymous: slices.Contains(anonymousMethods, name),
+		}
 	}
 }
 
@@ -176,6 +180,11 @@ func (t *Transport) CountCalls(methods ...string) (count uint64) {
 		count += t.methods[name].callCount.Load()
 	}
 	return count
+}
+
+// CountBatches returns how many batch messages this node has received, and how many calls they held.
+func (t *Transport) CountBatches() (messageCount, callCount uint64) {
+	return t.batchMessageCount.Load(), t.batchedCallCount.Load()
 }
 
 // RegisterStream adds the handler of OpenStream for name. It must be called before Serve.
