@@ -45,3 +45,22 @@ of which 240,000 occur at least twice. A cell is how many of 300 such words were
   term without a counted word stands for itself. Merging those FSTs at each step took 24 s, and merging them at the end 7 s.
 
 The last row misses both the 250,000 terms and the 30 s. Its terms would take 20 MB, and each truncation builds the FSTs again.
+
+## Words that the sample lacks
+
+With a language, 1 to 3 of 150 typos found nothing although the statistics had their terms: the misspelled word was in neither the sample
+nor the 20,000 further records, and its stem was too far from the typed word.
+
+| option | why not |
+|---|---|
+| Read a record for every term | Up to 250,000 reads for each build, and a rare form of a common stem is still missed |
+| Keep the words in the index | A posting for each inflected word, or a second dictionary with its own reference counts and checkpoint |
+| Stem every edit of the typed word | 500 candidates for one edit, but over 100,000 for two |
+| **Learn the endings from the sample, and search the stems** | |
+
+The statistics keep each pair of endings by which a sampled word differs from its stem, such as `ies` and `i`. A query aligns each ending with the
+end of the typed word, searches the stems with the edits that remain, and keeps a candidate only if the stemmer maps it back to that stem.
+So the result depends on the terms, and on the sample only for its endings. A seeded test finds all of 800 words outside the sample, in English and Russian.
+This runs only after the listed words have found nothing, because it searches the FST several times.
+
+A suggestion cannot guess an ending, because a record must have the word. It already reads a match of the stem, and now takes the word from that record.

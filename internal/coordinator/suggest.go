@@ -62,6 +62,8 @@ type suggestionCandidate struct {
 	expansion.Suggestion
 	keys        []record.Key
 	isConfirmed bool
+	// substitute, unless it is empty, is a confirmed suggestion with another word of the same stem.
+	substitute string
 }
 
 // suggestionFinder confirms the completions that the term statistics propose.
@@ -108,8 +110,12 @@ func (f *suggestionFinder) appendConfirmed(
 			return nil, err
 		}
 		for _, candidate := range group {
+			text := candidate.substitute
 			if candidate.isConfirmed {
-				texts = append(texts, candidate.Text)
+				text = candidate.Text
+			}
+			if text != "" && !slices.Contains(texts, text) {
+				texts = append(texts, text)
 			}
 		}
 	}
@@ -162,6 +168,15 @@ func (f *suggestionFinder) findMatches(ctx context.Context, candidates []*sugges
 	return f.checkFailures(failures)
 }
 
+// iterateWords yields the words of the last analyzed record.
+func (f *suggestionFinder) iterateWords(yield func(string) bool) {
+	for i := range f.words.GetTermCount() {
+		if !yield(string(f.words.GetTerm(i))) {
+			return
+		}
+	}
+}
+
 // confirmCandidates reads the records of the candidates' keys, and marks the candidates whose words one of them has.
 func (f *suggestionFinder) confirmCandidates(ctx context.Context, candidates []*suggestionCandidate) error {
 	read, owners := baseRead{assignments: f.assignments, ignoresPayload: true}, []*suggestionCandidate(nil)
@@ -174,6 +189,10 @@ func (f *suggestionFinder) confirmCandidates(ctx context.Context, candidates []*
 		if candidate := owners[index]; !candidate.isConfirmed {
 			f.text.analyzeRecord(f.words, &base)
 			candidate.isConfirmed = !slices.ContainsFunc(candidate.Words, lacksWord)
+			if statistics := f.text.statistics; candidate.substitute == "" && statistics.HasSampledWords() &&
+				!candidate.isConfirmed && !slices.ContainsFunc(candidate.Words[:len(candidate.Words)-1], lacksWord) {
+				candidate.substitute = f.text.parser.FindSubstitute(statistics, candidate.Suggestion, f.iterateWords)
+			}
 		}
 		return nil
 	})

@@ -35,8 +35,12 @@ func appendTextDefinitions(definitions []component.Definition, schema *record.Sc
 // is free for it. That includes the memory of an unfinished one, which it replaces.
 func (x *Index) EstimateTextIndex(schema *record.Schema) (requiredBytes, availableBytes int64, err error) {
 	availableBytes = x.GetStats().GetBackfillRoom()
+	fieldCount := 0
+	for _, textIndex := range schema.ListTextIndexes() {
+		fieldCount = max(fieldCount, len(textIndex.Fields))
+	}
 	err = x.rows.RunShortRead(func() error {
-		fixedBytes := textindex.EstimateFixedBytes(x.config.Budget.Limit(), x.table.GetRowLimit())
+		fixedBytes := textindex.EstimateFixedBytes(x.config.Budget.Limit(), x.table.GetRowLimit(), fieldCount)
 		requiredBytes = fixedBytes
 		for _, m := range x.listCurrentMembers() {
 			if schema.Text.Index != nil && m.ID == schema.Text.Index.ID {

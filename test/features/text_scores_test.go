@@ -197,3 +197,31 @@ func TestEveryWordOfALargeVocabularyIsSuggested(t *testing.T) {
 		c.waitUntil(words[i]+" is suggested", func() bool { return slices.Contains(c.suggest(words[i][:10]), words[i]) })
 	}
 }
+
+// A third of the words are in neither the node's sample nor its records for rare terms.
+func TestWordsOutsideTheSampleAreCorrectedAndSuggested(t *testing.T) {
+	t.Parallel()
+	c, random := startSearchCluster(t, 1, 1), rand.New(rand.NewPCG(7, 8))
+	c.requireResponse("PUT", "/v1/text", object{"language": "en"})
+	c.putTitles("shoes", "shoes")
+	c.waitUntil("stems match", func() bool { return len(c.searchCategory("shoes", "shoe", nil).Records) == 1 })
+	const consonants, vowels = "bdgkmprt", "aiou"
+	words, operations := make([]string, 2*termstats.SampledDocumentCount+5000), []object(nil)
+	for i, number := range random.Perm(1 << 20)[:len(words)] {
+		for range 4 {
+			words[i], number = words[i]+string(vowels[number%4])+string(consonants[number/4%8]), number/32
+		}
+		words[i] += []string{"ations", "ingly", "fulness"}[i%3]
+		operations = append(operations, newPut(words[i], object{"title": words[i]}))
+	}
+	c.writeOperations(operations...)
+	for _, word := range words[len(words)-30:] {
+		typed := word[:3] + "z" + word[4:9] + word[10:11] + word[9:10] + word[11:]
+		c.waitUntil(typed+" finds "+word, func() bool {
+			return len(c.search(object{"text": typed, "filter": object{"$id": word}}).Records) == 1
+		})
+		for _, length := range []int{8, 11} {
+			c.waitUntil(word+" is suggested", func() bool { return slices.Contains(c.suggest(word[:length]), word) })
+		}
+	}
+}

@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
 
 // termCase has titles with the ids a, b and so on, and maps each query to the ids that have all its terms.
@@ -278,4 +281,31 @@ func TestExistsFindsListingsWithoutAText(t *testing.T) {
 
 	c.requireRefusal("/v1/query", object{"filter": object{"title": "coat"}}, "expected only exists")
 	c.requireRefusal("/v1/purges", object{"filter": object{"$or": []object{{"title": absent}}}}, "which a purge or an update does not take")
+}
+
+func TestExistsWorksForManyTextFields(t *testing.T) {
+	t.Parallel()
+	const fieldCount = 40
+	c, fields := &searchCluster{testCluster: startNodes(t, localcluster.Config{NodeCount: 1})}, map[string]string{}
+	var operations []object
+	for i := range fieldCount {
+		name := fmt.Sprintf("title_%02d", i)
+		fields[name], operations = "text", append(operations, newPut(name, object{name: "coat"}))
+	}
+	_, err := c.Init(t.Context(), &lagboundv1.InitRequest{Replicas: 1, Schema: &lagboundv1.Schema{Dimensions: 2, Fields: fields}})
+	require.NoError(t, err)
+	c.writeOperations(operations...)
+	requireEachField := func() {
+		for name := range fields {
+			found := c.search(object{"text": "coat", "filter": object{name: object{"exists": true}}, "count": true})
+			require.Equal(t, 1, *found.Count, name)
+			require.Equal(t, name, found.Records[0].ID)
+		}
+	}
+	requireEachField()
+	require.NoError(t, c.Stop(t.Context()))
+	require.NoError(t, c.StartNodes())
+	require.NoError(t, c.WaitUntilReady(t.Context()))
+	requireEachField()
+	c.requireConsistent()
 }

@@ -76,9 +76,6 @@ func (s *Schema) completeTextIndex(id ComponentID) {
 // TextPresenceField marks a result of NewTextPresenceCondition.
 const TextPresenceField FieldID = MaxFieldCount + 9
 
-// MaxTextPresenceFields is the number of a TextIndex's first Fields on which it evaluates such a condition.
-const MaxTextPresenceFields = 16
-
 // NewTextPresenceCondition returns the condition that the text field id is not empty, or unless exists, is absent or
 // empty. Filter.Matches needs a record whose TextPart was read.
 func NewTextPresenceCondition(id FieldID, exists bool) Condition {

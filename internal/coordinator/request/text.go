@@ -104,17 +104,10 @@ func parseTextPresence(schema *record.Schema, field record.Field, message *lagbo
 	if collectOperators(message) != existsOperator {
 		return record.Condition{}, newInvalidError(" names the text field %q, expected only exists, or $text to search it", field.Name)
 	}
-	index := -1
-	if schema.Text.Index != nil && !schema.Dropped.Contains(field.ID) {
-		index = slices.IndexFunc(schema.Text.Index.Fields, func(indexed record.Field) bool { return indexed.ID == field.ID })
-	}
-	switch {
-	case index < 0:
+	isField := func(indexed record.Field) bool { return indexed.ID == field.ID }
+	if schema.Text.Index == nil || schema.Dropped.Contains(field.ID) || !slices.ContainsFunc(schema.Text.Index.Fields, isField) {
 		return record.Condition{}, newSchemaError(apierror.InvalidArgument,
 			" names a text field whose index is still being built, or was dropped; status shows which")
-	case index >= record.MaxTextPresenceFields:
-		return record.Condition{}, newInvalidError(" names indexed text field number %d, but only the first %d take exists",
-			index+1, record.MaxTextPresenceFields)
 	}
 	return record.NewTextPresenceCondition(field.ID, *message.Exists), nil
 }

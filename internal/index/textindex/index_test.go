@@ -52,7 +52,7 @@ func TestIndexFollowsAModel(t *testing.T) {
 		assert.Len(t, m.countFrequencies(), stats.TermCount)
 		budget := m.index.config.Budget
 		assert.Equal(t, budget.Used(),
-			stats.SegmentBytes+stats.DictionaryBytes+EstimateFixedBytes(budget.Limit(), modelIDLimit))
+			stats.SegmentBytes+stats.DictionaryBytes+EstimateFixedBytes(budget.Limit(), modelIDLimit, 0))
 		assert.Len(t, m.index.segments, stats.SegmentCount)
 	})
 }

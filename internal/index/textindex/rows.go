@@ -4,8 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
-
-	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 // fingerprint identifies a row's text. It is keyed, and is compared only with other texts of the same row, so two
@@ -16,22 +14,26 @@ type fingerprint [6]byte
 type documentSummary struct {
 	fingerprint  fingerprint
 	postingCount uint16
-	// presentFields has a bit for each of the first record.MaxTextPresenceFields fields that is not empty.
-	presentFields uint16
+	// presentFields has a bit for each field that is not empty.
+	presentFields uint64
 }
+
+// fieldsPerRowEntry fields have their presence in a rowEntry, and any others in Index.presentFields.
+const fieldsPerRowEntry = 16
 
 // rowEntry locates a row's document, unless slot is 0.
 type rowEntry struct {
-	slot, document uint16
-	documentSummary
+	slot, document              uint16
+	fingerprint                 fingerprint
+	postingCount, presentFields uint16
 }
 
 func (d Document) isEmpty() bool {
 	return !slices.ContainsFunc(d, func(text []byte) bool { return len(text) > 0 })
 }
 
-func (d Document) collectPresentFields() (fields uint16) {
-	for i, text := range d[:min(len(d), record.MaxTextPresenceFields)] {
+func (d Document) collectPresentFields() (fields uint64) {
+	for i, text := range d {
 		if len(text) > 0 {
 			fields |= 1 << i
 		}
@@ -39,10 +41,16 @@ func (d Document) collectPresentFields() (fields uint16) {
 	return fields
 }
 
-// HasField reports whether row has a text for the field at fieldIndex, which is below record.MaxTextPresenceFields.
-// It requires the shared lock.
+// HasField reports whether row has a text for the field at fieldIndex. It requires the shared lock.
 func (x *Index) HasField(row uint32, fieldIndex int) bool {
-	return x.rows.Items[row].presentFields>>fieldIndex&1 != 0
+	return x.getPresentFields(row)>>fieldIndex&1 != 0
+}
+
+func (x *Index) getPresentFields(row uint32) uint64 {
+	if entry := &x.rows.Items[row]; x.presentFields == nil || entry.slot == 0 {
+		return uint64(entry.presentFields)
+	}
+	return x.presentFields.Items[row]
 }
 
 func (x *Index) computeFingerprint(document Document) fingerprint {
@@ -57,10 +65,21 @@ func (x *Index) computeFingerprint(document Document) fingerprint {
 }
 
 // GrowRows makes the rows below rowLimit usable, or returns memory.ErrExhausted. It requires the exclusive lock.
-func (x *Index) GrowRows(rowLimit int) error { return x.rows.Grow(rowLimit) }
+func (x *Index) GrowRows(rowLimit int) error {
+	if x.presentFields != nil {
+		if err := x.presentFields.Grow(rowLimit); err != nil {
+			return err
+		}
+	}
+	return x.rows.Grow(rowLimit)
+}
 
 // ShrinkRows releases the rows from rowLimit on, which have no document. It requires the exclusive lock.
-func (x *Index) ShrinkRows(rowLimit int) { x.rows.Shrink(rowLimit) }
+func (x *Index) ShrinkRows(rowLimit int) {
+	if x.rows.Shrink(rowLimit); x.presentFields != nil {
+		x.presentFields.Shrink(rowLimit)
+	}
+}
 
 // MoveRow moves the document of source, if any, to destination, which has none. It requires the exclusive lock.
 func (x *Index) MoveRow(source, destination uint32) {
@@ -68,6 +87,9 @@ func (x *Index) MoveRow(source, destination uint32) {
 	x.rows.Items[source], x.rows.Items[destination] = rowEntry{}, entry
 	if entry.slot != 0 {
 		x.slots[entry.slot].SetRow(int(entry.document), destination)
+	}
+	if x.presentFields != nil {
+		x.presentFields.Items[destination] = x.presentFields.Items[source]
 	}
 }
 
@@ -86,7 +108,10 @@ func (x *Index) RemoveDocument(row uint32) {
 // replaceDocument makes a document of owner live, in place of the one that row has.
 func (x *Index) replaceDocument(row uint32, owner *segment, document int, summary documentSummary) {
 	x.RemoveDocument(row)
-	x.rows.Items[row] = rowEntry{owner.slot, uint16(document), summary}
+	x.rows.Items[row] = rowEntry{owner.slot, uint16(document), summary.fingerprint, summary.postingCount, uint16(summary.presentFields)}
+	if x.presentFields != nil {
+		x.presentFields.Items[row] = summary.presentFields
+	}
 	owner.SetRow(document, row)
 	owner.livePostingCount += int(summary.postingCount)
 	x.live.addCounts(1, int(summary.postingCount))

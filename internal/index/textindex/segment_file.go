@@ -30,7 +30,12 @@ type segmentFile struct {
 type segmentDocuments struct {
 	rows    []uint32
 	keys    []record.Key
-	entries []rowEntry
+	entries []savedDocument
+}
+
+type savedDocument struct {
+	document uint16
+	documentSummary
 }
 
 func (d *segmentDocuments) resizeTo(count int) {
@@ -43,7 +48,8 @@ func (d *segmentDocuments) copyFrom(x *Index, source *segment) {
 	d.rows = source.AppendLiveRows(d.rows[:0], source.GetLiveBitmap())
 	x.config.Table.GetKeys(d.rows, d.keys)
 	for i, row := range d.rows {
-		d.entries[i] = x.rows.Items[row]
+		entry := &x.rows.Items[row]
+		d.entries[i] = savedDocument{entry.document, documentSummary{entry.fingerprint, entry.postingCount, x.getPresentFields(row)}}
 	}
 }
 
@@ -61,7 +67,7 @@ func (x *Index) writeSegmentFile(directory Directory, name string, source *segme
 		for i, entry := range documents.entries {
 			item := append(binary.AppendUvarint(buffer, uint64(entry.document)), documents.keys[i][:]...)
 			item = append(item, entry.fingerprint[:]...)
-			writeItem(wire.AppendUvarints(item, uint64(entry.postingCount), uint64(entry.presentFields)))
+			writeItem(wire.AppendUvarints(item, uint64(entry.postingCount), entry.presentFields))
 		}
 		var term []byte
 		for entry := range source.IterateEntries() {
@@ -108,7 +114,7 @@ func (x *loader) loadTrailer(trailer []byte, name string, lists *postings.Segmen
 		entry := &documents.entries[i]
 		entry.document, documents.keys[i] = uint16(decoder.ReadUvarint()), record.ReadKey(&decoder)
 		copy(entry.fingerprint[:], decoder.ReadFixed(uint64(len(entry.fingerprint))))
-		entry.postingCount, entry.presentFields = uint16(decoder.ReadUvarint()), uint16(decoder.ReadUvarint())
+		entry.postingCount, entry.presentFields = uint16(decoder.ReadUvarint()), decoder.ReadUvarint()
 	}
 	// The terms are decoded in chunks, because a slice header for each would be larger than the file's trailer.
 	var terms [][]byte

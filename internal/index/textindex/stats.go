@@ -43,8 +43,13 @@ func (s Stats) GetGarbagePercent() float64 {
 	return float64(100*garbageWeight) / float64(max(1, garbageWeight+s.DocumentCount+s.PostingCount))
 }
 
-// EstimateFixedBytes returns the memory that does not depend on the text: the reserve for a merge, and rowLimit rows.
-func EstimateFixedBytes(budgetBytes int64, rowLimit int) int64 {
-	return memory.EstimateArrayBytes(int64(computeMaxSegmentBytes(budgetBytes))) +
+// EstimateFixedBytes returns the memory that does not depend on the text: the reserve for a merge, and rowLimit rows
+// of fieldCount fields.
+func EstimateFixedBytes(budgetBytes int64, rowLimit, fieldCount int) int64 {
+	size := memory.EstimateArrayBytes(int64(computeMaxSegmentBytes(budgetBytes))) +
 		memory.EstimateArrayBytes(int64(rowLimit)*int64(unsafe.Sizeof(rowEntry{})))
+	if fieldCount > fieldsPerRowEntry {
+		size += memory.EstimateArrayBytes(8 * int64(rowLimit))
+	}
+	return size
 }

@@ -42,7 +42,7 @@ func newAttemptBuilder(parsed *ParsedQuery, statistics *termstats.Statistics, re
 }
 
 func (b *attemptBuilder) stemWord(word string) string {
-	return string(b.parsed.analyzer.StemWord([]byte(word)))
+	return b.parsed.analyzer.StemString(word)
 }
 
 func (b *attemptBuilder) addEquivalents() {

@@ -60,8 +60,13 @@ func (q *ParsedQuery) IterateAttempts(statistics *termstats.Statistics, options 
 		if !yield(builder.copyAttempt()) {
 			return
 		}
-		if options.CorrectsTypos && builder.addAllCorrections() && !yield(builder.copyAttempt()) {
-			return
+		deriveCorrections := func(word string, limit int) []termstats.Word {
+			return statistics.DeriveCorrections(word, builder.stemWord, limit)
+		}
+		for _, findCorrections := range []correctionSource{statistics.FindCorrections, deriveCorrections} {
+			if options.CorrectsTypos && builder.addAllCorrections(findCorrections) && !yield(builder.copyAttempt()) {
+				return
+			}
 		}
 		if options.Match == MatchAuto {
 			builder.attempt.Query.RequiresAll = false
@@ -119,10 +124,13 @@ func (b *attemptBuilder) addLikelyCorrections() {
 	}
 }
 
-func (b *attemptBuilder) addAllCorrections() (hasAdded bool) {
+// correctionSource returns up to limit corrections of word, the likeliest first.
+type correctionSource func(word string, limit int) []termstats.Word
+
+func (b *attemptBuilder) addAllCorrections(findCorrections correctionSource) (hasAdded bool) {
 	previousTermCount := b.termCount
 	for i, word := range b.parsed.words {
-		corrections := b.statistics.FindCorrections(word.word, maxCorrectionCount+1)
+		corrections := findCorrections(word.word, maxCorrectionCount+1)
 		if len(corrections) > maxCorrectionCount {
 			corrections, b.attempt.IsIncomplete = corrections[:maxCorrectionCount], true
 		}

@@ -37,13 +37,13 @@ func (c *completionCache) addEntry(prefix string, words []Word) {
 // FindCompletions returns up to limit words that begin with prefix, the most frequent first. They are read-only.
 func (s *Statistics) FindCompletions(prefix string, limit int) []Word {
 	if limit > MaxCompletions {
-		return selectMostFrequent(s.iterateWords(prefix, nil), nil, limit)
+		return selectMostFrequent(iteratePrefix(s.words, prefix, nil), nil, limit)
 	}
 	words := s.completions.getEntry(prefix)
 	if words == nil {
 		wordCount := 0
 		words = selectMostFrequent(func(yield func([]byte, int) bool) {
-			s.iterateWords(prefix, nil)(func(word []byte, frequency int) bool {
+			iteratePrefix(s.words, prefix, nil)(func(word []byte, frequency int) bool {
 				wordCount++
 				return yield(word, frequency)
 			})

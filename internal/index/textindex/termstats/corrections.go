@@ -5,6 +5,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/blevesearch/vellum"
 )
 
 const (
@@ -28,9 +30,8 @@ func countAllowedEdits(word string) int {
 // letters, or two from one of at least 9. Closer words come first, and then more frequent ones. A word with a digit
 // has no corrections.
 func (s *Statistics) FindCorrections(word string, limit int) (corrections []Word) {
-	_, firstLetterBytes := utf8.DecodeRuneInString(word)
 	for editCount := 1; editCount <= countAllowedEdits(word) && len(corrections) < limit; editCount++ {
-		words := s.iterateWords(word[:firstLetterBytes], newEditAutomaton(word, editCount))
+		words := iterateNearStrings(s.words, word, editCount)
 		for _, found := range selectMostFrequent(words, nil, limit+1) {
 			if found.Text != word && len(corrections) < limit && !slices.Contains(corrections, found) {
 				corrections = append(corrections, found)
@@ -38,6 +39,12 @@ func (s *Statistics) FindCorrections(word string, limit int) (corrections []Word
 		}
 	}
 	return corrections
+}
+
+// iterateNearStrings yields the strings of set that are within editCount edits of word, and have its first letter.
+func iterateNearStrings(set *vellum.FST, word string, editCount int) Frequencies {
+	_, firstLetterBytes := utf8.DecodeRuneInString(word)
+	return iteratePrefix(set, word[:firstLetterBytes], newEditAutomaton(word, editCount))
 }
 
 // editState describes an input of letterCount letters, and the first bytes of another.
@@ -51,6 +58,8 @@ type editState struct {
 	pending            [utf8.UTFMax]byte
 }
 
+var initialEditState = editState{band: [bandWidth]uint8{maxEdits + 1, maxEdits + 1, 0, 1, 2}}
+
 // editAutomaton is a vellum.Automaton for the strings within editCount edits of word that keep its first letter.
 // A transposition is one edit. It creates only the states that a search reaches, whereas vellum's own Levenshtein
 // automaton allocates 1 to 5 MB for a word. See journal/text-analysis.md.
@@ -61,8 +70,7 @@ type editAutomaton struct {
 }
 
 func newEditAutomaton(word string, editCount int) *editAutomaton {
-	start := editState{band: [bandWidth]uint8{maxEdits + 1, maxEdits + 1, 0, 1, 2}}
-	return &editAutomaton{[]rune(word), uint8(editCount), []editState{startState: start}}
+	return &editAutomaton{[]rune(word), uint8(editCount), []editState{startState: initialEditState}}
 }
 
 func (a *editAutomaton) Start() int               { return startState }

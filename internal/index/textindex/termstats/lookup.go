@@ -31,10 +31,10 @@ func iterateFST(open func() (fstIterator, error)) Frequencies {
 	}
 }
 
-// iterateWords yields the words that have prefix, and that automaton accepts unless it is nil.
-func (s *Statistics) iterateWords(prefix string, automaton vellum.Automaton) Frequencies {
+// iteratePrefix yields the strings of set that have prefix, and that automaton accepts unless it is nil.
+func iteratePrefix(set *vellum.FST, prefix string, automaton vellum.Automaton) Frequencies {
 	// The byte 0xff does not occur in UTF-8.
-	open := func() (fstIterator, error) { return s.words.Search(automaton, []byte(prefix), []byte(prefix+"\xff")) }
+	open := func() (fstIterator, error) { return set.Search(automaton, []byte(prefix), []byte(prefix+"\xff")) }
 	return iterateFST(open)
 }
 

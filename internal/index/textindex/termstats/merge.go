@@ -7,17 +7,24 @@ import (
 // Merge adds up the statistics of nodes that together cover all shards. One node is a uniform sample, which is enough
 // for weights, but it lacks the rare words that a small cluster must still correct and suggest.
 func Merge(parts []*Statistics) (*Statistics, error) {
-	var terms, words []*vellum.FST
+	var terms, words, endings []*vellum.FST
 	documentCount, hasWords := 0, false
 	for _, part := range parts {
 		terms, words = append(terms, part.terms), append(words, part.words)
 		documentCount += part.documentCount
 		hasWords = hasWords || part.words != part.terms
+		if part.endings != nil {
+			endings = append(endings, part.endings)
+		}
 	}
 	if !hasWords {
 		return Build(documentCount, sumFrequencies(terms), nil)
 	}
-	return Build(documentCount, sumFrequencies(terms), sumFrequencies(words))
+	var sumOfEndings Frequencies
+	if endings != nil {
+		sumOfEndings = sumFrequencies(endings)
+	}
+	return buildWithLimit(documentCount, sumFrequencies(terms), sumFrequencies(words), sumOfEndings, MaxEntries)
 }
 
 // SumTerms yields the terms of parts, with the sums of their frequencies.

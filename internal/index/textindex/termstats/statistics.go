@@ -33,7 +33,8 @@ type Frequencies = iter.Seq2[[]byte, int]
 
 // Statistics is safe for concurrent use. Its encoding is:
 //
-//	uvarint document count | FST of terms | FST of unstemmed words, or nothing if they are the terms | SHA-256
+//	uvarint document count | FST of terms | FST of unstemmed words, or nothing if they are the terms |
+//	FST of the words' endings, or nothing unless the words are a sample | SHA-256
 //
 // Each FST is in vellum's format, after its uvarint length, and maps a string to its frequency.
 type Statistics struct {
@@ -41,24 +42,25 @@ type Statistics struct {
 	documentCount int
 	termBytes     []byte
 	terms, words  *vellum.FST
-	completions   completionCache
+	// endings has the end of a word and that of its stem, each from their first difference on. It may be nil.
+	endings     *vellum.FST
+	completions completionCache
 }
 
 // Build keeps the MaxEntries most frequent terms and words. words is nil if the analyzer does not stem.
 func Build(documentCount int, terms, words Frequencies) (*Statistics, error) {
-	return buildWithLimit(documentCount, terms, words, MaxEntries)
+	return buildWithLimit(documentCount, terms, words, nil, MaxEntries)
 }
 
-func buildWithLimit(documentCount int, terms, words Frequencies, maxEntries int) (*Statistics, error) {
-	termBytes, err := buildFST(terms, maxEntries)
-	var wordBytes []byte
-	if err == nil && words != nil {
-		wordBytes, err = buildFST(words, maxEntries)
+func buildWithLimit(documentCount int, terms, words, endings Frequencies, maxEntries int) (*Statistics, error) {
+	encoding := binary.AppendUvarint(nil, uint64(documentCount))
+	for _, frequencies := range []Frequencies{terms, words, endings} {
+		set, err := buildFST(frequencies, maxEntries)
+		if err != nil {
+			return nil, fmt.Errorf("build term statistics: %w", err)
+		}
+		encoding = wire.AppendBytes(encoding, set)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("build term statistics: %w", err)
-	}
-	encoding := wire.AppendBytes(wire.AppendBytes(binary.AppendUvarint(nil, uint64(documentCount)), termBytes), wordBytes)
 	digest := sha256.Sum256(encoding)
 	return Decode(append(encoding, digest[:]...))
 }
@@ -77,8 +79,11 @@ var GetEmpty = sync.OnceValue(func() *Statistics {
 	return statistics
 })
 
-// buildFST keeps the first strings among those that tie at the limit.
+// buildFST keeps the first strings among those that tie at the limit. It returns nothing for nil frequencies.
 func buildFST(frequencies Frequencies, maxEntries int) ([]byte, error) {
+	if frequencies == nil {
+		return nil, nil
+	}
 	minFrequency, tieCount := findCutoff(frequencies, maxEntries)
 	var output bytes.Buffer
 	builder, err := vellum.New(&output, nil)
@@ -128,13 +133,16 @@ func Decode(encoding []byte) (*Statistics, error) {
 	decoder := wire.NewDecoder(content)
 	statistics := &Statistics{encoding: encoding, documentCount: int(decoder.ReadUvarint())}
 	statistics.termBytes = decoder.ReadBytes()
-	wordBytes := decoder.ReadBytes()
+	wordBytes, endingBytes := decoder.ReadBytes(), decoder.ReadBytes()
 	err := decoder.Finish()
 	if err == nil {
 		statistics.terms, err = vellum.Load(statistics.termBytes)
 	}
 	if statistics.words = statistics.terms; err == nil && len(wordBytes) > 0 {
 		statistics.words, err = vellum.Load(wordBytes)
+	}
+	if err == nil && len(endingBytes) > 0 {
+		statistics.endings, err = vellum.Load(endingBytes)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode term statistics: %w", err)

@@ -108,7 +108,7 @@ func TestMergeAddsFrequencies(t *testing.T) {
 
 // computeEditDistance fills the whole matrix of optimal string alignment.
 func computeEditDistance(a, b []rune) int {
-	var distances [16][16]int
+	var distances [24][24]int
 	for i := range len(a) + 1 {
 		for j := range len(b) + 1 {
 			distances[i][j] = max(i, j)

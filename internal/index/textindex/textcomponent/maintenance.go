@@ -75,11 +75,11 @@ func (c *Component) measureValues() valueSizes {
 }
 
 // computeFootprint sets aside the memory of the garbage that edits may still add before any of it is reclaimed.
-func (v valueSizes) computeFootprint(budgetBytes int64) capacity.Footprint {
+func (v valueSizes) computeFootprint(budgetBytes int64, fieldCount int) capacity.Footprint {
 	excessBytes := v.garbageBytes - v.liveBytes*textindex.MaxGarbagePercent/(100-textindex.MaxGarbagePercent)
 	return capacity.Footprint{
 		EstimateArrayBytes: func(rowLimit, _ int) int64 {
-			return textindex.EstimateFixedBytes(budgetBytes, rowLimit) + max(0, -excessBytes)
+			return textindex.EstimateFixedBytes(budgetBytes, rowLimit, fieldCount) + max(0, -excessBytes)
 		},
 		ValueBytes: v.liveBytes + v.garbageBytes, FreeValueBytes: max(0, excessBytes), LiveValueBytes: v.liveBytes,
 	}
@@ -87,11 +87,11 @@ func (v valueSizes) computeFootprint(budgetBytes int64) capacity.Footprint {
 
 // GetFootprint implements component.Structure.
 func (c *Component) GetFootprint() capacity.Footprint {
-	return c.measureValues().computeFootprint(c.environment.Budget.Limit())
+	return c.measureValues().computeFootprint(c.environment.Budget.Limit(), len(c.kind.Fields))
 }
 
 // EstimateFootprint implements component.Structure.
 func (c *Component) EstimateFootprint(peer component.Peer) capacity.Footprint {
 	scaled := valueSizes{liveBytes: int64(float64(c.measureValues().liveBytes) * peer.RowRatio)}
-	return scaled.computeFootprint(peer.Budget.Limit())
+	return scaled.computeFootprint(peer.Budget.Limit(), len(c.kind.Fields))
 }

@@ -76,5 +76,5 @@ func TestDropDuringTheWriteOfAFileReleasesMemoryAfterIt(t *testing.T) {
 	directory := itemlog.Directory{FS: errorfs.Wrap(vfs.NewMem(), dropComponent), Path: "index"}
 	_, err := f.index.BeginCheckpoint().WriteLogs(directory, func(work func() error) error { return work() })
 	require.ErrorIs(t, err, index.ErrCheckpointAborted)
-	assert.Less(t, f.config.Budget.Used(), bytesAtDrop-textindex.EstimateFixedBytes(f.config.Budget.Limit(), 0))
+	assert.Less(t, f.config.Budget.Used(), bytesAtDrop-textindex.EstimateFixedBytes(f.config.Budget.Limit(), 0, 0))
 }

@@ -42,7 +42,7 @@ type wordCollector struct {
 }
 
 // addWords counts the words of a uniform sample. For each term that the sample lacks, it then adds one record, so that
-// a rare word is corrected and suggested too. Beyond maxRareTermCount, such a term stands for its words.
+// a rare word is found quickly too. Beyond maxRareTermCount, such a term stands for its words.
 func (c *Component) addWords(
 	ctx context.Context, scope rowtable.Scope, statistics *termstats.Statistics, records RecordSource, budget *memory.Budget,
 ) (*termstats.Statistics, error) {
@@ -59,7 +59,10 @@ func (c *Component) addWords(
 	if err != nil {
 		return nil, err
 	}
-	return statistics.ReplaceWords(termstats.SumTerms(w.parts))
+	if isComplete {
+		return statistics.ReplaceWords(termstats.SumTerms(w.parts))
+	}
+	return statistics.ReplaceWordsBySample(termstats.SumTerms(w.parts), c.kind.Analyzer.StemString)
 }
 
 func (w *wordCollector) closeCounter() {
