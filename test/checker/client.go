@@ -132,7 +132,7 @@ func (c *Client) Query(ctx context.Context, request QueryRequest) Query {
 	query := Query{QueryRequest: request}
 	filter, consistency, limit := request.Filter.encode(), request.encodeConsistency(), uint32(request.Limit)
 	switch {
-	case len(request.Facets) > 0:
+	case request.Kind == Count && len(request.Facets) > 0:
 		query.Pages = []Page{c.countFacets(ctx, &request)}
 	case request.Kind == Count:
 		response, call := invoke(ctx, c, c.Service.Count, &lagboundv1.CountRequest{Filter: filter, Consistency: consistency, AllowPartial: request.AllowsPartial})
@@ -148,6 +148,13 @@ func (c *Client) Query(ctx context.Context, request QueryRequest) Query {
 		if request.OrderByPrice {
 			message.OrderBy = &lagboundv1.OrderBy{Field: "price", Descending: request.IsDescending}
 		}
+		for i := range request.Order {
+			message.ThenBy = append(message.ThenBy, request.Order[i].encode())
+		}
+		if request.Order != nil {
+			message.OrderBy, message.ThenBy = message.ThenBy[0], message.ThenBy[1:]
+		}
+		message.Count, message.Facets = request.HasSummary, encodeFacets(request.Facets)
 		for len(query.Pages) == 0 || message.Cursor != "" && len(query.Pages) != request.MaxPages {
 			response, call := invoke(ctx, c, c.Service.Query, message)
 			message.Cursor = response.GetNextCursor()
@@ -156,6 +163,7 @@ func (c *Client) Query(ctx context.Context, request QueryRequest) Query {
 				MissingShards: response.GetMissingShards(), IsUnconfirmed: response.GetMissingShardsUnconfirmed(),
 				MissingRanges: convertRanges(response.GetMissingRanges()),
 			})
+			query.Pages[len(query.Pages)-1].decodeSummary(request.Facets, response)
 		}
 	}
 	c.recorder.update(func(h *History) { h.Queries = append(h.Queries, query) })

@@ -15,9 +15,10 @@ const minIncompleteValueCount = 1000
 
 // Facet asks for the most frequent values of seller, category or sizes, or for ranges of price.
 type Facet struct {
-	Field      string
-	Limit      int     `json:",omitempty"`
-	Boundaries []int64 `json:",omitempty"`
+	Field             string
+	Limit             int     `json:",omitempty"`
+	Boundaries        []int64 `json:",omitempty"`
+	ExcludesOwnFilter bool    `json:",omitempty"`
 }
 
 // FacetResult is the answer to one Facet.
@@ -67,37 +68,46 @@ func (f *Facet) listBucketNames(content *Content, rangeNames []string) []string 
 	}
 }
 
-func (c *Client) countFacets(ctx context.Context, request *QueryRequest) Page {
-	message := &lagboundv1.FacetsRequest{
-		Filter: request.Filter.encode(), Consistency: request.encodeConsistency(), AllowPartial: request.AllowsPartial,
-		Facets: map[string]*lagboundv1.Facet{},
-	}
-	for _, facet := range request.Facets {
-		message.Facets[facet.Field] = &lagboundv1.Facet{Boundaries: facet.Boundaries}
+func encodeFacets(facets []Facet) map[string]*lagboundv1.Facet {
+	messages := map[string]*lagboundv1.Facet{}
+	for _, facet := range facets {
+		messages[facet.Field] = &lagboundv1.Facet{Boundaries: facet.Boundaries, ExcludeOwnFilter: facet.ExcludesOwnFilter}
 		if facet.Limit > 0 {
-			message.Facets[facet.Field].Limit = new(uint32(facet.Limit))
+			messages[facet.Field].Limit = new(uint32(facet.Limit))
 		}
 	}
-	response, call := invoke(ctx, c, c.Service.Facets, message)
+	return messages
+}
+
+func (c *Client) countFacets(ctx context.Context, request *QueryRequest) Page {
+	response, call := invoke(ctx, c, c.Service.Facets, &lagboundv1.FacetsRequest{
+		Filter: request.Filter.encode(), Consistency: request.encodeConsistency(), AllowPartial: request.AllowsPartial,
+		Facets: encodeFacets(request.Facets),
+	})
 	page := Page{
-		Call: call, Count: int(response.GetCount()),
-		MissingShards: response.GetMissingShards(), IsUnconfirmed: response.GetMissingShardsUnconfirmed(),
+		Call: call, MissingShards: response.GetMissingShards(), IsUnconfirmed: response.GetMissingShardsUnconfirmed(),
 		MissingRanges: convertRanges(response.GetMissingRanges()),
 	}
+	page.decodeSummary(request.Facets, response)
+	return page
+}
+
+// decodeSummary stores the count of response, and its result for each of facets.
+func (p *Page) decodeSummary(facets []Facet, response summary) {
+	p.Count = int(response.GetCount())
 	for _, field := range response.GetIncompleteFacets() {
-		if message.Facets[field] == nil {
-			page.Code, page.Message = Malformed, fmt.Sprintf("incomplete_facets has %q, which was not requested", field)
+		if !slices.ContainsFunc(facets, func(facet Facet) bool { return facet.Field == field }) {
+			p.Code, p.Message = Malformed, fmt.Sprintf("incomplete_facets has %q, which was not requested", field)
 		}
 	}
-	page.checkLength(len(response.GetFacets()), len(request.Facets))
-	for _, facet := range request.Facets {
+	p.checkLength(len(response.GetFacets()), len(facets))
+	for _, facet := range facets {
 		result := FacetResult{IsIncomplete: slices.Contains(response.GetIncompleteFacets(), facet.Field)}
 		for _, bucket := range response.GetFacets()[facet.Field].GetBuckets() {
 			result.Buckets = append(result.Buckets, Bucket{cmp.Or(bucket.GetValue(), formatRange(bucket.Gte, bucket.Lt)), int(bucket.Count)})
 		}
-		page.Facets = append(page.Facets, result)
+		p.Facets = append(p.Facets, result)
 	}
-	return page
 }
 
 // computeBucketBounds returns, by bucket, the records that were in it throughout, and those that can have been.

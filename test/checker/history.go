@@ -214,14 +214,21 @@ type QueryRequest struct {
 	// GroupField, unless it is empty, limits a search to GroupLimit records for each value.
 	GroupField string `json:",omitempty"`
 	GroupLimit int    `json:",omitempty"`
+	// Boosts belong to a search, and Order, which replaces OrderByPrice, to a field query.
+	Boosts []Boost    `json:",omitempty"`
+	Order  []OrderKey `json:",omitempty"`
+	// HasSummary makes a search or a field query also return its count and Facets.
+	HasSummary bool `json:",omitempty"`
 	// Facets make a count a request for facets.
 	Facets []Facet `json:",omitempty"`
 }
 
 func (r *QueryRequest) isVectorSearch() bool { return r.Kind == Search && r.Text == nil }
 
-// hasExactOrder reports whether a search must return its best matches.
-func (r *QueryRequest) hasExactOrder() bool { return r.IsExact || r.Text != nil }
+// hasExactOrder reports whether a request must return its first matches.
+func (r *QueryRequest) hasExactOrder() bool {
+	return r.IsExact || r.Text != nil || r.OrderByPrice || r.Order != nil
+}
 
 // Query is an index query with one Page for each call. Only the last can have failed.
 type Query struct {

@@ -46,6 +46,7 @@ func (w *Write) encode() *lagboundv1.Operation {
 		{"rating", TypedPart, client.Float64(content.Typed.Rating), content.Typed.Rating == 0},
 		{"promoted", TypedPart, client.Bool(content.Typed.Promoted == True), content.Typed.Promoted == 0},
 		{"listed_at", TypedPart, client.Timestamp(time.UnixMicro(content.Typed.ListedAt)), content.Typed.ListedAt == 0},
+		{"location", TypedPart, content.Typed.Location.encode(), content.Typed.Location == Location{}},
 	} {
 		if !field.isAbsent {
 			operation.Fields[field.name] = field.value

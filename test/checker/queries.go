@@ -33,16 +33,13 @@ func (a *analysis) checkQuery(query *Query) {
 	if len(pages) == 0 {
 		return
 	}
+	if query.Kind == Count || query.HasSummary {
+		a.checkSummaries(query, pages)
+	}
 	switch query.Kind {
 	case Search:
 		a.checkSearch(query, pages)
-	case Count:
-		c := a.newQueryCheck(query, pages)
-		c.checkCount()
-		for i := range query.Facets {
-			c.checkFacet(&query.Facets[i], &pages[0].Facets[i])
-		}
-	default:
+	case FieldQuery:
 		c := a.newQueryCheck(query, pages)
 		c.checkCoverage(c.checkRecords())
 	}
@@ -77,10 +74,15 @@ func (c *queryCheck) matches(id string, content *Content) bool {
 }
 
 // computeRank returns a number that rises along the result, for content that matches.
-func (c *queryCheck) computeRank(content *Content) float64 {
+func (c *queryCheck) computeRank(id string, content *Content) float64 {
+	factor, maxFactor := c.query.computeFactors(id, content)
 	switch {
 	case c.query.Text != nil:
-		return c.query.Text.computeRank(content)
+		return c.query.Text.computeRank(content) * factor / maxFactor
+	case c.query.Boosts != nil:
+		return (c.distances.Compute(c.query.Embedding, content.Embedding)/2 - 1) * factor / maxFactor
+	case c.query.Order != nil:
+		return computeOrderRank(c.query.Order, content)
 	case c.query.Kind == Search:
 		return c.distances.Compute(c.query.Embedding, content.Embedding)
 	case !c.query.OrderByPrice:
@@ -130,9 +132,9 @@ func (c *queryCheck) checkRecords() (pageIndexes map[string]int, lastRank float6
 				c.reportQuery(P3, "record %s does not match", formatJSON(record))
 				continue
 			}
-			rank := c.computeRank(&record.Content)
-			if c.query.isVectorSearch() && !(math.Abs(rank-record.Distance) <= distanceTolerance) {
-				c.reportQuery(P3, "record %s has the wrong distance, expected %g", formatJSON(record), rank)
+			rank := c.computeRank(record.ID, &record.Content)
+			if c.query.isVectorSearch() {
+				c.checkVectorRecord(&record)
 			}
 			if rank < lastRank-distanceTolerance {
 				c.reportQuery(P3, "record %s with rank %g follows rank %g", formatJSON(record), rank, lastRank)
@@ -150,11 +152,11 @@ func (c *queryCheck) selectCandidates(isTruncated bool, lastRank float64) iter.S
 		for _, cohort := range c.cohorts {
 			members := cohort.members
 			if len(members) > 1 && !cohort.alwaysHolds(c.coveredUntil, c.end, func(content *Content) bool {
-				return c.matches(cohort.id, content) && (isSearch || !isTruncated || c.computeRank(content) < lastRank)
+				return c.matches(cohort.id, content) && (isSearch || !isTruncated || c.computeRank(cohort.id, content) < lastRank)
 			}) {
 				continue
 			}
-			if isSearch && isTruncated {
+			if isSearch && isTruncated && c.query.Boosts == nil {
 				members = cohort.selectNearMembers(unitVector, lastRank)
 			}
 			for _, member := range members {
@@ -171,13 +173,13 @@ func (c *queryCheck) selectCandidates(isTruncated bool, lastRank float64) iter.S
 func (c *queryCheck) checkCoverage(returned map[string]int, lastRank float64) {
 	last := c.pages[len(c.pages)-1]
 	isTruncated := last.HasCursor || c.query.Kind == Search && len(last.Records) >= c.query.Limit
-	if isTruncated && !c.query.OrderByPrice && !c.query.hasExactOrder() {
+	if isTruncated && !c.query.hasExactOrder() {
 		return
 	}
 	incompleteRanges := map[uint64]bool{}
 	for key := range c.selectCandidates(isTruncated, lastRank) {
 		isRequired := func(content *Content) bool {
-			return c.matches(key.id, content) && (!isTruncated || c.computeRank(content) < lastRank-distanceTolerance) &&
+			return c.matches(key.id, content) && (!isTruncated || c.computeRank(key.id, content) < lastRank-distanceTolerance) &&
 				c.hasRoomFor(key.id, content)
 		}
 		if c.missing.contains(key) || !key.alwaysHolds(c.coveredUntil, c.end, isRequired) {

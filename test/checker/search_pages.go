@@ -29,6 +29,10 @@ func (c *Client) searchPages(ctx context.Context, request *QueryRequest, getNext
 		Embedding: request.Embedding.GenerateVector(), K: new(uint32(request.Limit)), Exact: request.IsExact,
 		Filter: request.Filter.encode(), Consistency: request.encodeConsistency(),
 		WithEmbedding: true, AllowPartial: request.AllowsPartial, LikeId: request.LikeID, Text: request.Text.encode(),
+		Count: request.HasSummary, Facets: encodeFacets(request.Facets),
+	}
+	for i := range request.Boosts {
+		message.Boosts = append(message.Boosts, request.Boosts[i].encode())
 	}
 	if request.GroupField != "" {
 		message.GroupBy = &lagboundv1.GroupBy{Field: request.GroupField, Limit: new(uint32(request.GroupLimit))}
@@ -42,6 +46,7 @@ func (c *Client) searchPages(ctx context.Context, request *QueryRequest, getNext
 			IsUnconfirmed: response.GetMissingShardsUnconfirmed(),
 			MissingRanges: convertRanges(response.GetMissingRanges()),
 		})
+		pages[len(pages)-1].decodeSummary(request.Facets, response)
 		if message.Cursor == "" || len(pages) >= request.MaxPages {
 			return pages
 		}
@@ -76,8 +81,8 @@ func (a *analysis) checkSearch(query *Query, pages []Page) {
 			progress.ids[record.ID] = true
 			group := record.Content.getValue(query.GroupField)
 			progress.groupCounts[group]++
-			if progress.lastGroupRanks[group] = record.Distance; query.Text != nil {
-				progress.lastGroupRanks[group] = c.computeRank(&record.Content)
+			if progress.lastGroupRanks[group] = record.Distance; query.Text != nil || query.Boosts != nil {
+				progress.lastGroupRanks[group] = c.computeRank(record.ID, &record.Content)
 			}
 			if group != "" && progress.groupCounts[group] > query.GroupLimit {
 				c.reportQuery(P3, "id %q on page %d exceeds the limit of the group %q", record.ID, i, group)
@@ -110,5 +115,5 @@ func (c *queryCheck) hasRoomFor(id string, content *Content) bool {
 		return true
 	}
 	lastRank, isOnPage := c.search.lastGroupRanks[group]
-	return isOnPage && c.query.hasExactOrder() && c.computeRank(content) < lastRank-2*distanceTolerance
+	return isOnPage && c.query.hasExactOrder() && c.computeRank(id, content) < lastRank-2*distanceTolerance
 }

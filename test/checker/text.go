@@ -20,6 +20,7 @@ const (
 func NewTextSchema(dimensions int) *lagboundv1.Schema {
 	fields := map[string]string{
 		"title": "text", "description": "text", "rating": "float64", "promoted": "bool", "listed_at": "timestamp",
+		"location": "geo_point",
 	}
 	maps.Copy(fields, FieldTypes)
 	return &lagboundv1.Schema{Dimensions: uint32(dimensions), Fields: fields, FieldOptions: map[string]*lagboundv1.FieldOptions{

@@ -49,7 +49,7 @@ func (g Generator) generatePagedSearch(isStrong bool) checker.QueryRequest {
 	if g.IsChosen(65) {
 		request.GroupField, request.GroupLimit = []string{"seller", "seller", "category", "price"}[g.IntN(4)], max(1, g.IntN(4))
 	}
-	if g.IsChosen(30) && request.Text == nil {
+	if g.IsChosen(30) && request.Text == nil && request.Boosts == nil {
 		request.LikeID, request.Embedding = g.GenerateID(), 0
 	}
 	return request

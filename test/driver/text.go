@@ -41,7 +41,7 @@ func (g Generator) addTextAndTypedValues(content *checker.Content) {
 	}
 	content.Typed = checker.TypedValues{Rating: g.generateRating(), Promoted: checker.Flag(g.IntN(3))}
 	if g.IsChosen(90) {
-		content.Typed.ListedAt = g.generateListedAt()
+		content.Typed.ListedAt, content.Typed.Location = g.generateListedAt(), g.generateLocation()
 	}
 }
 
@@ -64,11 +64,13 @@ func (g Generator) addTextConditions(request *checker.QueryRequest) {
 		request.Filter.Typed = []checker.TypedFilter{
 			{MinRating: g.generateRating()}, {MinRating: -1, RatingBelow: g.generateRating()},
 			{Promoted: checker.True}, {Promoted: checker.False, ListedSince: g.generateListedAt()},
-		}[g.IntN(4)]
+			{Center: g.generateLocation(), RadiusMeters: 8000}, {Center: g.generateLocation(), RadiusMeters: 60_000},
+		}[g.IntN(6)]
 	}
 	if request.Kind == checker.Search && g.IsChosen(50) {
 		request.Text, request.Embedding, request.IsExact = g.generateTextQuery(), 0, false
 	}
+	g.addRankingAndSummary(request)
 }
 
 // ChangeLanguage starts a rebuild of the text index, which changes no answer. It ignores refusals.
@@ -84,5 +86,9 @@ func (d *Driver[N]) sendFinalTextQueries(node N) {
 		query := random.generateTextQuery()
 		d.Query(node, checker.QueryRequest{Kind: checker.Count, IsStrong: true, Filter: checker.Filter{Text: query}})
 		d.Query(node, checker.QueryRequest{Kind: checker.Search, IsStrong: true, Text: query, Limit: 50})
+		d.Query(node, checker.QueryRequest{
+			Kind: checker.Search, IsStrong: true, Text: query, Limit: 20, Boosts: random.generateBoosts(),
+			HasSummary: true, Facets: random.generateFacets(),
+		})
 	}
 }
