@@ -3,6 +3,9 @@ package textindex
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"testing"
@@ -17,7 +20,11 @@ var (
 	listingCount  = flag.Int("text.listings", 200_000, "number of listings in the index")
 	turnoverCount = flag.Int("text.turnovers", 3, "how often the number of listings is edited")
 	batchSize     = flag.Int("text.batch", 250, "changes per batch")
+	savedIndex    = flag.String("text.saved", "", "directory to which BenchmarkLifecycle writes its index, for BenchmarkSavedIndex")
 )
+
+// A node with 768-dimension embeddings has about this much index memory for each record.
+const budgetBytesPerListing = 1000
 
 // getThreadTime omits the time that other processes take from the calling thread.
 func getThreadTime() time.Duration {
@@ -78,12 +85,39 @@ func (l *lifecycle) measureCheckpoint() {
 	fmt.Printf("whole checkpoint, wall time: write=%v load=%v\n", writeTime, time.Since(start))
 }
 
+func (l *lifecycle) saveIndex() {
+	if *savedIndex != "" {
+		manifest, err := l.index.WriteCheckpoint(l.t.Context(), Directory{vfs.Default, *savedIndex})
+		require.NoError(l.t, err)
+		require.NoError(l.t, os.WriteFile(filepath.Join(*savedIndex, "manifest"), manifest, 0o600))
+	}
+}
+
+// BenchmarkSavedIndex repeats the searches of BenchmarkLifecycle, with the same -text.listings and -text.saved.
+func BenchmarkSavedIndex(b *testing.B) {
+	queries := readDataRecords(b, "queries.jsonl")
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	l := &lifecycle{fixture: newFixture(b, *listingCount, budgetBytesPerListing*int64(*listingCount), listingLengths)}
+	for row, id := range rand.New(rand.NewPCG(1, 1)).Perm(*listingCount) {
+		l.table.ids[row], l.table.rows[id] = uint32(id), uint32(row)
+	}
+	manifest, err := os.ReadFile(filepath.Join(*savedIndex, "manifest"))
+	require.NoError(b, err)
+	require.NoError(b, l.index.LoadCheckpoint(Directory{vfs.Default, *savedIndex}, manifest))
+	for _, current := range l.index.segments {
+		for _, row := range current.AppendLiveRows(nil, current.GetLiveBitmap()) {
+			l.table.values[row] = l.clock
+			l.clock++
+		}
+	}
+	l.measureQueries(queries)
+}
+
 // BenchmarkLifecycle creates, edits, searches, purges and reloads listings that it derives from a product catalog:
 //
 //	go test ./internal/index/textindex -run - -bench Lifecycle -benchtime 1x -text.data DIRECTORY -text.listings 5000000
 func BenchmarkLifecycle(b *testing.B) {
-	// A node with 768-dimension embeddings has about this much index memory for each record.
-	const budgetBytesPerListing = 1000
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	l := &lifecycle{generator: newListingGenerator(b)}
@@ -97,6 +131,7 @@ func BenchmarkLifecycle(b *testing.B) {
 		}
 		l.measureChanges("edit", ids, l.generator.generateListing)
 	}
+	l.saveIndex()
 	l.measureQueries(readDataRecords(b, "queries.jsonl"))
 	l.measureChanges("purge", random.Perm(len(ids))[:len(ids)*8/100], func() Document { return nil })
 	l.measureCheckpoint()
