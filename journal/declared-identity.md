@@ -81,7 +81,7 @@ The originals of a recovered copy had to keep their data, and now must also have
 | In `test/faults`, `TestRecovery*` and `TestLostNodesKeepTheirDataAfterAnInterruptedRecovery`; the simulation's lost majority | The same, with `reset` after the contact | Seeds, workloads, limits and checks are unchanged. The lost nodes still return on their disks under load. One failpoint is new. |
 | `TestRecoverFromALaggingSurvivorRetiresNodesThatReturn`, `TestRecoverRetiresPausedNodes`, `TestRecoverFromAnOldCopyIgnoresLostWitnesses` | The same, with `Stops` for `Retires` | Only the procedure differs. |
 | `TestLostNodesSetTheirDataAside*`, `TestPausedLostNodesAcceptTheInvitationOfAMovedSurvivor`, `TestLostNodesJoinA*`, `TestSurvivorBansLostNodesThatItsMetadataNeverListed` | `TestLostNodesStopOnMeetingASuccessor`, `TestLostNodeMeetsItsSuccessorWhicheverSideCalls` | They have each former move, pause, host name, older disk and order of return, though not every combination. Only one side's `--join` names the other. |
-| `TestOutdatedLostNodes*`, `TestOutdatedOriginals*` | `TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded` | Weaker in one respect: a node of an earlier release is no longer stopped, because the only means was to make it set its data aside. |
+| `TestOutdatedLostNodes*`, `TestOutdatedOriginals*` | `TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded` | Weaker in one respect: a node of 0.3.0 or 0.4.0 is no longer stopped, because the only means was to make it set its data aside. One of 0.5.0 [exits](bugs/W42-old-lost-nodes-ignore-moved-survivor.md). |
 | `TestOriginal*`, `TestPausedOriginalsKeepTheirDataInASecondRecoveryOfACopy` | `TestForkRunsBesideItsOriginals`, `TestOriginalsKeepTheirWritesOnMeetingARecoveredCopy`, `TestResumeUndoesTheStopForARecoveredCopy` | A drill is now a fork, whose originals must never stop, with both sides in both `--join` lists. The former steps remain, as a mistake that must lose nothing. |
 | `TestEmptiedOriginal*`, and the unit tests of invitations | `TestEmptiedOriginalPrefersItsClusterToARecoveredCopy`, `TestEmptiedNodeJoinsItsFormerMembersOnlyInTheirIncarnation`, `TestNewNodeAtAMembersAddressFollowsItsOwnJoin` | Both the survivor and a replacement call the emptied node. |
 | `TestCopiedClusterNeverContactsTheOriginal`, `TestRestartedNodeIgnoresACopyOfItsClusterInJoin`, and the unit tests of copies | `TestForkRunsBesideItsOriginals`, `TestForkAndItsOriginIgnoreEachOther` | They check before and after the fork, with one, two and three copies, across restarts and a join. |

@@ -137,7 +137,7 @@
 - [W39: an original that had set damaged data aside joined a recovered copy](W39-emptied-original-joins-copy.md)
 - [W40: after a long string, an HTTP batch lost a later string's spaces](W40-batch-drops-white-space.md)
 - [W41: paused lost nodes ignored a moved survivor whose `--join` had host names](W41-host-names-in-join-of-survivor.md)
-- [W42: lost nodes of an earlier release keep serving after `recover` at a new address (open for 0.5.0)](W42-old-lost-nodes-ignore-moved-survivor.md)
+- [W42: lost nodes of an earlier release keep serving after `recover` at a new address](W42-old-lost-nodes-ignore-moved-survivor.md)
 - [W43: paused lost nodes keep serving if a moved survivor's `--join` gains them only after `recover`](W43-paused-lost-nodes-ignore-late-join.md)
 - [W44: full feed pages listed available shards as missing](W44-full-page-overloads-its-node.md)
 - [W45: lost nodes keep serving if they return after each has a replacement](W45-replaced-lost-nodes-keep-serving.md)

@@ -1,4 +1,4 @@
-# W42: lost nodes of an earlier release keep serving after `recover` at a new address (open for 0.5.0)
+# W42: lost nodes of an earlier release keep serving after `recover` at a new address
 
 **Found by** a model tester of the fix of [W38](W38-paused-lost-nodes-ignore-survivor.md). A cluster of only 0.4.0 does not have it.
 
@@ -39,8 +39,32 @@ which cannot be told from a copy by `cp -r`. [That rule](../lost-nodes-and-copie
 
 **Fix by [declared identity](../declared-identity.md).** A lost node that is upgraded before it starts stops like any other. One that stays on an earlier release changes nothing in the recovered cluster, whose clients do not use it.
 
-**Open.** It keeps serving other clients, as `w42_old_lost_nodes_keep_serving.py` shows. Every message that stops a member of 0.5.0 also sets its data aside, or removes it for good.
-Sending one would bring back [L75](L75-recovered-copy-invites-originals.md), where a recovery of a copy retired its originals, and so would trade a stale answer for a loss.
-The case needs a lost majority during the one upgrade from 0.5.0.
+It kept serving other clients, and the belief was that every message which stops 0.5.0 also discards its data. That was wrong.
 
-**Test.** `TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded`.
+**Fix for 0.5.0.** These are the means that its binary offers. All but the last were judged by reading it.
+
+| means | verdict |
+|---|---|
+| Metadata that retires the node, or a stamp that it lacks | It sets its data aside, which is [L75](L75-recovered-copy-invites-originals.md) if a copy was recovered. |
+| `BanNodes`, with each lost node named to the others | The first ban makes the banned node's next handshake find its disk outdated, within about 100 ms. |
+| Heartbeats of a leader that does not exist, in a higher term | It is safe, but the nodes elect a leader and serve whenever the heartbeats pause for half a second. |
+| Stored metadata that decommissions the node, which 0.6.0 would undo | It lasts through restarts. But the node can base an update on that uncommitted version before it exits. |
+| `recover` refuses while a lost node last ran 0.5.0 | The cluster could never be recovered. |
+| **Metadata of another cluster ID that decommissions the node** | Chosen. 0.5.0 exits for a decommission that it could not store, which was meant for full disks. It cannot store this one, so its disk is unchanged. |
+
+A member of a successor sends it to each address of its `--join` that has such a node, and calls back each one whose handshake it refuses. An anonymous handshake has no address,
+so a recovery before the finalization records those of the lost nodes. A node that starts waits one second for its silent members, so it exits before its first election if the survivor has kept its address.
+The exit status is 0, which the shipped systemd unit does not restart.
+
+**Cost.** If a copy was recovered by mistake, originals of 0.5.0 that meet it exit at each start until the copy is stopped. They lose nothing. Those of 0.6.0 stop only once.
+
+**What remains.** A lost majority serves in these cases:
+
+- *It runs 0.5.0, and has had no contact since its start.* No release can prevent that. Take a run in which n1 fails for good, and n2 and n3 restart on 0.5.0 without ever having run 0.6.0.
+  That release promises to serve, and does. In a second run, n1 is upgraded and recovered out of their reach. Their binaries, disks and messages are the same in both runs, so they serve in the second too.
+  A node that has run 0.6.0 has the `unconfirmed` marker, so its first start on 0.5.0 awaits all voters.
+- *Both sides have new addresses, and only the lost nodes' `--join` names the other.* Their calls are anonymous, so the survivor learns no address to call back. This is not proven impossible.
+- *It runs 0.3.0 or 0.4.0.* Those exit only for metadata that they have stored. They cannot run beside 0.6.0, so this needs an upgrade that stops all nodes, and loses a majority meanwhile.
+
+**Tests.** `TestLostNodesOfThePreviousReleaseExitOnAnyContactAndKeepTheirWrites` has each kind of contact, and then requires the writes that only the stopped nodes had.
+`TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded` now pauses the survivor while it checks that the lost nodes refuse its clients, and also requires their exit.

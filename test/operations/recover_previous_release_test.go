@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -17,13 +18,30 @@ import (
 	"github.com/lagbound/lagbound/internal/node"
 )
 
-// W42
-func TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded(t *testing.T) {
-	t.Parallel()
+// startStoppedPreviousRelease returns a cluster of the previous release with 10 records, and no running node.
+func startStoppedPreviousRelease(t *testing.T) *testCluster {
 	c := startCluster(t, localcluster.Config{NodeCount: 3, Binary: getPreviousBinary(t)})
 	c.putRecords("a", 10)
 	c.requireHealthy(10)
 	c.Kill()
+	return c
+}
+
+// requireExitWithData waits until the processes of nodes have ended with status 0, and set no data aside.
+func requireExitWithData(t *testing.T, nodes ...*localcluster.Node) {
+	t.Helper()
+	for _, member := range nodes {
+		var exit *localcluster.ExitError
+		require.ErrorAs(t, member.Wait(newContext(t)), &exit)
+		require.Contains(t, readFile(t, member.LogPath), "the node was decommissioned, and stops")
+		require.Empty(t, listRetired(t, member, ""))
+	}
+}
+
+// W42
+func TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded(t *testing.T) {
+	t.Parallel()
+	c := startStoppedPreviousRelease(t)
 	survivor, lost := newMovedNode(t, c.nodes[0]), c.nodes[1:]
 	survivor.Arguments = append(survivor.Arguments, "--postpone-finalization") // Then only recover finalizes.
 	restartWithJoin(t, survivor, lost...)
@@ -34,6 +52,8 @@ func TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded(t *testin
 	recovered := c.connectTo(survivor)
 	recovered.putRecords("b", 10)
 
+	// Without a contact they serve, but not the clients of the recovered cluster.
+	require.NoError(t, survivor.Signal(syscall.SIGSTOP))
 	for _, member := range lost {
 		restartWithJoin(t, member, survivor)
 	}
@@ -43,14 +63,61 @@ func TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded(t *testin
 		require.Equal(t, http.StatusServiceUnavailable, status)
 	}
 	require.Len(t, c.connectTo(lost...).readVersions("a", 10), 10)
+	require.NoError(t, survivor.Signal(syscall.SIGCONT))
+	requireExitWithData(t, lost...)
 	for _, member := range lost {
-		member.Kill()
 		member.Binary = survivor.Binary
 	}
 	startNodes(t, lost...)
 	c.requireStopped(lost...)
 	resetAndJoin(t, survivor, lost...)
 	recovered.requireHealthy(20)
+}
+
+// W42. The second half is L75: the recovery ran on a copy by mistake, and the originals must lose nothing.
+func TestLostNodesOfThePreviousReleaseExitOnAnyContactAndKeepTheirWrites(t *testing.T) {
+	t.Parallel()
+	for name, contact := range map[string]struct{ keepsAddress, isInTheirJoin, namesThemInJoin bool }{
+		"they call the survivor's recorded address": {keepsAddress: true},
+		"only their join names the survivor":        {isInTheirJoin: true},
+		"only the survivor's join names them":       {namesThemInJoin: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startStoppedPreviousRelease(t)
+			original, lost := c.nodes[0], c.nodes[1:]
+			survivor := newMovedNode(t, original)
+			restoreOriginal := func() {}
+			if contact.keepsAddress {
+				binary, directory, join := original.Binary, original.DataDirectory, original.Join
+				restoreOriginal = func() { original.Binary, original.DataDirectory, original.Join = binary, directory, join }
+				original.Binary, original.DataDirectory, survivor = survivor.Binary, survivor.DataDirectory, original
+			}
+			restartWithJoin(t, survivor, survivor)
+			c.recoverWithout(survivor, lost...)
+			survivor.Kill()
+
+			for _, member := range lost {
+				if contact.isInTheirJoin {
+					member.Join = listPeerAddresses(survivor)
+				}
+				if contact.namesThemInJoin {
+					survivor.Join = append(survivor.Join, member.PeerAddress)
+				}
+			}
+			startNodes(t, lost...)
+			c.connectTo(lost...).putRecords("b", 10)
+			startNodes(t, survivor)
+			requireExitWithData(t, lost...)
+
+			survivor.Kill()
+			restoreOriginal()
+			startNodes(t, c.nodes...)
+			c.requireHealthy(20)
+			require.Len(t, c.readVersions("b", 10), 10)
+			c.requireNoRetiredData()
+		})
+	}
 }
 
 func TestImportOfThePreviousReleaseContinuesAfterARecovery(t *testing.T) {

@@ -210,7 +210,7 @@ func (c *client) findCallClient(ctx context.Context) (*callClient, error) {
 		return nil, status.FromContextError(err).Err()
 	}
 	if c.address != "" {
-		return c.transport.startCallClient(0, c.address, nil)
+		return c.transport.startCallClient(c.dial, 0, c.address, nil)
 	}
 	calls, err := c.transport.getCallClient(c.recipient)
 	if err != nil {
@@ -300,24 +300,24 @@ func (t *Transport) getCallClient(node NodeID) (*callClient, error) {
 	if previous != nil && previous.stream == nil {
 		previousErr = previous.err
 	}
-	t.callClients[node], err = t.startCallClient(node, address, previousErr)
+	t.callClients[node], err = t.startCallClient(t.dialStream, node, address, previousErr)
 	return t.callClients[node], err
 }
 
-func (t *Transport) startCallClient(recipient NodeID, address string, previousErr error) (*callClient, error) {
+func (t *Transport) startCallClient(dial streamDialer, recipient NodeID, address string, previousErr error) (*callClient, error) {
 	ctx, cancel := context.WithCancel(t.ctx)
 	calls := &callClient{
 		address: address, cancel: cancel, previousErr: previousErr,
 		dialed: make(chan struct{}), pending: map[uint64]responseTarget{},
 	}
-	if !t.tasks.Start(func(context.Context) { calls.run(ctx, t, recipient) }) {
+	if !t.tasks.Start(func(context.Context) { calls.run(ctx, t, dial, recipient) }) {
 		cancel()
 		return nil, newConnectionError(net.ErrClosed)
 	}
 	return calls, nil
 }
 
-func (c *callClient) run(ctx context.Context, t *Transport, recipient NodeID) {
+func (c *callClient) run(ctx context.Context, t *Transport, dial streamDialer, recipient NodeID) {
 	defer c.cancel()
 	// Any other node refuses the connection, so the next attempt resolves the address again.
 	// The recipient learns this node's address only from a call.
@@ -326,7 +326,7 @@ func (c *callClient) run(ctx context.Context, t *Transport, recipient NodeID) {
 		hello.clusterID = t.getClusterID()
 	}
 	var err error
-	c.stream, err = t.dialStream(ctx, c.address, hello.encode(), callStreamName)
+	c.stream, err = dial(ctx, c.address, hello.encode(), callStreamName)
 	if err != nil {
 		c.failCalls(err)
 		close(c.dialed)

@@ -43,13 +43,14 @@ func (t *Transport) GetConnection(node NodeID) grpc.ClientConnInterface {
 // GetConnectionByAddress returns a handle for calls to whichever node listens
 // at address.
 func (t *Transport) GetConnectionByAddress(address string) grpc.ClientConnInterface {
-	return &client{transport: t, address: address}
+	return &client{transport: t, address: address, dial: t.dialStream}
 }
 
 // GetForeignConnection is GetConnectionByAddress for unary calls to a node in the incarnation clusterID,
 // which need not be this node's. The recipient learns no address. With a clusterID of 0, the calls are anonymous.
 func (t *Transport) GetForeignConnection(address string, clusterID uint64) grpc.ClientConnInterface {
-	return &client{transport: t, address: address, header: identity{clusterID: clusterID, sender: t.config.NodeID}.encode()}
+	header := identity{clusterID: clusterID, sender: t.config.NodeID}.encode()
+	return &client{transport: t, address: address, header: header, dial: t.dialStream}
 }
 
 // GetRelayedConnection returns a handle for unary calls to node that pass
@@ -65,6 +66,8 @@ type client struct {
 	address            string
 	// header, if not empty, replaces this node's identity.
 	header string
+	// dial is set with address.
+	dial streamDialer
 }
 
 func (c *client) encodeIdentity() string {

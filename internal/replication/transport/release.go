@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -16,6 +17,35 @@ const handshakeVersion = 2
 
 // AllowPreviousRelease sets whether new streams may connect this node with an earlier release. At first they may.
 func (t *Transport) AllowPreviousRelease(isAllowed bool) { t.refusesPreviousRelease.Store(!isAllowed) }
+
+// Caller is what the handshake of a Stream says about the node that opens it. IncarnationID and Address may be absent.
+type Caller struct {
+	Node          NodeID
+	IncarnationID uint64
+	Address       string
+}
+
+// WatchPreviousReleaseRefusals makes the transport call report, which must not
+// block, for each Stream with the previous release's handshake that it refuses.
+func (t *Transport) WatchPreviousReleaseRefusals(report func(Caller)) {
+	t.onPreviousReleaseRefusal.Store(&report)
+}
+
+func (t *Transport) reportRefusal(header string) {
+	caller, err := decodeIdentity(header)
+	if report := t.onPreviousReleaseRefusal.Load(); report != nil && err == nil && header[0] == protocolVersion {
+		(*report)(Caller{Node: caller.sender, IncarnationID: caller.clusterID, Address: caller.senderAddress})
+	}
+}
+
+// GetPreviousReleaseConnection is GetForeignConnection for anonymous calls
+// with the previous release's handshake, regardless of AllowPreviousRelease.
+func (t *Transport) GetPreviousReleaseConnection(address string) grpc.ClientConnInterface {
+	return &client{transport: t, address: address, header: identity{sender: t.config.NodeID}.encode(), dial: t.dialWithHeader}
+}
+
+// streamDialer opens the Stream name at address, with header as the caller's identity.
+type streamDialer func(ctx context.Context, address, header, name string) (*Stream, error)
 
 // dialStream opens a Stream with the newest handshake that the recipient accepts.
 func (t *Transport) dialStream(ctx context.Context, address, header, name string) (*Stream, error) {

@@ -80,6 +80,8 @@ type Transport struct {
 	backlogs    *backlogBudgets
 	// refusesPreviousRelease is set by AllowPreviousRelease.
 	refusesPreviousRelease atomic.Bool
+	// onPreviousReleaseRefusal is set by WatchPreviousReleaseRefusals.
+	onPreviousReleaseRefusal atomic.Pointer[func(Caller)]
 	// encodingMutex is held while the encoding of a request above largeRequestBytes exists.
 	encodingMutex sync.Mutex
 	// methods and streamHandlers are immutable after Serve.

@@ -65,13 +65,17 @@ type Discoverer struct {
 	// resolvedSeeds holds the addresses of the names in Config.Join, or nil.
 	resolvedSeeds atomic.Pointer[[]string]
 	successor     atomic.Pointer[successorContact]
+	// refusedCallers holds the addresses of callers that may be lost nodes of the previous release.
+	refusedCallers chan string
 	// lastDiscoveryWarning is when a failed discovery was last considered for a warning.
 	lastDiscoveryWarning atomic.Pointer[time.Time]
 }
 
 // New returns a Discoverer that works until lifetime ends.
 func New(lifetime context.Context, member Member, config Config) *Discoverer {
-	return &Discoverer{config: config, member: member, lifetime: lifetime}
+	d := &Discoverer{config: config, member: member, lifetime: lifetime, refusedCallers: make(chan string, maxRefusedCallerCount)}
+	config.Transport.WatchPreviousReleaseRefusals(d.noteRefusedCaller)
+	return d
 }
 
 // Run does the background work, and returns once the lifetime has ended.
@@ -79,6 +83,7 @@ func (d *Discoverer) Run() {
 	var loops sync.WaitGroup
 	loops.Go(d.runDiscoveryLoop)
 	loops.Go(d.runSuccessorLoop)
+	loops.Go(d.runRefusedCallerLoop)
 	if d.config.LookupHost != nil {
 		loops.Go(d.runResolverLoop)
 	}

@@ -31,8 +31,10 @@ type successorContact struct {
 func (d *Discoverer) runSuccessorLoop() {
 	for round := 0; ; round++ {
 		if d.member.GetState() != nil && !d.member.GetIdentity().IsDetached {
-			if _, err := d.IdentifyNodes(d.lifetime, d.selectUnverifiedAddresses(round)); err != nil {
+			addresses := d.selectUnverifiedAddresses(round)
+			if peers, err := d.IdentifyNodes(d.lifetime, addresses); err != nil {
 				d.config.Logger.Debug("an address did not identify itself", "error", err)
+				d.stopPreviousReleaseNodes(slices.DeleteFunc(addresses, func(address string) bool { return peers[address].NodeID != 0 }))
 			}
 			d.ResolveSeeds()
 		}

@@ -92,6 +92,9 @@ func (r *recovery) getClient(ctx context.Context, node transport.NodeID) peerpb.
 // enterIncarnation makes every survivor store the new incarnation, which must precede any forced change of a group.
 func (r *recovery) enterIncarnation(ctx context.Context) error {
 	transition := r.command.PlanTransition(r.listIdentities(), r.lost, rand.Uint64()|1)
+	if r.command == identity.Recover && transition.LostAddresses == nil {
+		transition.LostAddresses = r.collectLostAddresses()
+	}
 	encoded, err := json.Marshal(transition)
 	if err != nil {
 		return err
@@ -106,6 +109,20 @@ func (r *recovery) enterIncarnation(ctx context.Context) error {
 	}
 	r.transition = transition
 	return nil
+}
+
+// collectLostAddresses returns identity.Incarnation.LostAddresses, which includes those of earlier recoveries.
+func (r *recovery) collectLostAddresses() map[transport.NodeID]string {
+	addresses := map[transport.NodeID]string{}
+	for _, survivor := range r.identities {
+		maps.Copy(addresses, survivor.Incarnation.LostAddresses)
+	}
+	for _, node := range r.state.Nodes {
+		if !r.state.IsFinalized() && slices.Contains(r.lost, node.ID) && node.PeerAddress != "" {
+			addresses[node.ID] = node.PeerAddress
+		}
+	}
+	return addresses
 }
 
 // waitForConfirmations gives survivors time to write their local stamps, so
