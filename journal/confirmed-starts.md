@@ -35,10 +35,11 @@ The model had three Raft nodes, one copied disk, two machines, two writes, two t
 - **A floor from each peer's first answer.** One peer can answer, then receive an entry that the leader commits with a forgotten acknowledgment, and the leader can crash
   before its own sync. So the floors are read in a second round, after all first answers. This too came from reasoning.
 - **Every peer's last entry is a floor.** A simulation seed deadlocked: the longest log was on a demoted replica, which can never lead. Removed, fenced and demoted replicas now give
-  no floor. A demoted one still does if fewer than three voters remain, since it may then be the only other holder of a committed entry. That does deadlock if the leader loses power before it syncs an entry that the demoted replica has stored
-  (`TestVoteFloorOfADemotedReplicaHoldsUntilItsWaiver`), and `status` prints the `resume` that ends it. Dropping the floor would lose a write, since a voter that was rolled back leaves the same disks.
-  A leader could instead sync before it sends to a demoted replica. That is not built: with three replicas, the case needs the replacement of a diverged one.
-  For a like reason, a replica below its floor still sends pre-votes and only ignores the grants: a diverged or newly promoted replica needs them to start its own campaign.
+  no floor. A demoted one still does if fewer than three voters remain, since it may then be the only other holder of a committed entry. That deadlocked if the leader lost power before it synced an entry that the demoted replica had stored.
+  Dropping the floor would lose a write, since a voter that was rolled back leaves the same disks. A leader that syncs before it sends to a demoted replica would not end the wait after a real rollback.
+  So a replica without a leader now copies the learner's entries, if its own log becomes more recent by them. That is safe for the reason that a vote is: a more recent log has every entry of this one that is, or can become, committed.
+  `TestVotersCopyTheVoteFloorOfADemotedReplica` replaces `TestVoteFloorOfADemotedReplicaHoldsUntilItsWaiver`. It has the same disks, and requires the entry that the waiver lost.
+  A replica below its floor still sends pre-votes and only ignores the grants: a diverged or newly promoted replica needs them to start its own campaign.
 - **A local stamp during the upgrade.** Release 0.5.0 does not update it. So: upgrade, copy the disk, return to 0.5.0, acknowledge writes, restore the copy, and upgrade again.
   The stamp matches, where 0.5.0 would have recognized the copy. Only a file's identity could show that 0.5.0 had run, so no stamp is written before finalization,
   and every start needs all peers. With peers that store epochs lazily, that is safe in 2,582,300 states of the model.

@@ -41,9 +41,3 @@ These remain of K48. [The others](bugs/K48-documents-disagree.md) are resolved.
 | CON-18 | A node that returns within `--replace-after` fetches only the missed log. | It needs a snapshot if that log has exceeded its share of the disk or of memory. | [its script](bugs/K48-disk-limits.md) |
 | CON-20 | Each class of search has a recall of 0.95. | K21. | stated |
 | CON-21 | `tombstone_count` reaches 0 within 30 s at a million records. | P5 has no time limit. One node took about 1 s after a purge of all its 1,000,000 records of 2 dimensions. | one run |
-
-## A promotion that a crash hides
-
-Seen once, in `TestLostNodesStopOnMeetingASuccessor/the_survivor_never_listed_them`. All three nodes were killed 40 ms after they had applied the promotion of a learner.
-Two restarted, replayed only up to the entry before it, and elected no leader for 60 s: to both, the voters were still one of them and the absent node.
-The suspected cause is that the commit index of a membership change is not durable when the change is applied and reported.

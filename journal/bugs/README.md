@@ -506,6 +506,7 @@
 - [H203: a log that was not read stopped a node's replicas](H203-blocked-log.md)
 - [H204: a search near a stock photo read every copy](H204-search-reads-every-copy.md)
 - [H230: a silent replica was promoted, and stopped the metadata group after a recovery](H230-silent-replica-promoted.md)
+- [H240: a crash just after a promotion left a shard without a leader](H240-crash-hides-a-promotion.md)
 - [R200: eight seconds of S3 throttling ended a backup](R200-throttled-backup.md)
 - [R221: a node with an old schema refuses an embedding that was added again](R221-stale-node-refuses-added-embedding.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](lead-replica-ids-and-fenced-replicas.md)

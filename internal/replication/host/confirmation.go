@@ -9,6 +9,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -219,6 +220,15 @@ func (h *Host) runConfirmation(ctx context.Context) {
 		return
 	}
 	h.confirmation.isPending.Store(false)
+}
+
+// runFloorFetches ends each wait for a vote floor that only a learner has reached.
+func (h *Host) runFloorFetches(ctx context.Context) {
+	for h.confirmation.isPending.Load() && concurrent.Sleep(ctx, replica.ElectionTicks*h.config.TickInterval) {
+		for _, g := range h.listGroups() {
+			g.fetchFloorEntries(ctx)
+		}
+	}
 }
 
 // runWaiverTimeout implements ConfirmationConfig.TrustsDisk.

@@ -116,6 +116,14 @@ func (h *Host) requestEmptyEntry(
 	return decodePosition(response.GetApplied()), transport.ConvertIDs[transport.NodeID](response.GetVoters()), err
 }
 
+// readLearnerLog returns the result of ExportEntries on the learner that node has in group id.
+func (h *Host) readLearnerLog(ctx context.Context, node transport.NodeID, id membership.GroupID, afterIndex uint64) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, confirmationCallTimeout)
+	defer cancel()
+	response, err := h.newConfirmationClient(node).ReadLearnerLog(ctx, &peerpb.ReadLearnerLogRequest{Group: uint64(id), AfterIndex: afterIndex})
+	return response.GetEntries(), err
+}
+
 func (h *Host) newConfirmationClient(node transport.NodeID) peerpb.ConfirmationClient {
 	return peerpb.NewConfirmationClient(h.config.Transport.GetConnection(node))
 }

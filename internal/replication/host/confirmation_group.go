@@ -74,6 +74,25 @@ func (g *Group) listFloorSources() (nodes []transport.NodeID) {
 	return nodes
 }
 
+// fetchFloorEntries copies entries from a floor source that is a learner, which no election could make deliver them.
+func (g *Group) fetchFloorEntries(ctx context.Context) {
+	for _, node := range g.listFloorSources() {
+		_, last := g.log.GetBounds()
+		// The entries after the commit index may conflict with the learner's.
+		for _, afterIndex := range []uint64{last.Index, g.GetStatus().CommitIndex} {
+			entries, err := g.host.readLearnerLog(ctx, node, g.id, afterIndex)
+			if err == nil {
+				_, err = g.importEntries(entries, true)
+			}
+			if err == nil {
+				g.logger.Info("copied entries below the vote floor from a learner", "peer", node, "after_index", afterIndex)
+				return
+			}
+			g.logger.Debug("copied no entries below the vote floor", "peer", node, "error", err)
+		}
+	}
+}
+
 func (g *Group) confirmReplica(floors voteFloors) {
 	highest := floors.getHighest()
 	g.logger.Info("peers have confirmed the replica", "vote_floor_index", highest.Index, "vote_floor_term", highest.Term)

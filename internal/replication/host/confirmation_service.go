@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
@@ -57,13 +58,29 @@ func (h *Host) isFloorSource(id membership.GroupID) bool {
 		return false
 	}
 	g := h.GetGroup(id)
-	isLearner := func(member membership.Member) bool { return h.isSelf(member.Node) && member.Learner }
-	if g == nil || !slices.ContainsFunc(g.GetStatus().Members, isLearner) {
+	if g == nil || !g.isLearner() {
 		return true
 	}
 	// While a demoted replica was one of four or more voters, each quorum had a third member besides it and the caller.
 	tail, err := g.ScanLogTail(func([]byte) error { return nil })
 	return err != nil || tail.State.FindReplica(g.replicaID).IsVoter() || tail.State.CountVoters() < 3
+}
+
+func (g *Group) isLearner() bool {
+	return slices.ContainsFunc(g.GetStatus().Members, func(member membership.Member) bool {
+		return g.host.isSelf(member.Node) && member.Learner
+	})
+}
+
+func (s confirmationService) ReadLearnerLog(
+	_ context.Context, request *peerpb.ReadLearnerLogRequest,
+) (*peerpb.ReadLearnerLogResponse, error) {
+	g := s.host.GetGroup(membership.GroupID(request.GetGroup()))
+	if g == nil || !g.isLearner() {
+		return nil, fmt.Errorf("the node has no learner of group %d", request.GetGroup())
+	}
+	entries, err := g.ExportEntries(request.GetAfterIndex())
+	return &peerpb.ReadLearnerLogResponse{Entries: entries}, err
 }
 
 func (s confirmationService) CommitEmptyEntry(

@@ -209,7 +209,7 @@ func TestVoteFloorNeverExpires(t *testing.T) {
 }
 
 // The disks are the same whether a voter forgot "ambiguous" after it was committed, or the leader never synced it.
-func TestVoteFloorOfADemotedReplicaHoldsUntilItsWaiver(t *testing.T) {
+func TestVotersCopyTheVoteFloorOfADemotedReplica(t *testing.T) {
 	testtier.RequireIntegration(t)
 	c := startCluster(t, threeNodes...)
 	c.moveLeader(1)
@@ -235,16 +235,11 @@ func TestVoteFloorOfADemotedReplicaHoldsUntilItsWaiver(t *testing.T) {
 	remaining := []nodeID{1, 2}
 	c.copiedNodes = remaining
 	c.start(threeNodes...)
-	c.waitForElections(1)
-	require.Zero(t, c.findLeader())
-	for _, node := range remaining {
-		require.Equal(t, []nodeID{3}, c.getProcess(node).host.GetConfirmationStatus().Awaited)
-	}
-	for _, node := range remaining {
-		c.getProcess(node).host.WaiveWitnesses([]nodeID{3})
-	}
 	c.write("later")
-	c.requireAgreement(threeNodes, "later")
+	c.requireAgreement(threeNodes, "ambiguous", "later")
+	for _, node := range remaining {
+		c.waitUntilConfirmed(node)
+	}
 }
 
 func TestWaiverRemovesTheVoteFloor(t *testing.T) {

@@ -86,6 +86,11 @@ func (g *Group) ExportEntries(afterIndex uint64) ([]byte, error) {
 // They replace conflicting entries, so the exported log must be the more recent one. Every survivor
 // must have called BanNodes for the lost members.
 func (g *Group) ImportEntries(exported []byte) (uint64, error) {
+	return g.importEntries(exported, false)
+}
+
+// importEntries is ImportEntries with replica.Import.RequiresProgress.
+func (g *Group) importEntries(exported []byte, requiresProgress bool) (uint64, error) {
 	message := &raftpb.Message{}
 	if err := proto.Unmarshal(exported, message); err != nil {
 		return 0, err
@@ -94,7 +99,7 @@ func (g *Group) ImportEntries(exported []byte) (uint64, error) {
 	if len(entries) == 0 {
 		return 0, fmt.Errorf("the exported log of group %d has no entries", g.id)
 	}
-	g.step(replica.Import{Previous: previous, Entries: entries})
+	g.step(replica.Import{Previous: previous, Entries: entries, RequiresProgress: requiresProgress})
 	if err := g.host.log.Sync(); err != nil {
 		return 0, err
 	}

@@ -50,6 +50,7 @@ func (h *Host) HasPassedStartupCheck() bool { return h.startup.isComplete() && h
 func (h *Host) beginStartupCheck() {
 	if h.confirmation.isPending.Load() {
 		h.tasks.Start(h.runConfirmation)
+		h.tasks.Start(h.runFloorFetches)
 	}
 	if h.confirmation.config.TrustsDisk {
 		h.tasks.Start(h.runWaiverTimeout)

@@ -346,6 +346,103 @@ func (x *CommitEmptyEntryResponse) GetVoters() []uint64 {
 	return nil
 }
 
+type ReadLearnerLogRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	AfterIndex    uint64                 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLearnerLogRequest) Reset() {
+	*x = ReadLearnerLogRequest{}
+	mi := &file_lagbound_peer_v1_confirmation_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLearnerLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLearnerLogRequest) ProtoMessage() {}
+
+func (x *ReadLearnerLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_confirmation_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLearnerLogRequest.ProtoReflect.Descriptor instead.
+func (*ReadLearnerLogRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_confirmation_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadLearnerLogRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ReadLearnerLogRequest) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
+type ReadLearnerLogResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A raftpb.Message with only index, logTerm and entries.
+	Entries       []byte `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLearnerLogResponse) Reset() {
+	*x = ReadLearnerLogResponse{}
+	mi := &file_lagbound_peer_v1_confirmation_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLearnerLogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLearnerLogResponse) ProtoMessage() {}
+
+func (x *ReadLearnerLogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_confirmation_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLearnerLogResponse.ProtoReflect.Descriptor instead.
+func (*ReadLearnerLogResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_confirmation_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReadLearnerLogResponse) GetEntries() []byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type WaiveWitnessesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []uint64               `protobuf:"fixed64,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
@@ -355,7 +452,7 @@ type WaiveWitnessesRequest struct {
 
 func (x *WaiveWitnessesRequest) Reset() {
 	*x = WaiveWitnessesRequest{}
-	mi := &file_lagbound_peer_v1_confirmation_proto_msgTypes[6]
+	mi := &file_lagbound_peer_v1_confirmation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +464,7 @@ func (x *WaiveWitnessesRequest) String() string {
 func (*WaiveWitnessesRequest) ProtoMessage() {}
 
 func (x *WaiveWitnessesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_confirmation_proto_msgTypes[6]
+	mi := &file_lagbound_peer_v1_confirmation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +477,7 @@ func (x *WaiveWitnessesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaiveWitnessesRequest.ProtoReflect.Descriptor instead.
 func (*WaiveWitnessesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_confirmation_proto_rawDescGZIP(), []int{6}
+	return file_lagbound_peer_v1_confirmation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WaiveWitnessesRequest) GetNodes() []uint64 {
@@ -400,7 +497,7 @@ type WaiveWitnessesResponse struct {
 
 func (x *WaiveWitnessesResponse) Reset() {
 	*x = WaiveWitnessesResponse{}
-	mi := &file_lagbound_peer_v1_confirmation_proto_msgTypes[7]
+	mi := &file_lagbound_peer_v1_confirmation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +509,7 @@ func (x *WaiveWitnessesResponse) String() string {
 func (*WaiveWitnessesResponse) ProtoMessage() {}
 
 func (x *WaiveWitnessesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_confirmation_proto_msgTypes[7]
+	mi := &file_lagbound_peer_v1_confirmation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +522,7 @@ func (x *WaiveWitnessesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaiveWitnessesResponse.ProtoReflect.Descriptor instead.
 func (*WaiveWitnessesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_confirmation_proto_rawDescGZIP(), []int{7}
+	return file_lagbound_peer_v1_confirmation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WaiveWitnessesResponse) GetWasWaiting() bool {
@@ -461,16 +558,23 @@ const file_lagbound_peer_v1_confirmation_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\"k\n" +
 	"\x18CommitEmptyEntryResponse\x127\n" +
 	"\aapplied\x18\x01 \x01(\v2\x1d.lagbound.peer.v1.LogPositionR\aapplied\x12\x16\n" +
-	"\x06voters\x18\x02 \x03(\x06R\x06voters\"-\n" +
+	"\x06voters\x18\x02 \x03(\x06R\x06voters\"N\n" +
+	"\x15ReadLearnerLogRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1f\n" +
+	"\vafter_index\x18\x02 \x01(\x04R\n" +
+	"afterIndex\"2\n" +
+	"\x16ReadLearnerLogResponse\x12\x18\n" +
+	"\aentries\x18\x01 \x01(\fR\aentries\"-\n" +
 	"\x15WaiveWitnessesRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x06R\x05nodes\"9\n" +
 	"\x16WaiveWitnessesResponse\x12\x1f\n" +
 	"\vwas_waiting\x18\x01 \x01(\bR\n" +
-	"wasWaiting2\xb7\x02\n" +
+	"wasWaiting2\x9c\x03\n" +
 	"\fConfirmation\x12W\n" +
 	"\n" +
 	"StoreEpoch\x12#.lagbound.peer.v1.StoreEpochRequest\x1a$.lagbound.peer.v1.StoreEpochResponse\x12i\n" +
 	"\x10CommitEmptyEntry\x12).lagbound.peer.v1.CommitEmptyEntryRequest\x1a*.lagbound.peer.v1.CommitEmptyEntryResponse\x12c\n" +
+	"\x0eReadLearnerLog\x12'.lagbound.peer.v1.ReadLearnerLogRequest\x1a(.lagbound.peer.v1.ReadLearnerLogResponse\x12c\n" +
 	"\x0eWaiveWitnesses\x12'.lagbound.peer.v1.WaiveWitnessesRequest\x1a(.lagbound.peer.v1.WaiveWitnessesResponseB:Z8github.com/lagbound/lagbound/internal/replication/peerpbb\x06proto3"
 
 var (
@@ -485,7 +589,7 @@ func file_lagbound_peer_v1_confirmation_proto_rawDescGZIP() []byte {
 	return file_lagbound_peer_v1_confirmation_proto_rawDescData
 }
 
-var file_lagbound_peer_v1_confirmation_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_lagbound_peer_v1_confirmation_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_lagbound_peer_v1_confirmation_proto_goTypes = []any{
 	(*LogStamp)(nil),                 // 0: lagbound.peer.v1.LogStamp
 	(*LogPosition)(nil),              // 1: lagbound.peer.v1.LogPosition
@@ -493,28 +597,32 @@ var file_lagbound_peer_v1_confirmation_proto_goTypes = []any{
 	(*StoreEpochResponse)(nil),       // 3: lagbound.peer.v1.StoreEpochResponse
 	(*CommitEmptyEntryRequest)(nil),  // 4: lagbound.peer.v1.CommitEmptyEntryRequest
 	(*CommitEmptyEntryResponse)(nil), // 5: lagbound.peer.v1.CommitEmptyEntryResponse
-	(*WaiveWitnessesRequest)(nil),    // 6: lagbound.peer.v1.WaiveWitnessesRequest
-	(*WaiveWitnessesResponse)(nil),   // 7: lagbound.peer.v1.WaiveWitnessesResponse
-	nil,                              // 8: lagbound.peer.v1.StoreEpochResponse.LastEntryByGroupEntry
+	(*ReadLearnerLogRequest)(nil),    // 6: lagbound.peer.v1.ReadLearnerLogRequest
+	(*ReadLearnerLogResponse)(nil),   // 7: lagbound.peer.v1.ReadLearnerLogResponse
+	(*WaiveWitnessesRequest)(nil),    // 8: lagbound.peer.v1.WaiveWitnessesRequest
+	(*WaiveWitnessesResponse)(nil),   // 9: lagbound.peer.v1.WaiveWitnessesResponse
+	nil,                              // 10: lagbound.peer.v1.StoreEpochResponse.LastEntryByGroupEntry
 }
 var file_lagbound_peer_v1_confirmation_proto_depIdxs = []int32{
-	0, // 0: lagbound.peer.v1.StoreEpochRequest.stamp:type_name -> lagbound.peer.v1.LogStamp
-	0, // 1: lagbound.peer.v1.StoreEpochRequest.expected:type_name -> lagbound.peer.v1.LogStamp
-	0, // 2: lagbound.peer.v1.StoreEpochResponse.witnessed:type_name -> lagbound.peer.v1.LogStamp
-	8, // 3: lagbound.peer.v1.StoreEpochResponse.last_entry_by_group:type_name -> lagbound.peer.v1.StoreEpochResponse.LastEntryByGroupEntry
-	1, // 4: lagbound.peer.v1.CommitEmptyEntryResponse.applied:type_name -> lagbound.peer.v1.LogPosition
-	1, // 5: lagbound.peer.v1.StoreEpochResponse.LastEntryByGroupEntry.value:type_name -> lagbound.peer.v1.LogPosition
-	2, // 6: lagbound.peer.v1.Confirmation.StoreEpoch:input_type -> lagbound.peer.v1.StoreEpochRequest
-	4, // 7: lagbound.peer.v1.Confirmation.CommitEmptyEntry:input_type -> lagbound.peer.v1.CommitEmptyEntryRequest
-	6, // 8: lagbound.peer.v1.Confirmation.WaiveWitnesses:input_type -> lagbound.peer.v1.WaiveWitnessesRequest
-	3, // 9: lagbound.peer.v1.Confirmation.StoreEpoch:output_type -> lagbound.peer.v1.StoreEpochResponse
-	5, // 10: lagbound.peer.v1.Confirmation.CommitEmptyEntry:output_type -> lagbound.peer.v1.CommitEmptyEntryResponse
-	7, // 11: lagbound.peer.v1.Confirmation.WaiveWitnesses:output_type -> lagbound.peer.v1.WaiveWitnessesResponse
-	9, // [9:12] is the sub-list for method output_type
-	6, // [6:9] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0,  // 0: lagbound.peer.v1.StoreEpochRequest.stamp:type_name -> lagbound.peer.v1.LogStamp
+	0,  // 1: lagbound.peer.v1.StoreEpochRequest.expected:type_name -> lagbound.peer.v1.LogStamp
+	0,  // 2: lagbound.peer.v1.StoreEpochResponse.witnessed:type_name -> lagbound.peer.v1.LogStamp
+	10, // 3: lagbound.peer.v1.StoreEpochResponse.last_entry_by_group:type_name -> lagbound.peer.v1.StoreEpochResponse.LastEntryByGroupEntry
+	1,  // 4: lagbound.peer.v1.CommitEmptyEntryResponse.applied:type_name -> lagbound.peer.v1.LogPosition
+	1,  // 5: lagbound.peer.v1.StoreEpochResponse.LastEntryByGroupEntry.value:type_name -> lagbound.peer.v1.LogPosition
+	2,  // 6: lagbound.peer.v1.Confirmation.StoreEpoch:input_type -> lagbound.peer.v1.StoreEpochRequest
+	4,  // 7: lagbound.peer.v1.Confirmation.CommitEmptyEntry:input_type -> lagbound.peer.v1.CommitEmptyEntryRequest
+	6,  // 8: lagbound.peer.v1.Confirmation.ReadLearnerLog:input_type -> lagbound.peer.v1.ReadLearnerLogRequest
+	8,  // 9: lagbound.peer.v1.Confirmation.WaiveWitnesses:input_type -> lagbound.peer.v1.WaiveWitnessesRequest
+	3,  // 10: lagbound.peer.v1.Confirmation.StoreEpoch:output_type -> lagbound.peer.v1.StoreEpochResponse
+	5,  // 11: lagbound.peer.v1.Confirmation.CommitEmptyEntry:output_type -> lagbound.peer.v1.CommitEmptyEntryResponse
+	7,  // 12: lagbound.peer.v1.Confirmation.ReadLearnerLog:output_type -> lagbound.peer.v1.ReadLearnerLogResponse
+	9,  // 13: lagbound.peer.v1.Confirmation.WaiveWitnesses:output_type -> lagbound.peer.v1.WaiveWitnessesResponse
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_peer_v1_confirmation_proto_init() }
@@ -528,7 +636,7 @@ func file_lagbound_peer_v1_confirmation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_peer_v1_confirmation_proto_rawDesc), len(file_lagbound_peer_v1_confirmation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

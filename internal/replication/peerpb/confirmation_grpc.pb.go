@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Confirmation_StoreEpoch_FullMethodName       = "/lagbound.peer.v1.Confirmation/StoreEpoch"
 	Confirmation_CommitEmptyEntry_FullMethodName = "/lagbound.peer.v1.Confirmation/CommitEmptyEntry"
+	Confirmation_ReadLearnerLog_FullMethodName   = "/lagbound.peer.v1.Confirmation/ReadLearnerLog"
 	Confirmation_WaiveWitnesses_FullMethodName   = "/lagbound.peer.v1.Confirmation/WaiveWitnesses"
 )
 
@@ -34,6 +35,8 @@ type ConfirmationClient interface {
 	StoreEpoch(ctx context.Context, in *StoreEpochRequest, opts ...grpc.CallOption) (*StoreEpochResponse, error)
 	// CommitEmptyEntry fails unless the node leads the group, and commits an entry that it appends during the call.
 	CommitEmptyEntry(ctx context.Context, in *CommitEmptyEntryRequest, opts ...grpc.CallOption) (*CommitEmptyEntryResponse, error)
+	// ReadLearnerLog returns the next entries of the node's replica, committed or not. It fails if that replica is a voter.
+	ReadLearnerLog(ctx context.Context, in *ReadLearnerLogRequest, opts ...grpc.CallOption) (*ReadLearnerLogResponse, error)
 	// WaiveWitnesses lets the node's running process take part without the answers of some nodes.
 	WaiveWitnesses(ctx context.Context, in *WaiveWitnessesRequest, opts ...grpc.CallOption) (*WaiveWitnessesResponse, error)
 }
@@ -66,6 +69,16 @@ func (c *confirmationClient) CommitEmptyEntry(ctx context.Context, in *CommitEmp
 	return out, nil
 }
 
+func (c *confirmationClient) ReadLearnerLog(ctx context.Context, in *ReadLearnerLogRequest, opts ...grpc.CallOption) (*ReadLearnerLogResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadLearnerLogResponse)
+	err := c.cc.Invoke(ctx, Confirmation_ReadLearnerLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *confirmationClient) WaiveWitnesses(ctx context.Context, in *WaiveWitnessesRequest, opts ...grpc.CallOption) (*WaiveWitnessesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WaiveWitnessesResponse)
@@ -86,6 +99,8 @@ type ConfirmationServer interface {
 	StoreEpoch(context.Context, *StoreEpochRequest) (*StoreEpochResponse, error)
 	// CommitEmptyEntry fails unless the node leads the group, and commits an entry that it appends during the call.
 	CommitEmptyEntry(context.Context, *CommitEmptyEntryRequest) (*CommitEmptyEntryResponse, error)
+	// ReadLearnerLog returns the next entries of the node's replica, committed or not. It fails if that replica is a voter.
+	ReadLearnerLog(context.Context, *ReadLearnerLogRequest) (*ReadLearnerLogResponse, error)
 	// WaiveWitnesses lets the node's running process take part without the answers of some nodes.
 	WaiveWitnesses(context.Context, *WaiveWitnessesRequest) (*WaiveWitnessesResponse, error)
 	mustEmbedUnimplementedConfirmationServer()
@@ -103,6 +118,9 @@ func (UnimplementedConfirmationServer) StoreEpoch(context.Context, *StoreEpochRe
 }
 func (UnimplementedConfirmationServer) CommitEmptyEntry(context.Context, *CommitEmptyEntryRequest) (*CommitEmptyEntryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CommitEmptyEntry not implemented")
+}
+func (UnimplementedConfirmationServer) ReadLearnerLog(context.Context, *ReadLearnerLogRequest) (*ReadLearnerLogResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLearnerLog not implemented")
 }
 func (UnimplementedConfirmationServer) WaiveWitnesses(context.Context, *WaiveWitnessesRequest) (*WaiveWitnessesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WaiveWitnesses not implemented")
@@ -164,6 +182,24 @@ func _Confirmation_CommitEmptyEntry_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Confirmation_ReadLearnerLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadLearnerLogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ConfirmationServer).ReadLearnerLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Confirmation_ReadLearnerLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ConfirmationServer).ReadLearnerLog(ctx, req.(*ReadLearnerLogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Confirmation_WaiveWitnesses_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(WaiveWitnessesRequest)
 	if err := dec(in); err != nil {
@@ -196,6 +232,10 @@ var Confirmation_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CommitEmptyEntry",
 			Handler:    _Confirmation_CommitEmptyEntry_Handler,
+		},
+		{
+			MethodName: "ReadLearnerLog",
+			Handler:    _Confirmation_ReadLearnerLog_Handler,
 		},
 		{
 			MethodName: "WaiveWitnesses",

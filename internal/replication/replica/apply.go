@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lagbound/lagbound/internal/base/invariant"
+	"github.com/lagbound/lagbound/internal/replication/wal"
 )
 
 const (
@@ -26,6 +27,8 @@ type applyQueue struct {
 	// waitingBytes is the size of the other messages. isDue means that they should wait no longer.
 	waitingBytes int64
 	isDue        bool
+	// membershipIndex is the last entry of messages that may change the membership.
+	membershipIndex uint64
 	// readIndex is the highest ReadIndex so far.
 	readIndex uint64
 
@@ -36,7 +39,7 @@ type applyQueue struct {
 }
 
 func (q *applyQueue) discardEntries() {
-	q.messages, q.startedCount, q.waitingBytes, q.isDue = nil, 0, 0, false
+	q.messages, q.startedCount, q.waitingBytes, q.isDue, q.membershipIndex = nil, 0, 0, false, 0
 }
 
 func (q *applyQueue) markDue() { q.isDue = len(q.messages) > q.startedCount }
@@ -47,6 +50,9 @@ func (r *Replica) queueApply(m *raftpb.Message) {
 	q := &r.applying
 	q.messages = append(q.messages, m)
 	q.waitingBytes += SumEntryBytes(m.GetEntries())
+	if entries := m.GetEntries(); wal.CountLoaded(entries) < len(entries) || slices.ContainsFunc(entries, IsMembershipEntry) {
+		q.membershipIndex = getLastIndex(m)
+	}
 	isAwaited := r.isLeader() || len(r.proposals) > 0 || q.readIndex > r.applied.Index
 	if isAwaited || q.waitingBytes >= followerBatchBytes || r.environment.Now-q.startedAt >= followerBatchInterval {
 		q.markDue()
@@ -56,13 +62,23 @@ func (r *Replica) queueApply(m *raftpb.Message) {
 // startApplyIfDue copies the entries, because Raft counts its own slice again, with any placeholders.
 func (r *Replica) startApplyIfDue() {
 	q := &r.applying
-	if !q.isDue || q.startedCount > 0 {
+	if !q.isDue || q.startedCount > 0 || !r.storeMembershipCommit() {
 		return
 	}
 	for _, m := range q.messages {
 		r.effects.Apply = append(r.effects.Apply, m.GetEntries()...)
 	}
 	q.startedCount, q.startedAt, q.waitingBytes, q.isDue = len(q.messages), r.environment.Now, 0, false
+}
+
+// storeMembershipCommit reports whether the log's commit index covers each queued membership change, and otherwise has it stored.
+// A restart would undo a change that was applied earlier, and the former voters may have no majority where the reported ones do.
+func (r *Replica) storeMembershipCommit() (isDurable bool) {
+	o, index := &r.outbox, r.applying.membershipIndex
+	if o.latest.Commit < index {
+		o.beginWrite(Write{State: r.hardState}, r.environment.Tick)
+	}
+	return o.durable.Commit >= index
 }
 
 func (r *Replica) handleApplied(e Applied) {

@@ -29,11 +29,11 @@ func (r *Replica) addCommitHint(m *raftpb.Message) {
 }
 
 // readCommitHint commits the log through the entry that m names, if it has that entry.
-// A voter ignores the hint of a pre-vote, because its own campaign gets a rejection.
+// A voter ignores the hint of another voter's pre-vote, because its own campaign gets a rejection from that voter.
 func (r *Replica) readCommitHint(m *raftpb.Message) {
 	committed, senderTerm := wal.EntryID{Index: m.GetCommit(), Term: m.GetRejectHint()}, getHintTerm(m)
 	if senderTerm == 0 || committed.Index <= r.hardState.Commit || r.softState.Lead != raft.None ||
-		(!m.GetReject() && r.applied.FindReplica(r.id).IsVoter()) {
+		(!m.GetReject() && r.applied.FindReplica(r.id).IsVoter() && r.applied.FindReplica(m.GetFrom()).IsVoter()) {
 		return
 	}
 	if term, err := r.config.Log.Term(committed.Index); err == nil && term == committed.Term {

@@ -112,6 +112,9 @@ type (
 		event
 		Previous wal.EntryID
 		Entries  []*raftpb.Entry
+		// RequiresProgress refuses Entries unless the replica has no leader, and its log is behind their last one.
+		// No committed entry can then be replaced, so the other voters may be running.
+		RequiresProgress bool
 	}
 	// Force commits, without a majority, the whole log, the removal of every member that is not on
 	// one of Survivors, and Command. It is refused unless the log ends at Tail.Index.

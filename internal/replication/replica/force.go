@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -53,7 +54,11 @@ func (r *Replica) handleForce(e Force) {
 }
 
 func (r *Replica) handleImport(e Import) {
-	r.appendWithoutLeader(e.Entries[len(e.Entries)-1].GetTerm(), e.Previous, e.Entries, r.hardState.Commit)
+	last := getEntryID(e.Entries[len(e.Entries)-1])
+	if e.RequiresProgress && (r.softState.Lead != raft.None || !IsBehind(r.outbox.latest.lastEntry, last)) {
+		return
+	}
+	r.appendWithoutLeader(last.Term, e.Previous, e.Entries, r.hardState.Commit)
 }
 
 // appendWithoutLeader makes Raft take entries from a leader that does not exist, of at least minTerm.

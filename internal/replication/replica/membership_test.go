@@ -90,6 +90,38 @@ func TestElectionSucceedsAfterALearnerMissesItsPromotion(t *testing.T) {
 	g.requireElectionWithoutFirstNode()
 }
 
+// newGroupAfterPromotion returns a group whose three replicas have just applied the promotion of node 3.
+func newGroupAfterPromotion(t *testing.T) (g driverGroup, stateBefore membership.AppliedState) {
+	g = newDriverGroup(t, 3, true)
+	stateBefore = g[0].state
+	g[0].step(SetTarget{Target: membership.Target{Nodes: []transport.NodeID{1, 2, 3}}})
+	for slices.ContainsFunc(g, func(d *driver) bool { return d.state.CountVoters() < 3 }) {
+		g.advanceTick(func(_, _ transport.NodeID) bool { return true })
+	}
+	return g, stateBefore
+}
+
+// The state machines lose the promotion, as they do with all that they have not flushed.
+func TestAppliedPromotionSurvivesACrashOfAllReplicas(t *testing.T) {
+	g, stateBefore := newGroupAfterPromotion(t)
+	for _, d := range g {
+		d.state = stateBefore
+		d.crash()
+	}
+	g.requireElectionWithoutFirstNode()
+}
+
+// Node 2 has the longest log, and sends no pre-vote to node 3, which alone knows that its promotion is committed.
+func TestElectionSucceedsAfterAVoterMissesAPromotion(t *testing.T) {
+	g, stateBefore := newGroupAfterPromotion(t)
+	_, promotion := g[1].log.GetBounds()
+	g[1].receiveAppend(1, 2, promotion, 0, "a")
+	g[1].syncWrites()
+	g[1].state, g[1].log.state.Commit = stateBefore, stateBefore.Index
+	g[1].crash()
+	g.requireElectionWithoutFirstNode()
+}
+
 func (g driverGroup) requireElectionWithoutFirstNode() {
 	for tickCount := 0; !slices.ContainsFunc(g[1:], (*driver).isLeader); tickCount++ {
 		require.Less(g[0], tickCount, 100*ElectionTicks, "ticks without a leader")
@@ -116,6 +148,22 @@ func TestLastVoterIsElectedAfterAPowerLossDuringAMove(t *testing.T) {
 		require.Less(t, tickCount, 100*ElectionTicks, "ticks without a leader")
 		g.advanceTick(deliverAll)
 	}
+}
+
+func TestImportThatRequiresProgressNeverMakesTheLogLessRecent(t *testing.T) {
+	d := newDriver(t, 1, 3)
+	importEntries := func(term uint64, commands ...string) wal.EntryID {
+		d.step(Import{Previous: initialEntry, Entries: d.newAppend(term, initialEntry, 0, commands...).Entries, RequiresProgress: true})
+		d.syncWrites()
+		_, last := d.log.GetBounds()
+		return last
+	}
+	d.receiveAppend(2, 3, initialEntry, 0, "a")
+	stored := wal.EntryID{Index: initialIndex + 1, Term: 3}
+	require.Equal(t, stored, importEntries(3, "a", "b"), "with a leader")
+	d.crash()
+	require.Equal(t, stored, importEntries(2, "c", "d"), "of an earlier term")
+	require.Equal(t, wal.EntryID{Index: initialIndex + 1, Term: 4}, importEntries(4, "e"))
 }
 
 func TestLearnerIsPromotedIfItsDelayIsBounded(t *testing.T) {
