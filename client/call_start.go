@@ -15,14 +15,19 @@ import (
 // callStartKey is the context key of the time.Time at which a write began.
 type callStartKey struct{}
 
-// sendCallStart is an interceptor that adds lagboundv1.CallStartHeader to a write. A refusal with
+// administrativeKey is the context key that marks an administrative call with an idempotency key.
+type administrativeKey struct{}
+
+// sendCallStart is an interceptor that adds lagboundv1.CallStartHeader to a write or an administrative call. A refusal with
 // a new reading of a node's clock is part of the attempt, which then sends the request again.
 func (e *endpoint) sendCallStart(
 	ctx context.Context, method string, request, reply any,
 	connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 ) error {
 	startedAt, isWrite := ctx.Value(callStartKey{}).(time.Time)
-	if !isWrite {
+	if ctx.Value(administrativeKey{}) != nil {
+		startedAt = time.Now() // Such a call may last longer than a node accepts, and its key expires by count.
+	} else if !isWrite {
 		return invoke(ctx, method, request, reply, connection, options...)
 	}
 	var clockIDs []string

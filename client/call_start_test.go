@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -33,6 +34,23 @@ func TestNodeRefusesAnAttemptOfAnExpiredCall(t *testing.T) {
 	_, err := lagboundv1.NewLagboundClient(client.pool.configured[0].connection).Write(ctx, &lagboundv1.WriteRequest{})
 	require.ErrorContains(t, err, "the write may be outdated")
 	require.Empty(t, headers)
+}
+
+func TestAdministrativeCallHasAStartThatTheNodeChecks(t *testing.T) {
+	servers := edgetest.Start(t, httpapi.Config{Service: &edgetest.Service{}})
+	endpoint := newTestClient(t, Config{}, servers.GRPCAddress).pool.configured[0]
+	var headers []string
+	recordHeader := func(ctx context.Context, _ string, _, _ any, _ *grpc.ClientConn, _ ...grpc.CallOption) error {
+		outgoing, _ := metadata.FromOutgoingContext(ctx)
+		headers = outgoing.Get(lagboundv1.CallStartHeader)
+		return nil
+	}
+	require.NoError(t, endpoint.sendCallStart(addIdempotencyKey(t.Context()), "", nil, nil, nil, recordHeader))
+	require.Len(t, headers, 1)
+
+	ctx := context.WithValue(t.Context(), callStartKey{}, time.Now().Add(-callstart.MaxAge-time.Second))
+	_, err := lagboundv1.NewLagboundClient(endpoint.connection).DropIndex(ctx, &lagboundv1.DropIndexRequest{Field: "price"})
+	require.ErrorContains(t, err, "may be outdated")
 }
 
 func TestEveryAttemptOfAWriteHasItsDateAndKey(t *testing.T) {

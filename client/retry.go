@@ -147,7 +147,7 @@ func addIdempotencyKey(ctx context.Context) context.Context {
 	existing, _ := metadata.FromOutgoingContext(ctx)
 	headers := metadata.Join(existing)
 	headers.Set(lagboundv1.IdempotencyKeyHeader, cryptorand.Text())
-	return metadata.NewOutgoingContext(ctx, headers)
+	return metadata.NewOutgoingContext(context.WithValue(ctx, administrativeKey{}, true), headers)
 }
 
 // selectFailure returns the failure to report after another attempt, or nil if that succeeded. An

@@ -48,10 +48,10 @@ func GetClass(rpcName string) Class {
 	}
 }
 
-// CheckCallStart refuses a change to records whose call may be outdated, by the values of its
+// CheckCallStart refuses a change to records or an administrative request whose call may be outdated, by the values of its
 // lagboundv1.CallStartHeader. A server calls it after it has read the request, whose end may be delayed too.
 func (c Class) CheckCallStart(values []string) error {
-	if !c.isMutation() {
+	if c == Read {
 		return nil
 	}
 	return callstart.CheckHeader(values)

@@ -13,7 +13,7 @@ from http.client import HTTPException
 from typing import Any, TypeAlias
 
 from lagbound._binding import ClusterBinding
-from lagbound._call_start import CALL_START_HEADER, Instant
+from lagbound._call_start import CALL_START_HEADER, Instant, read_clocks
 from lagbound._endpoint import Endpoint
 from lagbound._errors import (
     InvalidArgumentError,
@@ -174,7 +174,7 @@ class Transport:
         With `write_start`, a refusal with a new reading of a node's clock is part of the attempt,
         which then sends the request again, until the deadline. That also ends a slow upload.
         """
-        started_at = write_start.monotonic if write_start else call.started_at
+        started_at = min(write_start.monotonic, call.started_at) if write_start else call.started_at
         deadline, is_mutation = call.deadline, call.state.is_mutation
         endpoint = call.affinity.endpoint = self._select_endpoint(call.affinity, started_at)
         all_headers = {**self._headers, **self._binding.get_headers(), **(headers or {})}
@@ -260,9 +260,11 @@ class Transport:
                 elif awaits_index and needs_monitor:
                     monitored_timeout = max(call.get_remaining_time(), timeout)
                     timeout /= 2
+                # The call may last longer than a node accepts, so each attempt has its own start.
+                start = read_clocks() if headers else None
                 try:
                     return self.send_once(
-                        call, method, path, body, timeout, headers, monitored_timeout, parse
+                        call, method, path, body, timeout, headers, monitored_timeout, parse, start
                     )
                 except LagboundError as error:
                     failure = error
