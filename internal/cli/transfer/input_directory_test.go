@@ -103,6 +103,15 @@ func TestFloatPartitionIsExactOrRejected(t *testing.T) {
 	})
 }
 
+func TestDecimalPartitionInExponentFormIsRejectedAsAKeyword(t *testing.T) {
+	checkPartitions(t, rowformat.ReadOptions{}, []partitionTest{
+		{newArrowConfig("decimal", "object"), "0E-8", "", "decimal in exponent form"},
+		{newArrowConfig("categorical", "category"), "1.5E-7", "", "decimal in exponent form"},
+		{newArrowConfig("decimal", "object"), "1.50", "1.50", ""},
+		{newArrowConfig("unicode", "object"), "0E-8", "0E-8", ""},
+	})
+}
+
 func TestPartitionOfFastparquetHasNoEscapes(t *testing.T) {
 	writer := newFastparquetConfig("mixed", "object")
 	checkPartitions(t, rowformat.ReadOptions{}, []partitionTest{

@@ -26,11 +26,13 @@ var (
 	// ambiguousPartitions are text, or a writer's form of null or NaN.
 	ambiguousPartitions = []string{duckDBNullPartition, nullMarker, "nan", "-nan", "NaN", "<NA>"}
 	// javaExponentPattern matches a long integer that Spark holds as a float, such as 4.006381333931E12.
-	javaExponentPattern   = regexp.MustCompile(`^-?[1-9]\.\d+E\d+$`)
-	printedFloatPattern   = regexp.MustCompile(`^(?:-?(?:0|[1-9]\d*)(?:\.\d+)?(?:e[-+]\d+)?|-?inf|nan)$`)
-	integerPattern        = regexp.MustCompile(`^-?(?:0|[1-9]\d*)$`)
-	printedBooleanPattern = regexp.MustCompile(`^(?:true|false|True|False)$`)
-	jsonNumberPattern     = regexp.MustCompile(`^-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[Ee][-+]?\d+)?$`)
+	javaExponentPattern = regexp.MustCompile(`^-?[1-9]\.\d+E\d+$`)
+	// decimalExponentPattern matches a small decimal as Arrow and Python print it, such as 0E-8 for 0.00000000.
+	decimalExponentPattern = regexp.MustCompile(`^-?\d(?:\.\d+)?E-\d+$`)
+	printedFloatPattern    = regexp.MustCompile(`^(?:-?(?:0|[1-9]\d*)(?:\.\d+)?(?:e[-+]\d+)?|-?inf|nan)$`)
+	integerPattern         = regexp.MustCompile(`^-?(?:0|[1-9]\d*)$`)
+	printedBooleanPattern  = regexp.MustCompile(`^(?:true|false|True|False)$`)
+	jsonNumberPattern      = regexp.MustCompile(`^-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[Ee][-+]?\d+)?$`)
 )
 
 // partition is a column that has one value in a whole file, and is stored in the file's path.
@@ -75,7 +77,7 @@ func parsePartitions(file *parquet.File, directoryNames []string) (partitions []
 		}
 		parsed.mayBeDuration = (parsed.kind == categoryKind || parsed.kind == objectKind) && integerPattern.MatchString(text)
 		// Arrow prints the float 2.0 as 2, so only these forms of a float differ from its keyword.
-		mayBeFloat := text == "nan" || text == "-nan" || isRoundedNumber(text)
+		mayBeFloat := text == "nan" || text == "-nan" || isRoundedNumber(text) || decimalExponentPattern.MatchString(text)
 		if parsed.kind == categoryKind && strings.HasPrefix(writer, "parquet-cpp-arrow") && !mayBeFloat {
 			parsed.kind = stringKind
 		}
@@ -144,6 +146,8 @@ func (p partition) appendCell(cells []partitionCell, destination column, options
 		(isWidenedInteger(p.text) || isRoundedNumber(p.text) || javaExponentPattern.MatchString(p.text)):
 		result.err = fmt.Errorf("partition %s is %q, which may be an integer that was stored as a float: %s",
 			p.name, p.text, hint)
+	case destination.role.isText() && decimalExponentPattern.MatchString(p.text):
+		result.err = fmt.Errorf("partition %s is %q, which may be a decimal in exponent form: %s", p.name, p.text, hint)
 	}
 	return append(cells, result), nil
 }
