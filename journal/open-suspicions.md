@@ -17,10 +17,8 @@ Model testers collected these from the documents, the journal and the code of 0.
 - With `--lag-bound 2m` under load, a purge without matches took over 150 s.
 - Three 128 MiB nodes with 1,024 replicas each, on four shared cores, refused writes for 90 s after `init` in 2 of 5 runs.
 - With `--replicas 1`, `decommission` of a node whose disk hangs made every node fail `/readyz` until that disk resumed.
-- Import stores fastparquet's partition value `a/` as `a`, a decimal partition as a keyword such as `0E-8`, and DuckDB's one-element list `[10  1]` as two keywords.
 - From reading: a member that reports a higher state version than the metadata leader makes `addPoll` count every other node as hung.
 - From reading: the metadata group loses its majority if the voter that it shrinks to fails before the last demotion.
-- From reading: administrative calls send no `Lagbound-Call-Start`, so one that a proxy holds through 256 later ones could apply again.
 - From reading: tables of saved results can exhaust a limit on open files as low as 128 (R129).
 - From reading: on a nearly full node, a change may wait for the rest of a sweep if keywords or a new index lower the capacity by about 7% during it,
   if a row lacks memory that only the sweep frees, or if some replicas serve during a catch-up.
@@ -35,9 +33,19 @@ These remain of K48. [The others](bugs/K48-documents-disagree.md) are resolved.
 | CON-3 | Deletes work on a full disk. | They get `UNAVAILABLE` while another program keeps a majority below half of its reserve. | [its script](bugs/K48-disk-limits.md) |
 | CON-5 | Indexing slows no writes, and a burst starves no queries. | Admission delays writes, and [K41](bugs/K41-reads-in-a-burst.md). | stated |
 | CON-7 | Answers are right with a damaged minority. | A replica that diverges answers until the next comparison of digests, which is made every second. | stated |
-| CON-8 | A copy exits if its original is running. | H17. | its script |
-| CON-11 | `Update` replaces the fields. | L14, for other gRPC clients than the project's. | its script |
 | CON-15 | An HTTP response has no size limit. | One above the gRPC limit gets a retryable error while the disk or the space for temporary files is full. | [its script](bugs/K48-disk-limits.md) |
-| CON-18 | A node that returns within `--replace-after` fetches only the missed log. | It needs a snapshot if that log has exceeded its share of the disk or of memory. | [its script](bugs/K48-disk-limits.md) |
+| CON-18 | A node that returns within `--replace-after` fetches only the missed log. | It needs a snapshot if that log has exceeded its share of memory. | stated |
 | CON-20 | Each class of search has a recall of 0.95. | K21. | stated |
 | CON-21 | `tombstone_count` reaches 0 within 30 s at a million records. | P5 has no time limit. One node took about 1 s after a purge of all its 1,000,000 records of 2 dimensions. | one run |
+
+## Settled
+
+These were all the entries that could lose data or answer wrongly, apart from K16, for which no history exists, and CON-7, which is a stated limit.
+
+| suspicion | outcome |
+|---|---|
+| An administrative attempt that a proxy holds through 256 later requests applies again. | The clients now date each attempt, and a node refuses one after 315 s (`TestAdministrativeCallHasAStartThatTheNodeChecks`). It would still apply after 256 changes of the schema or the members within that time. A purge is never repeated after an unknown outcome. |
+| Import stores a decimal partition as the keyword `0E-8`. | It now rejects those rows (`TestDecimalPartitionInExponentFormIsRejectedAsAKeyword`). |
+| Import stores fastparquet's partition value `a/` as `a`, and DuckDB's one-element list `[10  1]` as two keywords. | No reader can tell. The first has the directory of `a`, and the second [the bytes of a NumPy array](bugs/W61-list-element-split-at-line-break.md). |
+| CON-8 and CON-11 | They were H17 and L14, which are fixed. |
+| A crash hides a promotion. | It was an outage: [H240](bugs/H240-crash-hides-a-promotion.md). |

@@ -18,10 +18,6 @@ func (n *node) isDiskLow() bool { return n.disk.ShouldReclaim(diskspace.ChangeFe
 // getDiskWindow returns the size of the commands that fit the disk. Each is written to two logs.
 func (n *node) getDiskWindow() int64 { return n.disk.GetSpareBytes(diskspace.ClientWrites) / 2 }
 
-func (n *node) isLogTooLarge(byteCount int64) bool {
-	return byteCount > n.disk.GetRetentionLimit() || n.disk.GetSpareBytes(diskspace.AbsentMemberLog) < 0
-}
-
 // lacksDiskSpace exempts the metadata, whose entries are few.
 func (n *node) lacksDiskSpace(group membership.GroupID, pendingBytes int64) bool {
 	return group != metadata.MetadataGroup && n.disk.IsExhaustedAfter(pendingBytes)

@@ -1,6 +1,6 @@
 # K48: three promises end at a limit of the disk (open)
 
-**Found by** a model reviewer of the documents, as CON-3, CON-15 and CON-18. Each was then reproduced on nodes with disks of 400 MiB. No fix was built.
+**Found by** a model reviewer of the documents, as CON-3, CON-15 and CON-18. Each was then reproduced on nodes with disks of 400 MiB. The third is fixed for the disk.
 
 ## Deletes on a disk that another program keeps full
 
@@ -25,7 +25,10 @@ The retryable `OVERLOADED` while other responses hold all 512 MiB of temporary f
 
 **How it showed.** A node missed 150 MB of writes, and then installed three snapshots, although its peers' disks were always 68% free. It became ready.
 
-**Cause.** The log for absent members is limited to a quarter of the disk, and by the 12 bytes of memory for each entry's position.
-Without the first limit, the second would remain, and it is needed for the memory limit. A fix needs those positions on disk.
+**Cause.** The log for absent members was limited to a quarter of the disk, and by the 12 bytes of memory for each entry's position.
 
-**Test.** `k48_short_outage_needs_snapshot.py` is expected to fail.
+**Fix.** The log may exceed its quarter while 2.5 times the headroom is available. Removing the limit altogether would have let the log expire the change feed's cursors,
+whose retention ends at twice the headroom, and that costs users more than a snapshot does. The same outage now needs no snapshot, and the peers' disks were at least 57% free (one run).
+The limit of memory remains, because lifting it needs the positions on disk.
+
+**Test.** `TestMemberLogExceedsItsShareOnlyWhileTheChangeFeedHasSpace`.

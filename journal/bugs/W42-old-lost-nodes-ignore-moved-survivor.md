@@ -54,6 +54,7 @@ It kept serving other clients, and the belief was that every message which stops
 
 A member of a successor sends it to each address of its `--join` that has such a node, and calls back each one whose handshake it refuses. An anonymous handshake has no address,
 so a recovery before the finalization records those of the lost nodes. A node that starts waits one second for its silent members, so it exits before its first election if the survivor has kept its address.
+In 10 such starts of both lost nodes, with `--shutdown-delay 5s`, none of 871 reads got the deleted record.
 The exit status is 0, which the shipped systemd unit does not restart.
 
 **Cost.** If a copy was recovered by mistake, originals of 0.5.0 that meet it exit at each start until the copy is stopped. They lose nothing. Those of 0.6.0 stop only once.

@@ -27,7 +27,9 @@ type Class int64
 // The classes, in the order in which they stop. Raft entries, which include deletes, stop
 // before the last: see IsExhausted.
 const (
-	ChangeFeed Class = 200
+	// SurplusMemberLog is the part of AbsentMemberLog above GetRetentionLimit. It must not displace the change feed.
+	SurplusMemberLog Class = 250
+	ChangeFeed       Class = 200
 	// AbsentMemberLog is the Raft log that is kept for other nodes.
 	AbsentMemberLog Class = 150
 	// ClientWrites covers all operations but deletes, and spilled responses.
@@ -144,6 +146,14 @@ func (b *Budget) GetSpareBytes(class Class) int64 {
 
 // GetHeadroomBytes returns the space that ClientWrites must leave.
 func (b *Budget) GetHeadroomBytes() int64 { return b.measureUsage().getMinimumBytes(ClientWrites) }
+
+// IsMemberLogTooLarge reports whether a Raft log of byteCount must discard entries that an absent member needs.
+func (b *Budget) IsMemberLogTooLarge(byteCount int64) bool {
+	if byteCount > b.GetRetentionLimit() {
+		return b.GetSpareBytes(SurplusMemberLog) < 0
+	}
+	return b.GetSpareBytes(AbsentMemberLog) < 0
+}
 
 // GetRetentionLimit returns the most bytes that ChangeFeed or AbsentMemberLog may hold.
 func (b *Budget) GetRetentionLimit() int64 { return b.measureUsage().totalBytes / retentionDivisor }

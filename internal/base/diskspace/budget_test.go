@@ -105,6 +105,19 @@ func TestClassesStopInOrder(t *testing.T) {
 	require.False(t, budget.IsExhausted())
 }
 
+// K48
+func TestMemberLogExceedsItsShareOnlyWhileTheChangeFeedHasSpace(t *testing.T) {
+	budget, disk := openTestBudget(t)
+	share := budget.GetRetentionLimit()
+	require.False(t, budget.IsMemberLogTooLarge(2*share))
+	disk.freeBytes.Store(220*mebibyte - minReserveBytes)
+	require.False(t, budget.ShouldReclaim(ChangeFeed))
+	require.True(t, budget.IsMemberLogTooLarge(2*share))
+	require.False(t, budget.IsMemberLogTooLarge(share))
+	disk.freeBytes.Store(140*mebibyte - minReserveBytes)
+	require.True(t, budget.IsMemberLogTooLarge(share))
+}
+
 func TestRefusedSnapshotReclaimsSpaceTemporarily(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget, _ := openTestBudget(t)

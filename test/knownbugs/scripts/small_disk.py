@@ -2,7 +2,6 @@
 
 import errno
 import os
-import shutil
 import subprocess
 
 from cluster import Cluster
@@ -21,9 +20,6 @@ class SmallDiskCluster(Cluster):
         for index in range(self.node_count):
             subprocess.run(["umount", "--lazy", f"{self.directory}/n{index}"], check=False)
         super().__exit__(*arguments)
-
-    def get_free_bytes(self, index: int) -> int:
-        return shutil.disk_usage(f"{self.directory}/n{index}").free
 
     def fill_disk(self, index: int) -> None:
         """Appends to a file until the disk is full."""
