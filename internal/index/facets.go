@@ -12,6 +12,9 @@ import (
 // maxShortFacetValues is the number of values that are counted in about the time of a search.
 const maxShortFacetValues = 128 << 10
 
+// With a match in every maxRowsPerDenseMatch rows, testing whole columns costs less than gathering the matches' values.
+const maxRowsPerDenseMatch = 12
+
 // ErrFacetTooLarge reports a facet whose Limit or Values alone exceed Config.ScanBudget. No coordinator asks for one.
 var ErrFacetTooLarge = errors.New("a facet's counters exceed this node's scan memory")
 
@@ -105,13 +108,20 @@ type facetScan struct {
 	facets     []Facet
 	counters   []fieldindex.FacetCounter
 	matchCount int
+	// selectedRows is the buffer of countSelection.
+	selectedRows []uint32
 }
 
 func (s *facetScan) countMatches(scope Scope) error {
 	var plan rowtable.CollectionPlan
+	var countSelection rowtable.SelectionConsumer
 	isLong := false
 	err := s.BeginDistinct(scope, func() error {
-		valueCount := s.Matcher.Estimate() * len(s.facets)
+		matchCount := s.Matcher.Estimate()
+		if matchCount*maxRowsPerDenseMatch >= s.table.GetRowLimit() {
+			countSelection = s.countSelection
+		}
+		valueCount := matchCount * len(s.facets)
 		plan = s.PlanCollection()
 		isLong = valueCount+plan.Cost > maxShortFacetValues
 		// The values of a walk's rows are scattered in memory, and a scan reads them in order.
@@ -126,7 +136,16 @@ func (s *facetScan) countMatches(scope Scope) error {
 	if err != nil {
 		return err
 	}
-	return s.CollectDistinctRows(plan, s.countRows)
+	return s.CollectDistinctSelections(plan, s.countRows, countSelection)
+}
+
+func (s *facetScan) countSelection(selection *fieldindex.Selection) int {
+	s.selectedRows = selection.AppendRows(s.selectedRows[:0])
+	s.matchCount += len(s.selectedRows)
+	for _, counter := range s.counters {
+		counter.CountSelection(selection, s.selectedRows)
+	}
+	return len(s.selectedRows)
 }
 
 func (s *facetScan) createCounters() error {

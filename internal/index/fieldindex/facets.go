@@ -46,7 +46,9 @@ type FacetCounter interface {
 	PrefetchRows(rows []uint32)
 	// CountRows counts the current values of 1 to FacetBatchSize distinct live rows.
 	CountRows(rows []uint32)
-	// SelectCounts follows the last CountRows. It does a bounded part of the work, and is repeated until it is done.
+	// CountSelection is CountRows for many close rows, which are given in both forms.
+	CountSelection(selection *Selection, rows []uint32)
+	// SelectCounts follows the last rows. It does a bounded part of the work, and is repeated until it is done.
 	SelectCounts() (_ FacetCounts, isDone bool)
 }
 
@@ -114,6 +116,17 @@ func (r *rangeCounter) CountRows(rows []uint32) {
 		for _, row := range rows {
 			r.minimumCount += uint32(convertToInt(r.column.minimumRows.contains(row)))
 		}
+	}
+}
+
+func (r *rangeCounter) CountSelection(selection *Selection, _ []uint32) {
+	for i, first := range r.starts {
+		var marked rowSelection
+		markRange64(marked[:], r.column.codes.Items[selection.Start:], first, math.MaxUint64-first)
+		r.countsFrom[i] += countCommonBits(selection.words[:], marked[:])
+	}
+	if r.column.usesMinimumRows {
+		r.minimumCount += countCommonBits(selection.words[:], r.column.minimumRows.array.Items[selection.Start/rowsPerWord:])
 	}
 }
 

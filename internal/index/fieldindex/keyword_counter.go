@@ -81,6 +81,24 @@ func (k *keywordCounter) CountRows(rows []uint32) {
 	k.counts.prefetchCounts(k.ids)
 }
 
+func (k *keywordCounter) CountSelection(selection *Selection, rows []uint32) {
+	lists := k.column.lists
+	if lists != nil && lists.hasOnlyBitmaps() {
+		k.countGatheredIDs()
+		k.idChanges.visitChanges(k.applyChange)
+		k.countBatchByBitmaps(&lists.bitmaps, uint32(selection.Start/ScanBatchSize), selection.words[:], 0)
+		return
+	}
+	// A row of a list has many IDs.
+	chunkSize := 4 * FacetBatchSize
+	if lists != nil {
+		chunkSize = FacetBatchSize
+	}
+	for chunk := range slices.Chunk(rows, chunkSize) {
+		k.CountRows(chunk)
+	}
+}
+
 // countGatheredIDs runs one call after gatherIDs, when the counts are in the cache. It must precede the
 // changes of IDs since then.
 func (k *keywordCounter) countGatheredIDs() {
@@ -94,13 +112,18 @@ func (k *keywordCounter) countGatheredIDs() {
 	k.ids = k.ids[:0]
 }
 
-// shouldCountByBitmaps reports whether every element is in a bitmap, and rows seem to share the bitmaps' words.
+// shouldCountByBitmaps reports whether rows seem to share the bitmaps' words, and those suffice.
 func (s *listStore) shouldCountByBitmaps(rows []uint32) bool {
+	return int(rows[len(rows)-1]-rows[0]) < len(rows)*rowsPerWord && s.hasOnlyBitmaps()
+}
+
+// hasOnlyBitmaps reports whether every element is in a bitmap.
+func (s *listStore) hasOnlyBitmaps() bool {
 	elementCount := 0
 	for _, count := range s.bitmaps.rowCounts[:presenceBitmap] {
 		elementCount += count
 	}
-	return elementCount == s.index.entryCount && int(rows[len(rows)-1]-rows[0]) < len(rows)*rowsPerWord
+	return elementCount == s.index.entryCount
 }
 
 func (k *keywordCounter) countByBitmaps(bitmaps *keywordBitmaps, rows []uint32) {
@@ -112,15 +135,24 @@ func (k *keywordCounter) countByBitmaps(bitmaps *keywordBitmaps, rows []uint32) 
 			selected[index] |= 1 << (rows[0] % rowsPerWord)
 			start, end = min(start, index), max(end, index+1)
 		}
-		for i, id := range &bitmaps.keywordIDs {
-			if id := k.getLocalID(id); id != noKeyword {
-				k.counts.table.addCount(id, countCommonBits(selected[start:end], bitmaps.batches.Items[batchIndex][i][start:end]))
-			}
+		k.countBatchByBitmaps(bitmaps, batchIndex, selected[start:end], start)
+	}
+}
+
+// countBatchByBitmaps counts the rows in words, which begin at the word firstWord of a batch.
+func (k *keywordCounter) countBatchByBitmaps(bitmaps *keywordBitmaps, batchIndex uint32, words []uint64, firstWord uint32) {
+	for i, id := range &bitmaps.keywordIDs {
+		if id == noKeyword {
+			continue
+		}
+		if id := k.getLocalID(id); id != noKeyword {
+			k.counts.table.addCount(id, countCommonBits(words, bitmaps.batches.Items[batchIndex][i][firstWord:]))
 		}
 	}
 }
 
 func countCommonBits(a, b []uint64) (count uint32) {
+	b = b[:len(a)]
 	for i, word := range a {
 		count += uint32(bits.OnesCount64(word & b[i]))
 	}

@@ -298,6 +298,10 @@ func (s *listStore) convertToRows(elements []uint32, accepts func(element uint32
 	for start := 0; start < len(elements); start += len(rows) {
 		batch := elements[start:min(len(elements), start+len(rows))]
 		for i, element := range batch {
+			rows[i] = element / elementStride
+		}
+		vector.PrefetchRows(s.blocks.array.Items, 1, rows[:len(batch)])
+		for i, element := range batch {
 			rows[i] = s.getRow(element)
 		}
 		for i, element := range batch {

@@ -8,6 +8,9 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
+// maxRankCount bounds the intervals of countValuesInRanges, which runs in one slice, at about 4 µs each.
+const maxRankCount = 256
+
 // Matcher selects the rows that are in a set of key ranges and satisfy a filter.
 // It serves one goroutine, which must call Refresh after the table has changed.
 type Matcher struct {
@@ -149,20 +152,42 @@ func (m *Matcher) filterByRanges(rows []uint32) []uint32 {
 	return rows[:count]
 }
 
-// CountByRank returns the exact number of matches from the counts in an ordered
-// index. It reports false if more than one index restricts the matches.
+// CountByRank returns the exact number of matches from the counts in an ordered index. It reports false if
+// they are not intervals of one index.
 func (m *Matcher) CountByRank() (count int, ok bool) {
-	if len(m.predicates)+convertToInt(m.excludesRows) > 1 || len(m.restrictions) > 0 || m.sample > 0 {
+	switch {
+	case len(m.predicates) > 1 || len(m.restrictions) > 0 || m.sample > 0:
 		return 0, false
-	}
-	if m.MatchesAll() {
+	case m.MatchesAll():
 		return m.table.GetRowCount(), true
-	}
-	if !m.excludesRows {
+	case !m.excludesRows:
 		return m.predicates[0].countByRank()
+	case len(m.predicates) == 1:
+		return m.countValuesInRanges()
 	}
 	for _, v := range m.getRangeIntervals() {
 		count += m.table.keyIndex.countRows(&v)
+	}
+	return count, true
+}
+
+// countValuesInRanges counts the matches of the only predicate if it lists values, whose rows are in key order.
+func (m *Matcher) countValuesInRanges() (count int, ok bool) {
+	t := m.predicates[0].buildTerm()
+	if t.isPartial || len(t.sources) != 1 {
+		return 0, false
+	}
+	s := &t.sources[0]
+	// Each interval reads two leaves, so few rows are cheaper to walk.
+	rankCount := s.intervalCount * len(m.ranges)
+	if !s.isKeyOrdered || s.acceptsEntry != nil || len(s.filters)+len(s.keys) > 0 || rankCount == 0 ||
+		rankCount > maxRankCount || rankCount*leafCapacity > s.length {
+		return 0, false
+	}
+	for _, v := range s.getIntervals() {
+		for _, r := range m.ranges {
+			count += s.index.countRows(&interval{v.lower.withHash(r.First, false), v.lower.withHash(r.Last, true)})
+		}
 	}
 	return count, true
 }

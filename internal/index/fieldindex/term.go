@@ -33,7 +33,7 @@ type source struct {
 	length int
 	// isKeyOrdered means that all rows of each interval have the same value.
 	isKeyOrdered bool
-	// acceptsEntry, if not nil, restricts the elements of a list, and filters restrict the rows.
+	// acceptsEntry, if not nil, accepts one element of each list, and filters restrict the rows.
 	acceptsEntry func(element uint32) bool
 	filters      []rowFilter
 }

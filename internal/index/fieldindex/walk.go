@@ -30,6 +30,7 @@ type Walk struct {
 	isDescending bool
 	// hasTieBreakers means that the index does not have the order of the rows with equal values.
 	hasTieBreakers bool
+	allowsRepeats  bool
 	start, end     *record.Position
 	// cursorKeyword backs the moving bound of segments[0].
 	cursorKeyword keywordBuffer
@@ -174,6 +175,9 @@ func (w *Walk) includeTies(position record.Position, isUpper bool) *record.Posit
 	return &position
 }
 
+// AllowRepeats lets the walk yield a row once for each of its keywords that it reads, which saves a test of its list.
+func (w *Walk) AllowRepeats() { w.allowsRepeats = true }
+
 // IsDone reports whether the walk has no more rows.
 func (w *Walk) IsDone() bool { return len(w.segments) == 0 }
 
@@ -183,7 +187,7 @@ func (w *Walk) AppendLeaf(rows []uint32, maxCount int) (_ []uint32, readCount in
 	s := &w.segments[0]
 	if len(s.keys) > 0 {
 		w.segments = w.segments[1:]
-		return s.selectRows(s.index.table.appendRowsOfKeys(rows, s.keys), len(rows)), len(s.keys)
+		return w.selectRows(s.source, s.index.table.appendRowsOfKeys(rows, s.keys), len(rows)), len(s.keys)
 	}
 	if !w.clipSegment(s) {
 		w.segments = w.segments[1:]
@@ -213,14 +217,18 @@ func (w *Walk) AppendLeaf(rows []uint32, maxCount int) (_ []uint32, readCount in
 	} else {
 		s.lower = s.upper
 	}
-	return s.selectRows(rows, first), readCount
+	return w.selectRows(s.source, rows, first), readCount
 }
 
-// selectRows replaces the items from index first on, which are from the source's index, by the rows that it yields.
-func (s *source) selectRows(items []uint32, first int) []uint32 {
+// selectRows replaces the items from index first on, which are from the index of s, by the rows that it yields.
+func (w *Walk) selectRows(s *source, items []uint32, first int) []uint32 {
 	rows := items[first:]
 	if s.index.lists != nil {
-		rows = s.index.lists.convertToRows(rows, s.acceptsEntry)
+		acceptsEntry := s.acceptsEntry
+		if w.allowsRepeats {
+			acceptsEntry = nil
+		}
+		rows = s.index.lists.convertToRows(rows, acceptsEntry)
 	}
 	for _, filter := range s.filters {
 		rows = filter(rows)

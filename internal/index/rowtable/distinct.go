@@ -3,6 +3,8 @@ package rowtable
 import (
 	"slices"
 	"sync"
+
+	"github.com/lagbound/lagbound/internal/index/fieldindex"
 )
 
 // BeginDistinct is begin for a read that calls CollectDistinctRows. Its scratch memory must include
@@ -17,13 +19,28 @@ func (r *Reader) BeginDistinct(scope Scope, plan func() error) error {
 // CollectDistinctRows passes on each key at most once, and every key that matches throughout the read. It skips
 // the rows that were created since the read began, because it may have passed on their keys before a delete.
 func (r *Reader) CollectDistinctRows(plan CollectionPlan, consume RowConsumer) error {
+	return r.CollectDistinctSelections(plan, consume, nil)
+}
+
+// CollectDistinctSelections is CollectDistinctRows, in which a scan may pass any of the rows to consumeSelection instead.
+func (r *Reader) CollectDistinctSelections(plan CollectionPlan, consume RowConsumer, consumeSelection SelectionConsumer) error {
 	if plan.ProbesSample {
 		// A sample has each row once, and an estimate need not skip the created ones.
 		return r.probeSample(consume)
 	}
 	if plan.IsScan() {
 		// A scan repeats no row, so it need not remember them.
-		return r.ScanRows(func(rows []uint32) { consume(r.skippedRows.filterNewRows(rows)) })
+		var consumeNewSelection SelectionConsumer
+		if consumeSelection != nil {
+			consumeNewSelection = func(selection *fieldindex.Selection) int {
+				r.skippedRows.removeMembers(selection)
+				return consumeSelection(selection)
+			}
+		}
+		return r.scanRowRange(0, r.rowLimit, func(rows []uint32) { consume(r.skippedRows.filterNewRows(rows)) }, consumeNewSelection)
+	}
+	if plan.Walk != nil {
+		plan.Walk.AllowRepeats()
 	}
 	return r.CollectRows(plan, func(rows []uint32) { consume(r.skippedRows.addNewRows(rows)) })
 }
@@ -33,7 +50,10 @@ func (r *Reader) CountDistinctRows(plan CollectionPlan) (count int, err error) {
 	if plan.Lead != nil {
 		return plan.Lead.CountMatches(r.newSource(plan.Lead))
 	}
-	err = r.CollectDistinctRows(plan, func(rows []uint32) { count += len(rows) })
+	err = r.CollectDistinctSelections(plan, func(rows []uint32) { count += len(rows) }, func(selection *fieldindex.Selection) int {
+		count += selection.CountRows()
+		return 0
+	})
 	return count, err
 }
 
@@ -130,8 +150,22 @@ func (s *rowSet) setRow(row uint32, isMember bool) {
 	}
 }
 
+// isEmpty ignores the rows from rowLimit on.
+func (s *rowSet) isEmpty() bool { return s.words == nil && len(s.sparse) == 0 }
+
+// removeMembers requires that selection lies below rowLimit.
+func (s *rowSet) removeMembers(selection *fieldindex.Selection) {
+	if !s.isEmpty() {
+		s.reserveRows(s.rowLimit)
+		selection.Subtract(s.words)
+	}
+}
+
 // filterNewRows compacts rows to those that are not in the set.
 func (s *rowSet) filterNewRows(rows []uint32) []uint32 {
+	if s.isEmpty() {
+		return slices.DeleteFunc(rows, func(row uint32) bool { return int(row) >= s.rowLimit })
+	}
 	s.reserveRows(len(rows))
 	count := 0
 	for _, row := range rows {

@@ -266,6 +266,18 @@ func (r *Reader) ScanRows(consume RowConsumer) error { return r.ScanRowRange(0, 
 // ScanRowRange is ScanRows from row next up to rowLimit. Both are multiples of
 // fieldindex.ScanBatchSize, unless rowLimit is the reader's. Scans of two ranges may both pass on a moved row.
 func (r *Reader) ScanRowRange(next, rowLimit int, consume RowConsumer) error {
+	return r.scanRowRange(next, rowLimit, consume, nil)
+}
+
+// SelectionConsumer receives matching rows under the lock. It returns how many of them it has handled one by one.
+type SelectionConsumer func(*fieldindex.Selection) (handledCount int)
+
+// scanRowRange passes the batches that need no test of single rows to consumeSelection, unless that is nil.
+func (r *Reader) scanRowRange(next, rowLimit int, consume RowConsumer, consumeSelection SelectionConsumer) error {
+	var selection *fieldindex.Selection
+	if consumeSelection != nil {
+		selection = &fieldindex.Selection{}
+	}
 	r.profile.AddPlan("column scan")
 	r.profile.AddWork("rows_scanned", rowLimit-next)
 	sliceRowCount := r.LimitSliceRows(ScanRowsPerSlice)
@@ -278,8 +290,12 @@ func (r *Reader) ScanRowRange(next, rowLimit int, consume RowConsumer) error {
 				rows = r.table.Columns.AppendLiveRows(rows, next, end)
 				rows, next = rows[:first+len(r.Matcher.Filter(rows[first:]))], end
 			}
-			for ; next < end && len(rows) < r.maxMatchesPerSlice; next += fieldindex.ScanBatchSize {
-				rows = r.Matcher.AppendMatches(rows, next)
+			for handledCount := 0; next < end && len(rows)+handledCount < r.maxMatchesPerSlice; next += fieldindex.ScanBatchSize {
+				if selection != nil && next+fieldindex.ScanBatchSize <= rowLimit && r.Matcher.SelectMatches(selection, next) {
+					handledCount += consumeSelection(selection)
+				} else {
+					rows = r.Matcher.AppendMatches(rows, next)
+				}
 			}
 			*r.Rows = rows
 			consume(rows)
