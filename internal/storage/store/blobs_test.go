@@ -238,3 +238,31 @@ func TestLiveBytesCountThePackedSize(t *testing.T) {
 		require.InDelta(t, testBlobBytes*7/8, blobs.liveBytes, 20)
 	}
 }
+
+func TestOnlySmallBlobsHaveMoreGarbageThanTheirShare(t *testing.T) {
+	const recordCount = 240
+	for _, test := range []struct {
+		blobBytes, deletedOfEight int
+		isCleaned                 bool
+	}{{1000, 3, false}, {1000, 5, true}, {3000, 2, false}, {3000, 4, true}, {8000, 1, false}, {8000, 2, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			config := newTestConfig(t, vfs.NewMem())
+			config.SegmentBytes = uint64(16 * test.blobBytes)
+			opened, err := Open(config)
+			require.NoError(t, err)
+			defer opened.Close()
+			for hash := range uint64(recordCount) {
+				commitRecord(t, opened, hash, bytes.Repeat([]byte{1}, test.blobBytes+1)) // An odd size is not packed.
+			}
+			batch := opened.NewBatch()
+			for hash := range recordCount {
+				if hash%8 < test.deletedOfEight {
+					batch.SetRecord(newKeyWithHash(uint64(hash)), nil)
+				}
+			}
+			require.NoError(t, batch.Commit())
+			time.Sleep(3 * maintenanceInterval)
+			require.Equal(t, test.isCleaned, measureStream(opened, datalog.RelocatedBlobs) > 0, "%+v", test)
+		})
+	}
+}

@@ -15,16 +15,20 @@ const (
 	mainGarbageRatio = 0.7
 	blobGarbageRatio = 0.24
 	sparseRatio      = 0.1
+	// Small blobs may have more garbage: blobGarbageBytes per record, up to maxBlobGarbageRatio.
+	// That spares most of the copies of embeddings: see journal/write-once.md.
+	blobGarbageBytes    = 1536
+	maxBlobGarbageRatio = 1
 	// shortageGarbageRatio replaces both shares while the garbage exceeds the spare disk space.
 	shortageGarbageRatio = 0.02
 
 	// Each start closes the open segments. The cleaner merges the small ones beyond maxSmallSegmentCount per pool.
 	maxSmallSegmentCount = 8
 
-	// The cleaner is behind while that garbage exceeds behindFactor times the share
+	// The cleaner is behind while that garbage exceeds its limit by behindFactor times the share
 	// plus behindSegmentCount segments. Truncating the change logs releases
 	// many segments at once, so the debt rises only after debtDelay.
-	behindFactor       = 3
+	behindFactor       = 2
 	behindSegmentCount = 16
 	debtDelay          = 10 * time.Second
 	debtRiseTime       = 30 * time.Second
@@ -32,8 +36,9 @@ const (
 
 // segmentPool sums the segments of the main stream, or those of all blob streams.
 type segmentPool struct {
-	garbageRatio float64
-	liveBytes    float64
+	// garbageRatio is the pool's limit, and baseRatio the share from which that is derived.
+	garbageRatio, baseRatio float64
+	liveBytes               float64
 	// The other fields cover only the segments that may be cleaned.
 	garbageBytes float64
 	sparsest     datalog.Segment
@@ -63,7 +68,7 @@ func (p *segmentPool) needsCleaning(isShortage bool) bool {
 }
 
 func (p *segmentPool) isBehind(segmentBytes uint64) bool {
-	return p.garbageBytes > behindFactor*p.garbageRatio*p.liveBytes+float64(behindSegmentCount*segmentBytes)
+	return p.garbageBytes > (p.garbageRatio+behindFactor*p.baseRatio)*p.liveBytes+float64(behindSegmentCount*segmentBytes)
 }
 
 // isCleanableLocked excludes the segments that recovery replays, or that hold staged records or uncommitted blobs.
@@ -79,8 +84,8 @@ func (s *Store) isCleanableLocked(segment datalog.Segment) bool {
 }
 
 func (s *Store) measurePools() (main, blobs *segmentPool) {
-	main = &segmentPool{garbageRatio: mainGarbageRatio, lowestRatio: 1}
-	blobs = &segmentPool{garbageRatio: blobGarbageRatio, lowestRatio: 1}
+	main = &segmentPool{garbageRatio: mainGarbageRatio, baseRatio: mainGarbageRatio, lowestRatio: 1}
+	blobs = &segmentPool{baseRatio: blobGarbageRatio, lowestRatio: 1}
 	sources := s.listRetainedSources()
 	s.writer.mutex.Lock()
 	defer s.writer.mutex.Unlock()
@@ -97,8 +102,14 @@ func (s *Store) measurePools() (main, blobs *segmentPool) {
 			pool.smallSegments = append(pool.smallSegments, segment)
 		}
 	}
-	s.maintenance.recordBytes.Store(uint64(main.liveBytes+blobs.liveBytes) / uint64(max(s.directory.GetCount(), 1)))
+	recordCount := float64(max(s.directory.GetCount(), 1))
+	blobs.garbageRatio = computeBlobGarbageRatio(blobs.liveBytes / recordCount)
+	s.maintenance.recordBytes.Store(uint64((main.liveBytes + blobs.liveBytes) / recordCount))
 	return main, blobs
+}
+
+func computeBlobGarbageRatio(bytesPerRecord float64) float64 {
+	return min(max(blobGarbageBytes/max(bytesPerRecord, 1), blobGarbageRatio), maxBlobGarbageRatio)
 }
 
 // selectSegment returns the next segment to clean, and whether the reason is a shortage of disk space.
