@@ -155,11 +155,11 @@ func (m *messageMeter) measureField(field wireField) error {
 		if err := m.measureMessage(descriptor.Message(), field.content); err != nil {
 			return err
 		}
-	case descriptor == float16ValuesField:
-		m.heapBytes += int64(2 * len(field.content))
 	case descriptor.IsPacked():
 		m.packedBytes += int64(len(field.content))
 		m.heapBytes += m.packedBytes
+	case descriptor.FullName() == float16ValuesField:
+		m.heapBytes += int64(2 * len(field.content))
 	default:
 		m.heapBytes += int64(fieldHeapBytes + len(field.content))
 	}

@@ -83,3 +83,11 @@ func BenchmarkDecodeOperation(b *testing.B) {
 		})
 	}
 }
+
+func TestMeterChargesFloat16EmbeddingsAsFloat32(t *testing.T) {
+	const dimensions = 4000
+	data := encodeListing(t, 0, &lagboundv1.Operation{Float16Embeddings: map[string][]byte{"a": make([]byte, 2*dimensions)}})
+	var meter messageMeter
+	require.NoError(t, meter.measureMessage(new(lagboundv1.Operation).ProtoReflect().Descriptor(), data))
+	require.InDelta(t, 4*dimensions+1000, meter.heapBytes, 1000)
+}

@@ -9,8 +9,7 @@ import (
 )
 
 // float16ValuesField is the value of an entry of Operation.float16_embeddings, which unpackEmbeddings doubles in size.
-var float16ValuesField = new(lagboundv1.Operation).ProtoReflect().Descriptor().Fields().
-	ByName("float16_embeddings").MapValue()
+const float16ValuesField = "lagbound.v1.Operation.Float16EmbeddingsEntry.value"
 
 // unpackEmbeddings moves operation.Float16Embeddings to the members that the service reads.
 func unpackEmbeddings(operation *lagboundv1.Operation) error {
