@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/fieldtype"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 // Heap sizes of decoded parts, rounded up, without the bytes of their strings.
@@ -176,46 +177,27 @@ func (d *decoder) readEmbedding() ([]float32, error) {
 	if err != nil {
 		return nil, err
 	}
-	text = bytes.TrimLeft(text[1:], whitespace)
-	if text[0] == ']' {
-		return nil, d.newError(" is an empty array, expected 1 to %d numbers", record.MaxDimensions)
-	}
-	d.floats = d.floats[:0]
-	for len(text) > 0 {
-		if len(d.floats) == record.MaxDimensions {
-			dimensions := len(d.floats) + 1 + bytes.Count(text, []byte(","))
-			return nil, d.newError(" has %d dimensions, above the limit of %d dimensions", dimensions, record.MaxDimensions)
-		}
-		if text[0] == ' ' {
-			text = text[1:]
-		}
-		value, length := parseDecimal(text)
-		if length == 0 {
-			if value, length, err = d.parseElement(text); err != nil {
-				return nil, err
-			}
-		}
-		d.floats = append(d.floats, value)
-		text = text[length+1:]
+	var length int
+	if d.floats, length = vector.AppendJSONArray(d.floats[:0], text); length == 0 {
+		return nil, d.newEmbeddingError(bytes.TrimSpace(text[1 : len(text)-1]))
 	}
 	return slices.Clone(d.floats), d.charge(4 * len(d.floats))
 }
 
-// parseElement parses the next element of an embedding in any form. It also
-// returns the offset of the comma or bracket that ends the element.
-func (d *decoder) parseElement(text []byte) (float32, int, error) {
-	end := bytes.IndexByte(text, ',')
-	if end < 0 {
-		end = len(text) - 1
+// newEmbeddingError describes the elements of a valid JSON array, of which only d.floats could be parsed.
+func (d *decoder) newEmbeddingError(elements []byte) error {
+	if len(elements) == 0 {
+		return d.newError(" is an empty array, expected 1 to %d numbers", record.MaxDimensions)
 	}
-	number := bytes.TrimSpace(text[:end])
-	value, err := strconv.ParseFloat(string(number), 32)
-	if errors.Is(err, strconv.ErrRange) {
-		return 0, 0, d.newError("[%d] is %s, outside the float32 range of ±%g", len(d.floats), truncateText(number), float32(math.MaxFloat32))
-	} else if err != nil {
-		return 0, 0, d.newError("[%d] is %s, expected a number", len(d.floats), truncateText(number))
+	if len(d.floats) == record.MaxDimensions {
+		dimensions := 1 + bytes.Count(elements, []byte(","))
+		return d.newError(" has %d dimensions, above the limit of %d dimensions", dimensions, record.MaxDimensions)
 	}
-	return float32(value), end, nil
+	number := bytes.TrimSpace(bytes.SplitN(elements, []byte(","), len(d.floats)+2)[len(d.floats)])
+	if _, err := strconv.ParseFloat(string(number), 32); errors.Is(err, strconv.ErrRange) {
+		return d.newError("[%d] is %s, outside the float32 range of ±%g", len(d.floats), truncateText(number), float32(math.MaxFloat32))
+	}
+	return d.newError("[%d] is %s, expected a number", len(d.floats), truncateText(number))
 }
 
 // readPayload returns the text of the next value unchanged.

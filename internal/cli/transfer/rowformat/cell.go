@@ -3,6 +3,7 @@ package rowformat
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -11,6 +12,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 // maxExactFloat is the magnitude from which a float64 may be a rounded integer.
@@ -213,6 +215,10 @@ func cutBrackets(text string) (content string, found bool) {
 // parseEmbedding accepts numbers that commas or white space separate, in optional
 // brackets: the forms of JSON, NumPy, Python tuples and SQL arrays.
 func parseEmbedding(text string) ([]float32, error) {
+	var scratch [vector.MaxDimensions]float32
+	if values, length := vector.AppendJSONArray(scratch[:0], []byte(text)); length > 0 && length == len(text) {
+		return slices.Clone(values), nil
+	}
 	text, _ = cutBrackets(strings.TrimSpace(text))
 	if strings.TrimSpace(text) == "" {
 		return nil, errors.New(" has no numbers, expected a vector, or a null for no embedding")

@@ -23,7 +23,11 @@ const (
 var pagePrefix = []byte(`{"records":[`)
 
 // jsonMember is a member of a row's object, or of the fields object in it.
-type jsonMember struct{ key, value string }
+type jsonMember struct {
+	key, value string
+	// numbers, unless nil, are the elements of value.
+	numbers []float32
+}
 
 type jsonLinesReader struct {
 	options  ReadOptions
@@ -32,6 +36,7 @@ type jsonLinesReader struct {
 	lineNumber int64
 	hasRow     bool
 	tokens     jsontext.Decoder
+	arrays     arrayCutter
 	members    []jsonMember
 	// pageRecords holds the unread records of the current line.
 	pageRecords []jsontext.Value
@@ -126,15 +131,13 @@ func newBinaryError(lineNumber int64) error {
 }
 
 func (r *jsonLinesReader) decodeLine(line []byte, builder *rowBuilder) error {
-	r.members, r.filled, r.ignoredKeys = r.members[:0], r.filled[:0], r.ignoredKeys[:0]
-	// Payloads may have duplicate keys. setCell reports invalid UTF-8 with its column.
-	r.tokens.Reset(bytes.NewBuffer(line), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
-	isNested, err := r.readObject(line, "")
-	if err != nil {
-		return fmt.Errorf("invalid JSON: %s", strings.TrimPrefix(err.Error(), "jsontext: "))
-	}
-	if end := r.tokens.InputOffset(); int(end) < len(line) {
-		return fmt.Errorf("text %.32q follows the object, expected one object on each line, ended by LF or CRLF", line[end:])
+	r.filled, r.ignoredKeys = r.filled[:0], r.ignoredKeys[:0]
+	isNested, err := r.readMembers(r.arrays.cutArrays(line))
+	if err != nil || len(r.arrays.pending) > 0 {
+		r.arrays.pending = nil
+		if isNested, err = r.readMembers(line); err != nil {
+			return err
+		}
 	}
 	for _, member := range r.members {
 		// The API's records have these keys, which a write cannot set.
@@ -160,6 +163,20 @@ func (r *jsonLinesReader) decodeLine(line []byte, builder *rowBuilder) error {
 		r.checkedKeys = slices.Clone(r.ignoredKeys)
 	}
 	return nil
+}
+
+// readMembers sets r.members, and reports whether line has a fields object.
+func (r *jsonLinesReader) readMembers(line []byte) (isNested bool, err error) {
+	r.members = r.members[:0]
+	// Payloads may have duplicate keys. setCell reports invalid UTF-8 with its column.
+	r.tokens.Reset(bytes.NewBuffer(line), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	if isNested, err = r.readObject(line, ""); err != nil {
+		return false, fmt.Errorf("invalid JSON: %s", strings.TrimPrefix(err.Error(), "jsontext: "))
+	}
+	if end := r.tokens.InputOffset(); int(end) < len(line) {
+		return false, fmt.Errorf("text %.32q follows the object, expected one object on each line, ended by LF or CRLF", line[end:])
+	}
+	return isNested, nil
 }
 
 // readObject appends an object's members, and reports whether it has a fields object.
@@ -192,14 +209,17 @@ func (r *jsonLinesReader) readObject(line []byte, keyPrefix string) (isNested bo
 		if err != nil {
 			return false, err
 		}
+		var numbers []float32
 		if key == "payload" {
 			if payload, isEscaped := unescapePayload(line, keyEnd, r.tokens.InputOffset()); isEscaped {
 				value = jsontext.Value(payload)
 			}
+		} else if array, isCut := r.arrays.takeArray(r.tokens.InputOffset()); isCut {
+			value, numbers = array.text, array.values
 		}
 		// A null object names no field or embedding.
 		if value.Kind() != 'n' || key != "fields" && !r.isEmbeddingsKey(key) {
-			r.members = append(r.members, jsonMember{key, string(value)})
+			r.members = append(r.members, jsonMember{key, string(value), numbers})
 		}
 	}
 	_, err = r.tokens.ReadToken()
@@ -239,7 +259,11 @@ func (r *jsonLinesReader) setMember(member jsonMember, builder *rowBuilder) (err
 		return fmt.Errorf("key %q repeats %s, expected it once", member.key, destination.name)
 	}
 	r.filled = append(r.filled, destination)
-	builder.setJSON(destination, member.value)
+	if destination.role == embeddingRole && member.numbers != nil {
+		builder.setEmbedding(destination, member.numbers)
+	} else {
+		builder.setJSON(destination, member.value)
+	}
 	return nil
 }
 

@@ -428,10 +428,10 @@ func (c *parquetColumn) setEmbedding(builder *rowBuilder, values []parquet.Value
 		return
 	}
 	embedding := make([]float32, len(values))
-	for index, value := range values {
-		switch value.Kind() {
+	for index := range values {
+		switch value := &values[index]; value.Kind() {
 		case parquet.FixedLenByteArray:
-			embedding[index] = decodeFloat16(value)
+			embedding[index] = decodeFloat16(*value)
 		case parquet.Float:
 			embedding[index] = value.Float()
 		case parquet.Double:

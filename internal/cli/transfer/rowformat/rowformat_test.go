@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -231,4 +232,28 @@ func TestTabBesideAnUnnamedColumnIsADelimiter(t *testing.T) {
 		require.Len(t, records, 1)
 		require.Equal(t, "m1", records[0].Id)
 	}
+}
+
+func TestOnlyEmbeddingsOfALineAreReadAsNumbers(t *testing.T) {
+	array := "[" + strings.Repeat("0.5, ", minCutLength) + "-1e1]"
+	expected := append(slices.Repeat([]float32{0.5}, minCutLength), -10)
+	for _, test := range []struct{ members, seller, payload string }{
+		{`"seller": "ana"`, "ana", ""},
+		{`"seller": "` + array + `"`, array, ""},
+		{`"payload": ` + array, "", array},
+		{`"payload": {"embedding": ` + array + `}`, "", `{"embedding": ` + array + `}`},
+		{`"payload":` + escapedPayloadMarker + array + "\t ", "", array + "\n"},
+	} {
+		for _, format := range []string{`{"id": "a", %[1]s, "embedding": %[2]s}`, `{"embedding": %[2]s, %[1]s, "id": "a"}`} {
+			line := fmt.Sprintf(format, test.members, array)
+			records, err := readRecords(JSONLines, line, newOptions(t, map[string]string{"seller": "keyword"}))
+			require.NoError(t, err, line)
+			require.Equal(t, expected, records[0].Embedding, line)
+			require.Equal(t, test.seller, records[0].Fields["seller"].GetKeyword(), line)
+			require.Equal(t, test.payload, records[0].Payload, line)
+		}
+	}
+	line := `{"embedding": ` + array + `, "id" "a"}`
+	_, err := readRecords(JSONLines, line, newOptions(t, nil))
+	require.ErrorContains(t, err, fmt.Sprint("offset ", len(line)-len(`"a"}`)))
 }
