@@ -31,18 +31,24 @@ func (m *Matcher) filterByRestrictions(rows []uint32, satisfied Restriction) []u
 type Remainder struct {
 	matcher   *Matcher
 	satisfied Restriction
+	sample    Sample
 }
 
 // OmitRestriction returns the remainder for satisfied, which was passed to AddRestriction.
-func (m *Matcher) OmitRestriction(satisfied Restriction) Remainder { return Remainder{m, satisfied} }
+func (m *Matcher) OmitRestriction(satisfied Restriction) Remainder {
+	return Remainder{m, satisfied, m.sample}
+}
+
+// OmitSample returns the remainder for rows that are already a sample.
+func (r Remainder) OmitSample() Remainder { return Remainder{r.matcher, r.satisfied, 0} }
 
 // Filter is Matcher.Filter.
 func (r Remainder) Filter(rows []uint32) []uint32 {
-	return r.matcher.filterByRestrictions(r.matcher.filterByColumns(r.matcher.sample.filterRows(rows), nil), r.satisfied)
+	return r.matcher.filterByRestrictions(r.matcher.filterByColumns(r.sample.filterRows(rows), nil), r.satisfied)
 }
 
 // MatchesAll is Matcher.MatchesAll.
 func (r Remainder) MatchesAll() bool {
 	return len(r.matcher.predicates) == 0 && !r.matcher.excludesRows && len(r.matcher.restrictions) == 1 &&
-		r.matcher.sample == 0
+		r.sample == 0
 }

@@ -58,6 +58,8 @@ type Table struct {
 	costlyKeywordCount atomic.Int64
 	// cellMutex serializes the releases of cells by the goroutines of ParallelWrites.
 	cellMutex sync.Mutex
+	// columnsVersion rises whenever a column may have been added or dropped.
+	columnsVersion uint64
 	// insertCount is the number of rows ever inserted.
 	insertCount uint64
 	coverage    coverageCache
@@ -115,6 +117,7 @@ func (t *Table) Close() {
 // SetFields keeps the columns of fields, adds missing ones with every value
 // absent, and frees the others. On an error nothing changes.
 func (t *Table) SetFields(fields []record.Field) error {
+	t.columnsVersion++
 	if len(fields) > record.MaxFieldCount {
 		return fmt.Errorf("fields has length %d, expected at most %d", len(fields), record.MaxFieldCount)
 	}
@@ -155,6 +158,9 @@ func (t *Table) findColumn(id record.FieldID) (*column, error) {
 	}
 	return nil, fmt.Errorf("%w: field ID %d", ErrNotIndexed, id)
 }
+
+// GetColumnsVersion returns a number that differs after each call of SetFields.
+func (t *Table) GetColumnsVersion() uint64 { return t.columnsVersion }
 
 // GetRowCount returns the number of live rows.
 func (t *Table) GetRowCount() int { return t.rows.GetUsedCount() }

@@ -1,6 +1,8 @@
 package rowtable
 
 import (
+	"slices"
+
 	"github.com/lagbound/lagbound/internal/base/boost"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
@@ -78,6 +80,20 @@ func (b *Booster) ApplyBoost(index int, rows []uint32, factors []float64) {
 			b.applyFilter(index, rows[start:end], factors[start:end])
 		} else {
 			b.applyValues(index, rows[start:end], factors[start:end])
+		}
+	}
+}
+
+// ReadValues reads the column of Boosts[index], or sets isPresent for the matches of its filter.
+func (b *Booster) ReadValues(index int, rows []uint32, values []int64, isPresent []bool) {
+	if b.matchers[index] == nil {
+		b.columns[index].GatherValues(rows, values, isPresent)
+		return
+	}
+	matches := b.matchers[index].Filter(slices.Clone(rows))
+	for i, row := range rows {
+		if isPresent[i] = len(matches) > 0 && matches[0] == row; isPresent[i] {
+			matches = matches[1:]
 		}
 	}
 }

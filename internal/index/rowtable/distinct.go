@@ -28,6 +28,9 @@ func (r *Reader) CollectDistinctSelections(plan CollectionPlan, consume RowConsu
 		// A sample has each row once, and an estimate need not skip the created ones.
 		return r.probeSample(consume)
 	}
+	if plan.Lead != nil && r.getLeadSample() > 0 {
+		return r.sampleLead(plan.Lead, consume)
+	}
 	if plan.IsScan() {
 		// A scan repeats no row, so it need not remember them.
 		var consumeNewSelection SelectionConsumer
@@ -47,7 +50,7 @@ func (r *Reader) CollectDistinctSelections(plan CollectionPlan, consume RowConsu
 
 // CountDistinctRows counts each key at most once, and every key that matches throughout the read.
 func (r *Reader) CountDistinctRows(plan CollectionPlan) (count int, err error) {
-	if plan.Lead != nil {
+	if plan.Lead != nil && r.getLeadSample() == 0 {
 		return plan.Lead.CountMatches(r.newSource(plan.Lead))
 	}
 	err = r.CollectDistinctSelections(plan, func(rows []uint32) { count += len(rows) }, func(selection *fieldindex.Selection) int {

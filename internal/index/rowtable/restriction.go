@@ -21,6 +21,8 @@ type RestrictionReader interface {
 	VisitMatches(source Source, consume RowConsumer) error
 	// CountMatches counts each such row once.
 	CountMatches(source Source) (int, error)
+	// VisitSample passes on one of 2^sample such rows, each once. It has its own choice of rows.
+	VisitSample(source Source, sample fieldindex.Sample, consume RowConsumer) error
 	Close()
 }
 
@@ -77,11 +79,28 @@ func (r *Reader) planRestrictedCollection(best CollectionPlan) CollectionPlan {
 	}
 	best.Cost += setupCost * min(best.Cost, rowsPerSetup) / rowsPerSetup
 	for _, opened := range r.restrictions {
-		if cost := setupCost + opened.EstimateMatches(); cost < best.Cost {
+		if cost := setupCost + opened.EstimateMatches()>>r.getLeadSample(); cost < best.Cost {
 			best = CollectionPlan{Lead: opened, Cost: cost}
 		}
 	}
 	return best
+}
+
+// getLeadSample returns the sample that a lead draws by itself. It is 0 for a dense one, whose rows are too many for
+// the slices of VisitSample.
+func (r *Reader) getLeadSample() fieldindex.Sample {
+	const minLeadSample = 3
+	if r.sample < minLeadSample {
+		return 0
+	}
+	return r.sample
+}
+
+// sampleLead passes on the matches among the sample that lead draws.
+func (r *Reader) sampleLead(lead RestrictionReader, consume RowConsumer) error {
+	source := r.newSource(lead)
+	source.Filter = r.Matcher.OmitRestriction(lead).OmitSample()
+	return lead.VisitSample(source, r.sample, consume)
 }
 
 // newSource returns the argument with which lead enumerates the reader's matches.

@@ -61,7 +61,7 @@ func (p *Prepared) Publish(index int, row uint32) {
 		x.appendSegment(owner)
 	}
 	x.raiseVersion(owner)
-	owner.ranges.columns = nil
+	owner.levels.sets = nil
 	x.replaceDocument(row, owner, int(document.number), document.summary)
 }
 

@@ -19,6 +19,9 @@ import (
 
 const valueField record.FieldID = 3
 
+// maxTestValue bounds the values of the tests.
+const maxTestValue = 1 << 24
+
 // testTable is a Table of numbered records with one value each.
 type testTable struct {
 	lock      sync.RWMutex
@@ -71,14 +74,6 @@ func (t *testTable) FindRows(keys []record.Key, rows []uint32) {
 	}
 }
 
-func (t *testTable) ComputeRange(_ record.FieldID, rows []uint32) ValueRange {
-	values := EmptyRange
-	for _, row := range rows {
-		values = values.Unite(ValueRange{t.values[row], t.values[row]})
-	}
-	return values
-}
-
 type filterFunc func(rows []uint32) []uint32
 
 func (f filterFunc) Filter(rows []uint32) []uint32 { return f(rows) }
@@ -87,17 +82,25 @@ func (f filterFunc) MatchesAll() bool              { return false }
 // valueBooster multiplies a score by a function that never falls as the table's value rises.
 type valueBooster struct {
 	table         *testTable
-	fields        []record.FieldID
+	maxValue      int64
 	computeFactor func(value int64) float64
 }
 
-func newValueBooster(table *testTable, computeFactor func(value int64) float64) Booster {
-	return &valueBooster{table, []record.FieldID{valueField}, computeFactor}
+func newValueBooster(table *testTable, maxValue int64, computeFactor func(value int64) float64) Booster {
+	return &valueBooster{table, maxValue, computeFactor}
 }
 
-func (b *valueBooster) GetFields() []record.FieldID { return b.fields }
-func (b *valueBooster) ComputeMaxFactor(ranges []ValueRange) float64 {
-	return b.computeFactor(max(0, ranges[0].Max))
+func (b *valueBooster) GetBounds() (float64, []BoostInput) {
+	maxFactor := b.computeFactor(b.maxValue)
+	return maxFactor * (1 + 1e-12), []BoostInput{{
+		Key: InputKey{1}, Fields: record.NewFieldSet(valueField),
+		ReadValues: func(rows []uint32, values []int64, isPresent []bool) {
+			for i, row := range rows {
+				values[i], isPresent[i] = b.table.values[row], true
+			}
+		},
+		ComputeShare: func(values ValueRange) float64 { return b.computeFactor(max(0, values.Max)) / maxFactor },
+	}}
 }
 
 func (b *valueBooster) ComputeFactors(rows []uint32, factors []float64) {
@@ -204,7 +207,7 @@ func (f *fixture) publishChange(prepared *Prepared, index int, published change)
 	}
 	table.rows[published.id], table.ids[row], table.values[row] = row, published.id, published.value
 	if f.index.HasDocument(row, published.document) {
-		f.index.WidenRanges(row, record.NewFieldSet(valueField))
+		f.index.MarkEdited(row, record.NewFieldSet(valueField))
 	} else {
 		prepared.Publish(index, row)
 	}

@@ -163,10 +163,13 @@ func TestBoostBoundsSkipOldSegmentsUntilAnEdit(t *testing.T) {
 	findBest := func() (id uint32, testedCount int) {
 		scope := rowtable.Source{RunSlice: f.table.runSlice, Filter: filterFunc(func(rows []uint32) []uint32 { testedCount += len(rows); return rows })}
 		collector := &testCollector{table: f.table, limit: 1}
-		require.NoError(t, reader.Search(scope, newValueBooster(f.table, request{hasBoost: true}.computeFactor), collector))
+		require.NoError(t, reader.Search(scope, newValueBooster(f.table, maxTestValue, request{hasBoost: true}.computeFactor), collector))
 		return collector.hits[0].id, testedCount
 	}
-	findBest()
+	// The first searches earn the credit for the levels.
+	for range 5 {
+		findBest()
+	}
 	id, testedCount := findBest()
 	assert.EqualValues(t, 999, id)
 	assert.Less(t, testedCount, 100)

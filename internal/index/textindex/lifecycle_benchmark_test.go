@@ -134,5 +134,7 @@ func BenchmarkLifecycle(b *testing.B) {
 	l.saveIndex()
 	l.measureQueries(readDataRecords(b, "queries.jsonl"))
 	l.measureChanges("purge", random.Perm(len(ids))[:len(ids)*8/100], func() Document { return nil })
-	l.measureCheckpoint()
+	if *savedIndex == "" {
+		l.measureCheckpoint()
+	}
 }

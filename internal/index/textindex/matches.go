@@ -80,17 +80,29 @@ func (r *Reader) filterRows(source rowtable.Source) []uint32 {
 func (r *Reader) VisitMatches(source rowtable.Source, visit rowtable.RowConsumer) error {
 	var set *matchSet
 	nextWord, maxRowCount := 0, cmp.Or(source.MaxRowsPerSlice, postings.MaxDocuments)
+	visitRows := func() {
+		rows := r.filterRows(source)
+		if r.sliceWork += len(rows) * r.index.limits.sliceWork / maxRowCount; len(rows) > 0 {
+			visit(rows)
+		}
+	}
 	return r.visitSegments(source, segmentVisitor{
 		visit: func(current plannedSegment) bool {
-			set, nextWord = r.findMatches(current), 0
+			documents, isListed := r.evaluator.ListMatches(current.Segment, current.entries, maxRowCount)
+			if set, nextWord = nil, 0; !isListed {
+				set = r.findMatches(current)
+				return true
+			}
+			r.rows = current.AppendDocumentRows(r.rows[:0], documents)
+			visitRows()
 			return true
 		},
 		resume: func() (isDone bool) {
-			r.rows, nextWord = set.segment.AppendNextLiveRows(r.rows[:0], set.getBitmap(), nextWord, maxRowCount)
-			rows := r.filterRows(source)
-			if r.sliceWork += len(rows) * r.index.limits.sliceWork / maxRowCount; len(rows) > 0 {
-				visit(rows)
+			if set == nil {
+				return true
 			}
+			r.rows, nextWord = set.segment.AppendNextLiveRows(r.rows[:0], set.getBitmap(), nextWord, maxRowCount)
+			visitRows()
 			if isDone = nextWord == len(set.getBitmap()); isDone {
 				set.release()
 			}

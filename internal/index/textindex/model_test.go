@@ -202,7 +202,7 @@ func (f *fixture) readAnswer(asked request) answer {
 	defer reader.Close()
 	var booster Booster
 	if asked.hasBoost {
-		booster = newValueBooster(f.table, asked.computeFactor)
+		booster = newValueBooster(f.table, maxTestValue, asked.computeFactor)
 	}
 	scope, collector := asked.getScope(f.table), &testCollector{table: f.table, limit: asked.limit}
 	require.NoError(f.t, reader.Search(scope, booster, collector))

@@ -2,8 +2,10 @@ package textindex
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,6 +16,8 @@ import (
 	"github.com/lagbound/lagbound/internal/index/textindex/expansion"
 	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
 )
+
+var readPattern = flag.String("text.reads", "", "regular expression that selects the reads to measure")
 
 // resolveQueries keeps the queries of up to 4 terms, and adds the last word of each that has two words.
 func (l *lifecycle) resolveQueries(records []dataRecord) (queries []textquery.Query) {
@@ -82,7 +86,7 @@ func (l *lifecycle) timeQueries(queries []textquery.Query, requiresAll bool, rea
 
 // newRecencyBooster has factors from 0.5 to 1, and a half-life of a quarter of the mean lifetime.
 func (l *lifecycle) newRecencyBooster() Booster {
-	return newValueBooster(l.table, func(value int64) float64 {
+	return newValueBooster(l.table, l.clock, func(value int64) float64 {
 		return 0.5 + 0.5*math.Exp2(4*float64(value-l.clock)/float64(*listingCount))
 	})
 }
@@ -108,6 +112,9 @@ func (l *lifecycle) measureQueries(records []dataRecord) {
 		fmt.Printf("%d queries, all terms=%v: lists of a top 20 take %.0f kB, or %.1f us at %.1f GB/s\n",
 			len(queries), requiresAll, meanBytes/1e3, meanBytes/bandwidth, bandwidth/1e3)
 		printTimes := func(name string, read func(*Reader) error) {
+			if !regexp.MustCompile(*readPattern).MatchString(name) {
+				return
+			}
 			times, sum := l.timeQueries(queries, requiresAll, read), 0.0
 			for _, microseconds := range times {
 				sum += microseconds

@@ -25,7 +25,7 @@ type segment struct {
 	firstBatch, lastBatch uint64
 	// file belongs to the checkpoint.
 	file   segmentFile
-	ranges rangeCache
+	levels levelCache
 
 	// The lock guards the remaining fields. slot is 0 unless the segment is in Index.segments.
 	slot             uint16

@@ -1,6 +1,9 @@
 package postings
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 // Bitmap is a set of a segment's documents. It has the length of the segment's live bitmap.
 type Bitmap []uint64
@@ -25,10 +28,31 @@ func (s *Segment) AppendNextLiveRows(rows []uint32, matches Bitmap, firstWord, m
 	maxLength := len(rows) + maxRowCount
 	for nextWord = firstWord; nextWord < len(matches) && len(rows) < maxLength; nextWord++ {
 		for word := matches[nextWord] & s.live[nextWord]; word != 0; word &= word - 1 {
-			rows = append(rows, s.rows[64*nextWord+bits.TrailingZeros64(word)])
+			rows = append(rows, uint32(64*nextWord+bits.TrailingZeros64(word)))
 		}
 	}
+	// No mispredicted branch interrupts these loads, so their cache misses overlap.
+	added := rows[maxLength-maxRowCount:]
+	for i, document := range added {
+		added[i] = s.rows[document]
+	}
 	return rows, nextWord
+}
+
+// AppendDocumentRows appends the rows of those documents that are live. It reads all rows before it tests any, so
+// that the cache misses overlap.
+func (s *Segment) AppendDocumentRows(rows []uint32, documents []int32) []uint32 {
+	count := len(rows)
+	rows = slices.Grow(rows, len(documents))[:count+len(documents)]
+	added := rows[count:]
+	for i, document := range documents {
+		added[i] = s.rows[document]
+	}
+	for _, row := range added {
+		rows[count] = row
+		count += toInt(row != NoRow)
+	}
+	return rows[:count]
 }
 
 // RetainRows reduces matches to the documents of keptRows, which is a subsequence of what AppendLiveRows appends.

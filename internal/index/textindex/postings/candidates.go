@@ -2,6 +2,7 @@ package postings
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
@@ -41,6 +42,16 @@ func (c *candidateSet) assignDocuments(documents []int32) {
 	clear(c.scores)
 }
 
+// selectIndexes replaces the set by the results of selectIndex below limit, with scores of 0.
+func (c *candidateSet) selectIndexes(selectIndex func(stratum int) int, limit int) {
+	c.documents = c.documents[:0]
+	for index := selectIndex(0); index < limit; index = selectIndex(len(c.documents)) {
+		c.documents = append(c.documents, int32(index))
+	}
+	c.documents = slices.Grow(c.documents, spareElements)
+	clear(resizeBuffer(&c.scores, len(c.documents)))
+}
+
 // selectPostings replaces the set by the postings of source that have at least minImpact, which is below 256.
 func (c *candidateSet) selectPostings(source *list, minImpact, weight int) {
 	c.resizeTo(len(source.impacts))
@@ -59,6 +70,12 @@ func (c *candidateSet) selectPostings(source *list, minImpact, weight int) {
 
 // resolveIndexes replaces the indexes of postings in documents by their documents, and decodes no others.
 func (c *candidateSet) resolveIndexes(source *list) {
+	if source.documents != nil || len(c.documents) == 0 {
+		for i, index := range c.documents {
+			c.documents[i] = int32(source.documents[index])
+		}
+		return
+	}
 	// With fewer indexes than cache lines of a bitmap, its ranks save reading most of it.
 	if cacheLineBytes*len(c.documents) <= 8*len(source.bitmap) {
 		resolveBitmapIndexes(c.documents, source)

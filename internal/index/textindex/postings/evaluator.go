@@ -121,6 +121,15 @@ func (s *Segment) PrefetchLists(entries []*Entry) {
 	}
 }
 
+// PrefetchHeaders starts to load the lengths of lists.
+func (s *Segment) PrefetchHeaders(entries []*Entry) {
+	for _, entry := range entries[:min(len(entries), prefetchedListCount)] {
+		if entry != nil && entry.high != singletonFlag {
+			prefetchRange(unsafe.Pointer(&s.lists[entry.getOffset()]), 1)
+		}
+	}
+}
+
 // bindSegment makes segment the current one, and returns the sum of the active clauses' bounds.
 func (e *Evaluator) bindSegment(segment *Segment, entries []*Entry) (bound int) {
 	e.segment, e.entries, e.active = segment, entries, e.active[:0]

@@ -73,11 +73,6 @@ func (t table) GetKeys(rows []uint32, keys []record.Key) {
 	}
 }
 
-func (t table) ComputeRange(field record.FieldID, rows []uint32) (values textindex.ValueRange) {
-	values.Min, values.Max = t.Columns.ComputeIntegerRange(field, rows)
-	return values
-}
-
 // Component is a component.Component.
 type Component struct {
 	kind        Kind

@@ -3,6 +3,7 @@ package textcomponent_test
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/boost"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/internal/index/textindex/textcomponent"
 	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
@@ -25,26 +27,64 @@ func newScope(keyRange record.Range, priceLimit int64) rowtable.Scope {
 	return rowtable.Scope{Ranges: []record.Range{keyRange}, Filter: record.Filter{condition}}
 }
 
+// generateBoosts returns a decay from any price up to maxPrice, and one of a few filters.
+func generateBoosts(random *rand.Rand, maxPrice int) boost.List {
+	return boost.List{
+		{Kind: boost.Decay, Field: priceField, Origin: int64(random.IntN(3000 + random.IntN(2)*maxPrice)), Scale: 300, Weight: 2},
+		{Kind: boost.Filter, Filter: newScope(record.FullRange, 100<<random.IntN(3)).Filter, Weight: []float64{-0.5, 3, 3}[random.IntN(3)]},
+	}
+}
+
+func (f *fixture) requireBoostedAnswers(request textcomponent.SearchRequest) {
+	scope := request.Scope
+	parts := maps.Clone(f.parts)
+	maps.DeleteFunc(parts, func(key record.Key, _ []byte) bool {
+		return !scope.Ranges[0].Contains(key.Hash()) || !scope.Filter.MatchesFields(key, f.fields[key])
+	})
+	expected := scoreParts(f.text.GetKind(), request.Query, parts)
+	for i, hit := range expected {
+		expected[i].Score *= scope.Boosts.ComputeFactor(hit.Key, &record.Record{Fields: f.fields[hit.Key]})
+	}
+	slices.SortFunc(expected, textcomponent.CompareHits)
+	requireAnswers(f.t, f.text, request, expected)
+}
+
 func TestBoostedReadsAreExactAfterPriceEdits(t *testing.T) {
 	f := newFixture(t)
 	f.putRecords(0, 3000, 0, true)
-	for round := range 60 {
+	for round := range 200 {
 		first := f.random.IntN(2900)
 		f.putRecords(first, first+20, 1000*round, round%4 == 0)
 		scope := newScope(record.FullRange.Divide(1 + round%2)[0], []int64{10, 60, 1 << 30}[round%3])
-		scope.Boosts = priceBoosts
+		scope.Boosts = append(generateBoosts(f.random, 1000*round), priceBoosts[:round%2]...)
 		request := textcomponent.SearchRequest{Scope: scope, Query: generateQuery(f.random), Limit: 2}
-		parts := maps.Clone(f.parts)
-		maps.DeleteFunc(parts, func(key record.Key, _ []byte) bool {
-			return !scope.Ranges[0].Contains(key.Hash()) || !scope.Filter.MatchesFields(key, f.fields[key])
-		})
-		expected := scoreParts(f.text.GetKind(), request.Query, parts)
-		for i, hit := range expected {
-			expected[i].Score *= priceBoosts.ComputeFactor(hit.Key, &record.Record{Fields: f.fields[hit.Key]})
+		if round%3 == 2 && round > 100 {
+			request.Query = frequentTermQuery
 		}
-		slices.SortFunc(expected, textcomponent.CompareHits)
-		requireAnswers(t, f.text, request, expected)
+		f.requireBoostedAnswers(request)
 	}
+}
+
+func TestBoostBoundsDoNotOutliveADroppedColumn(t *testing.T) {
+	f := newFixture(t)
+	f.putRecords(0, 3000, 0, true)
+	scope := rowtable.Scope{Ranges: []record.Range{record.FullRange}, Boosts: boost.List{
+		{Kind: boost.Decay, Field: priceField, Origin: 3000, Scale: 30, Weight: 100},
+	}}
+	request := textcomponent.SearchRequest{Scope: scope, Query: frequentTermQuery, Limit: 2}
+	for range 20 {
+		f.requireBoostedAnswers(request)
+	}
+	require.NoError(t, f.index.SetFields(nil))
+	f.putRecords(0, 20, 2990, false)
+	f.putRecords(2800, 3000, -2000, false)
+	require.NoError(t, f.index.SetFields(f.config.Schema.ListIndexedFields()))
+	var records []index.Change
+	for key, fields := range f.fields {
+		records = append(records, index.Change{Key: key, Fields: fields})
+	}
+	require.NoError(t, f.index.FillRows(records))
+	f.requireBoostedAnswers(request)
 }
 
 func TestOnlyASelectiveFilterLeads(t *testing.T) {

@@ -119,7 +119,7 @@ func (u *update) Publish(writes []component.Write) {
 			u.index.RemoveDocument(write.Row)
 			write.IsEdited = true
 		case !write.IsCreated:
-			u.index.WidenRanges(write.Row, write.ChangedFields)
+			u.index.MarkEdited(write.Row, write.ChangedFields)
 		}
 	}
 }
