@@ -30,6 +30,7 @@ type dispatcher struct {
 	// logDeadline ends the writeLifetime of a request with idempotencyKey.
 	logDeadline  time.Time
 	leaderClocks *leaderClocks
+	callSize     *callSizeLimit
 }
 
 // attempt is the retry state of a set of operations.
@@ -44,6 +45,7 @@ type shardBatch struct {
 	shard      *routing.Shard
 	operations []*operation
 	chunkSize  int
+	chunkBytes int
 }
 
 // dispatch finishes operations with one call for each leader. A leader's retries
@@ -97,7 +99,7 @@ func groupByShard(table *routing.Table, operations []*operation) []shardBatch {
 	return batches
 }
 
-// encodeChunk sets chunkSize, and returns that chunk as a message.
+// encodeChunk sets chunkSize and chunkBytes, and returns that chunk as a message.
 func (b *shardBatch) encodeChunk(idempotencyKey []byte, maxBytes int) *peerpb.ShardWrite {
 	size, hasOrdinals := 0, false
 	for _, pending := range b.operations {
@@ -108,6 +110,7 @@ func (b *shardBatch) encodeChunk(idempotencyKey []byte, maxBytes int) *peerpb.Sh
 		size += len(pending.encoded)
 		hasOrdinals = hasOrdinals || pending.ordinal > 0 || pending.hasSuccessor
 	}
+	b.chunkBytes = size
 	write := &peerpb.ShardWrite{IdempotencyKey: idempotencyKey, Operations: b.operations[0].encoded}
 	if b.chunkSize > 1 {
 		write.Operations = make([]byte, 0, size)
@@ -127,7 +130,9 @@ func (b *shardBatch) encodeChunk(idempotencyKey []byte, maxBytes int) *peerpb.Sh
 // sendBatches sends the first chunk of each batch to their common leader, and
 // dispatches what is then left.
 func (d *dispatcher) sendBatches(ctx context.Context, batches []shardBatch, current attempt) {
+	start := time.Now()
 	response, callError := d.callLeader(ctx, batches)
+	d.recordCallSize(batches, response, callError, time.Since(start))
 	var remaining []*operation
 	hasRetry, mustWait := false, false
 	for i := range batches {
@@ -170,9 +175,9 @@ func (d *dispatcher) sendBatches(ctx context.Context, batches []shardBatch, curr
 func (d *dispatcher) callLeader(ctx context.Context, batches []shardBatch) (*peerpb.WriteResponse, *apierror.Error) {
 	message := &peerpb.WriteRequest{Writes: make([]*peerpb.ShardWrite, len(batches))}
 	call := routing.LeaderCall{Shards: make([]*routing.Shard, len(batches)), Repeatable: d.idempotencyKey != nil}
-	maxBytes := peerpb.MaxShardWriteBytes
+	maxBytes := min(peerpb.MaxShardWriteBytes, d.callSize.getBytes()/len(batches))
 	if d.isElastic && time.Now().Before(d.smallChunkDeadline) {
-		maxBytes = smallChunkBytes
+		maxBytes = min(maxBytes, smallChunkBytes)
 	}
 	for i := range batches {
 		message.Writes[i], call.Shards[i] = batches[i].encodeChunk(d.idempotencyKey, maxBytes), batches[i].shard
@@ -192,6 +197,20 @@ func (d *dispatcher) callLeader(ctx context.Context, batches []shardBatch) (*pee
 		cause = apierror.New(apierror.OutcomeUnknown, "the leader returned %d results, expected %d", len(response.Results), len(batches))
 	}
 	return response, cause
+}
+
+// recordCallSize passes the outcome of callLeader to d.callSize.
+func (d *dispatcher) recordCallSize(
+	batches []shardBatch, response *peerpb.WriteResponse, cause *apierror.Error, duration time.Duration,
+) {
+	byteCount, isShortened, hasResults := 0, false, cause == nil
+	for i, batch := range batches {
+		byteCount, isShortened = byteCount+batch.chunkBytes, isShortened || batch.chunkSize < len(batch.operations)
+		if hasResults && response.Results[i].Refusal != nil && (cause == nil || cause.Code != apierror.OutcomeUnknown) {
+			cause = routing.GetRefusalError(response.Results[i].Refusal)
+		}
+	}
+	d.callSize.recordCall(byteCount, isShortened, duration, cause)
 }
 
 // applyResult finishes the batch's first chunk, or returns why it is unfinished.

@@ -47,7 +47,7 @@ func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv
 	}
 	dispatcher := dispatcher{
 		router: c.router, retryTimeout: c.retryTimeout, isElastic: isElastic,
-		logDeadline: time.Now().Add(writeLifetime), leaderClocks: &c.leaderClocks,
+		logDeadline: time.Now().Add(writeLifetime), leaderClocks: &c.leaderClocks, callSize: &c.callSize,
 	}
 	// logDeadline covers any later pause, and this check any since the server's own.
 	if err := inflight.CheckSocket(ctx); err != nil {

@@ -129,6 +129,64 @@ func TestElasticWriteHasSmallChunksOnlyBesideOtherWrites(t *testing.T) {
 	})
 }
 
+// K35
+func TestWriteCommitsOverLinksThatItsWholeBatchWouldBlock(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const slowBytesPerSecond = 250_000
+		var limit callSizeLimit
+		// sendBatch returns the number of calls, each of which fails if it outlasts the election timeout.
+		sendBatch := func(remainingBytes, bytesPerSecond int) (callCount, failureCount int) {
+			for ; remainingBytes > 0; callCount++ {
+				require.Less(t, failureCount, 3)
+				byteCount := min(remainingBytes, limit.getBytes())
+				duration := time.Duration(byteCount) * time.Second / time.Duration(bytesPerSecond)
+				time.Sleep(duration)
+				var cause *apierror.Error
+				if duration >= slowCallDuration {
+					cause = apierror.New(apierror.OutcomeUnknown, "the leader resigned")
+					failureCount++
+				} else {
+					remainingBytes -= byteCount
+				}
+				limit.recordCall(byteCount, remainingBytes > 0, duration, cause)
+			}
+			return callCount, failureCount
+		}
+		_, failureCount := sendBatch(900_000, slowBytesPerSecond)
+		require.Equal(t, 1, failureCount)
+		_, failureCount = sendBatch(900_000, slowBytesPerSecond)
+		require.Zero(t, failureCount)
+		sendBatch(3<<20, 100<<20)
+		callCount, _ := sendBatch(1<<20, 100<<20)
+		require.Equal(t, 1, callCount, "calls once the links are fast again")
+	})
+}
+
+func TestRetryAfterASlowUnknownOutcomeHasSmallerChunks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 5)
+		f.change(func(data *fakeData) {
+			data.beforeCall = func(call fakeCall) {
+				if _, isWrite := call.message.(*peerpb.WriteRequest); isWrite && call.node == 2 {
+					data.paused[2] = true
+					time.AfterFunc(slowCallDuration, func() {
+						f.change(func(data *fakeData) { data.shards[1].electLeader(3) })
+					})
+				}
+			}
+		})
+		var puts []*lagboundv1.Operation
+		for i, id := range f.findIDs(2, 30) {
+			puts = append(puts, newPut(id, 1))
+			puts[i].Payload = strconv.Quote(strings.Repeat("x", 10<<10))
+		}
+		require.Equal(t, slices.Repeat([]apierror.Code{noError}, 30), listCodes(f.writeBatch("key", puts...)))
+		require.Greater(t, len(takeCalls[*peerpb.WriteRequest](f)[3]), 2)
+	})
+}
+
 func TestInvalidOperationFailsOnlyItsID(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

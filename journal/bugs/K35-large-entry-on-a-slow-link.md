@@ -1,4 +1,4 @@
-# K35: a large entry does not commit over slow peer links (open)
+# K35: a large entry does not commit over slow peer links
 
 **Found by** a model developer, in a test on a starved machine. Another tried it on three node processes with one shard.
 
@@ -29,9 +29,20 @@ by giving Raft an empty append or a heartbeat's response. The receiver's timeout
 The first version caused H123, H124 and H125. The second did not wait for the leader that had just been replaced, and still had H125 and H134.
 With either, one faulty node could stop writes for 9 s or more instead of about 2 s. That is worse than a fault that needs slow links on a majority, so both were undone.
 
-**Why it is open.** Arriving bytes show neither that a leader runs nor that the others are as slow. A fix needs heartbeats on their own stream, and a handover
-to a follower that has not caught up.
+Arriving bytes show neither that a leader runs nor that the others are as slow.
 
-**Not tried.** Small entries commit over the same links, so the coordinator could size a write's parts by the measured rate of its link. That changes no timeout, and so risks none of those four bugs.
+**Fix.** Small entries commit over the same links, so the coordinator makes them smaller. After a call of at least 128 KiB has ended in an unknown outcome after at least 500 ms,
+its calls carry a sixteenth as much, and at least 32 KiB. The limit doubles with each shortened call that succeeds within 100 ms, and once a minute.
+A leader that is merely paused therefore costs about four short calls. No timeout changes, so none of those four bugs can return.
 
-**Test.** `test/knownbugs/scripts/k35_large_entry_never_commits.py`, as an expected failure.
+Each row is one run of four batches of 60 KB records, sent to n0, n1, n2 and n0, and repeated for 25 s. Proxies limited each connection.
+
+| links, batch, shards | batches that succeeded before | now | seconds for each |
+|---|---|---|---|
+| 2 Mbit/s, 900 KB, 1 | 0 of 4 | 4 | 8.7, 19.2, 12.4, 3.8 |
+| 8 Mbit/s, 3 MB, 1 | 0 of 4 | 4 | 4.4, 5.8, 7.2, 3.2 |
+| 2 Mbit/s, 3 MB, 12 | 0 of 4, with 4 of 200 records | 2, with 174 of 200 records | 23 to 29 |
+
+**What remains.** Each node learns the limit from one failure, which causes elections. A call has at least one operation for each of its shards, which explains the last row.
+
+**Tests.** `TestRetryAfterASlowUnknownOutcomeHasSmallerChunks` and `TestWriteCommitsOverLinksThatItsWholeBatchWouldBlock`.

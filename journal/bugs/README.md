@@ -470,7 +470,7 @@
 - [K24: the reported lag could not show a breach](K24-lag-breach.md)
 - [K25: a suspend hid the age of a replica's index](K25-suspend-stops-the-clock.md)
 - [K32: a purge waited for a full index, and failing checkpoints retained the change log](K32-full-index-purge-and-change-log.md)
-- [K35: a large entry does not commit over slow peer links (open)](K35-large-entry-on-a-slow-link.md)
+- [K35: a large entry does not commit over slow peer links](K35-large-entry-on-a-slow-link.md)
 - [K37: a killed Parquet export blocked the next one](K37-killed-parquet-export-blocks-next.md)
 - [K39: one client's calls make another's reads fail](K39-calls-crowd-out-reads.md)
 - [K40: a slow replica's index lags without limit (open)](K40-slow-replica-lags.md)
