@@ -132,9 +132,12 @@ func listPlantedTextBugs(t *testing.T) []plantedBug {
 
 // TestPlantedBugsApply runs without -tags long, so that an edit of patched source fails at once.
 func TestPlantedBugsApply(t *testing.T) {
+	t.Parallel()
 	for _, bug := range slices.Concat(listPlantedBugs(t), listPlantedFeatureBugs(t), listPlantedTextBugs(t)) {
-		_, err := newBuild(bug.patches).ApplyPatches()
-		require.NoError(t, err, bug.name)
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, newBuild(bug.patches).CompilePatches(t.TempDir()))
+		})
 	}
 }
 

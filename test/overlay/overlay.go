@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -48,13 +49,31 @@ func FindStandardLibrary() (string, error) {
 
 // Run writes the program to the absolute path binary, and the patched files beside it.
 func (b Build) Run(binary string) error {
-	contents, err := b.ApplyPatches()
+	arguments := []string{"build"}
+	if b.IsTest {
+		arguments = []string{"test", "-c", "-vet=off"}
+	}
+	return b.runGo(binary, append(arguments, "-o", binary), b.Package)
+}
+
+// CompilePatches compiles only the patched packages, and writes the patched files to the absolute path directory.
+func (b Build) CompilePatches(directory string) error {
+	var packages []string
+	for _, patch := range b.Patches {
+		packages = append(packages, "./"+filepath.Dir(patch.Path))
+	}
+	return b.runGo(filepath.Join(directory, "patched"), []string{"build"}, slices.Compact(slices.Sorted(slices.Values(packages)))...)
+}
+
+// runGo runs the go command on an overlay, whose files have paths that start with pathPrefix.
+func (b Build) runGo(pathPrefix string, arguments []string, packages ...string) error {
+	contents, err := b.applyPatches()
 	if err != nil {
 		return err
 	}
 	replacements := map[string]string{}
 	for path, content := range contents {
-		replacements[path] = fmt.Sprintf("%s-%d.go", binary, len(replacements))
+		replacements[path] = fmt.Sprintf("%s-%d.go", pathPrefix, len(replacements))
 		if err := os.WriteFile(replacements[path], []byte(content), 0o600); err != nil {
 			return err
 		}
@@ -63,24 +82,20 @@ func (b Build) Run(binary string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(binary+".json", description, 0o600); err != nil {
+	if err := os.WriteFile(pathPrefix+".json", description, 0o600); err != nil {
 		return err
 	}
-	arguments := []string{"build"}
-	if b.IsTest {
-		arguments = []string{"test", "-c", "-vet=off"}
-	}
-	command := exec.Command("go", append(arguments, "-buildvcs=false", "-tags", b.Tags,
-		"-overlay", binary+".json", "-o", binary, b.Package)...)
+	arguments = append(arguments, "-buildvcs=false", "-tags", b.Tags, "-overlay", pathPrefix+".json")
+	command := exec.Command("go", append(arguments, packages...)...)
 	command.Dir, command.Env = b.Root, append(os.Environ(), b.Environment...)
 	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("build %s: %w\n%s", b.Package, err, output)
+		return fmt.Errorf("build %s: %w\n%s", strings.Join(packages, " "), err, output)
 	}
 	return nil
 }
 
-// ApplyPatches returns the contents of the patched files by absolute path.
-func (b Build) ApplyPatches() (map[string]string, error) {
+// applyPatches returns the contents of the patched files by absolute path.
+func (b Build) applyPatches() (map[string]string, error) {
 	root, err := filepath.Abs(b.Root)
 	if err != nil {
 		return nil, err

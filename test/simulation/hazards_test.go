@@ -99,17 +99,38 @@ func listDirectedHazards() []directedHazard {
 	}
 }
 
-// TestDirectedHazards only applies the patches without -reverts, so that an edit of patched source fails at once.
+// listDirectedReverts returns the reverts that few seeds expose, so that no change of the simulation's draws leaves one untested.
+func listDirectedReverts() (hazards []directedHazard) {
+	const host = "./internal/replication/host"
+	for _, hazard := range []directedHazard{
+		{name: "mixed-files", packagePath: "./internal/storage/store", testName: "TestMixedFilesAreRefusedOrRecoveredExactly"},
+		{name: "leaderless-child", packagePath: host, testName: "TestGroupRecoversFromAMinorityOfCreatedReplicas"},
+		{
+			name: "abandoned-split-with-stale-members", packagePath: "./internal/shard/dataservice",
+			testName: "TestAnswersAreCompleteWhileARangeChangesOwner",
+		},
+		{name: "stop-in-membership-entry", packagePath: host, testName: "TestStopDuringAMembershipChangeKeepsIt"},
+		{name: "uncommitted-snapshot", packagePath: host, testName: "TestUnneededSnapshotCommitsItsEntry"},
+		{name: "sender-term", packagePath: host, testName: "TestDeposedLeaderDoesNotFenceASnapshotRecipient"},
+		{name: "install-after-fence", packagePath: host, testName: "TestFencedReplicaDiscardsAQueuedSnapshot"},
+	} {
+		reverts := listReverts()
+		hazard.patches = reverts[slices.IndexFunc(reverts, func(r revert) bool { return r.name == hazard.name })].patches
+		hazards = append(hazards, hazard)
+	}
+	return hazards
+}
+
+// TestDirectedHazards only compiles the patches without -reverts, so that an edit of patched source fails at once.
 func TestDirectedHazards(t *testing.T) {
-	for _, hazard := range listDirectedHazards() {
+	for _, hazard := range slices.Concat(listDirectedHazards(), listDirectedReverts()) {
 		t.Run(hazard.name, func(t *testing.T) {
 			t.Parallel()
 			build := overlay.Build{
 				Root: repositoryRoot, Package: hazard.packagePath, Tags: "integration", Patches: hazard.patches, IsTest: true,
 			}
-			_, err := build.ApplyPatches()
-			require.NoError(t, err)
 			if !*testsReverts {
+				require.NoError(t, overlay.Build{Root: repositoryRoot, Patches: hazard.patches}.CompilePatches(t.TempDir()))
 				return
 			}
 			program := filepath.Join(t.TempDir(), hazard.name)
@@ -121,7 +142,8 @@ func TestDirectedHazards(t *testing.T) {
 			if strings.Contains(string(output), "--- SKIP: "+hazard.testName+" ") {
 				t.Skipf("%s", output)
 			}
-			require.True(t, strings.Contains(string(output), "--- FAIL: "+hazard.testName+" "), "%s did not fail: %v", hazard.testName, err)
+			// An assertion on another goroutine than the test's ends the process.
+			require.Regexp(t, "--- FAIL: "+hazard.testName+" |panic: invariant violated", string(output), "exit error: %v", err)
 		})
 	}
 }

@@ -2,11 +2,14 @@ package simulation
 
 import (
 	"flag"
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/test/driver"
 	"github.com/lagbound/lagbound/test/overlay"
 )
 
@@ -16,6 +19,16 @@ var testsReverts = flag.Bool("reverts", false, "run TestRevertedFixes")
 type revert struct {
 	name    string
 	patches []overlay.Patch
+}
+
+// revertProfiles names the profile for each revert that all seeds find too rarely.
+var revertProfiles = map[string]string{
+	"mixed-files":                        "mixed-copies",
+	"leaderless-child":                   "skipped-split",
+	"abandoned-split-with-stale-members": "splits",
+	"stop-in-membership-entry":           "membership-stops",
+	"sender-term":                        "stalled-new-leader",
+	"install-after-fence":                "rollbacks",
 }
 
 func replaceText(path, original, replacement string) []overlay.Patch {
@@ -71,8 +84,27 @@ func listReverts() []revert {
 // TestRevertsApply runs without -reverts, so that an edit of patched source fails at once.
 func TestRevertsApply(t *testing.T) {
 	for _, next := range listReverts() {
-		_, err := overlay.Build{Root: repositoryRoot, Patches: next.patches}.ApplyPatches()
-		require.NoError(t, err, next.name)
+		t.Run(next.name, func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, overlay.Build{Root: repositoryRoot, Patches: next.patches}.CompilePatches(t.TempDir()))
+		})
+	}
+}
+
+// TestProfiles runs a 48th of the seeds in each profile.
+func TestProfiles(t *testing.T) {
+	program := requireProgram(t, buildDefault)
+	sample := driver.SeedRange{First: seeds.First, Last: seeds.First + (seeds.Last-seeds.First)/48}
+	for _, profile := range slices.Compact(slices.Sorted(maps.Values(revertProfiles))) {
+		t.Run(profile, func(t *testing.T) {
+			t.Parallel()
+			sample.RunSubtests(t, func(t *testing.T, seed uint64) {
+				if log, err := runSeed(t.Context(), program, seed, "-profile", profile); err != nil {
+					t.Error(err)
+					saveLog(t, fmt.Sprint(seed, "-", profile), log)
+				}
+			})
+		})
 	}
 }
 
@@ -86,7 +118,7 @@ func TestRevertedFixes(t *testing.T) {
 			t.Parallel()
 			program := requireProgram(t, func() (string, error) { return buildProgram(next.name, next.patches) })
 			for seed := seeds.First; seed <= seeds.Last; seed++ {
-				if _, err := runSeed(t.Context(), program, seed); err != nil {
+				if _, err := runSeed(t.Context(), program, seed, "-profile", revertProfiles[next.name]); err != nil {
 					t.Logf("found after %d seeds, by seed %d: %v", seed-seeds.First+1, seed, err)
 					return
 				}

@@ -183,10 +183,19 @@ func TestLeaderReadsAheadOnlyStoredEntries(t *testing.T) {
 
 // A stopped host does not record a batch's state, so the next batch would store the earlier membership.
 func TestStopBetweenBatchesKeepsAMembershipChange(t *testing.T) {
+	requireChangeSurvivesStop(t, "host/after-apply", earlyEntry.Index+1)
+}
+
+func TestStopDuringAMembershipChangeKeepsIt(t *testing.T) {
+	requireChangeSurvivesStop(t, "host/before-membership-change", earlyEntry.Index)
+}
+
+// requireChangeSurvivesStop stops the host at failpointName, once its state machine has applied appliedIndex.
+func requireChangeSurvivesStop(t *testing.T, failpointName string, appliedIndex uint64) {
 	c := startScriptedFollower(t, testTick)
 	p, changeIndex := c.getProcess(1), earlyEntry.Index+1
 	defer failpoint.SetHook(func(name string) {
-		if name == "host/after-apply" && p.getMachine().getData().State.Index == changeIndex {
+		if name == failpointName && p.getMachine().getData().State.Index == appliedIndex {
 			p.host.tasks.Cancel()
 		}
 	})()

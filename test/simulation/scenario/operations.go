@@ -158,13 +158,10 @@ func (c *cluster) flipBit() {
 // damageWithoutFaults is for damage that only the peers of m can reveal, so they must be reachable.
 // That includes a damaged last frame of the Raft log whose sync marker a power loss has discarded.
 func (c *cluster) damageWithoutFaults(m *machine, damage func()) {
-	c.faults.isSuspended = true
-	c.waitForActiveFaults()
-	c.WaitUntilRepaired()
+	defer c.suspendFaults()()
 	m.mayBeDamaged = true
 	damage()
 	c.WaitUntilRepaired()
-	c.faults.isSuspended = false
 }
 
 // rebuildIndex drops the index of a field and adds it again, which starts a backfill.

@@ -36,7 +36,9 @@ func (c *cluster) rollBackMajority() {
 			m.disk = snapshots[i].TakeSnapshot()
 		}
 		restartOutdated()
-		time.Sleep(drawLogUniform(3*time.Second, 6*time.Second))
+		c.absentMachines = witnesses // Without a resume, the outdated nodes would wait for them.
+		time.Sleep(drawLogUniform(4*time.Second, 8*time.Second))
+		c.absentMachines = nil
 		c.focus = chooseOne("apply", "install", "install") // A node that returns causes these events.
 		c.startFaults(returnDuration)
 		restartWitnesses()

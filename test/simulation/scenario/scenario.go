@@ -31,6 +31,7 @@ const (
 type cluster struct {
 	driver.Driver[*machine]
 	settings
+	profile profile
 	output  io.Writer
 	network *network.Network
 	// The history has the requests from clientHost, and none from operatorHost.
@@ -57,9 +58,12 @@ type cluster struct {
 }
 
 // Run simulates one seed, writes its log to output, and returns why it failed.
-// It has the requirements of scheduler.Run.
-func Run(seed uint64, output io.Writer) (err error) {
+// profileName is empty, or one of ListProfiles. Run has the requirements of scheduler.Run.
+func Run(seed uint64, profileName string, output io.Writer) (err error) {
 	c := &cluster{output: output, thresholdLimits: map[[2]int64]int64{}}
+	if c.profile, err = findProfile(profileName); err != nil {
+		return err
+	}
 	concurrent.YieldHook = c.preemptGoroutine
 	c.agreement = newClusterChecker(c.mayHaveForkedHistory)
 	invariant.Cluster = c.agreement
@@ -70,7 +74,7 @@ func Run(seed uint64, output io.Writer) (err error) {
 		}
 	})
 	scheduler.Run(seed, c.preemptGoroutine, func() {
-		c.settings, c.result, c.faults.triggered = drawSettings(), make(chan error), make(chan struct{})
+		c.settings, c.result, c.faults.triggered = c.profile.drawSettings(), make(chan error), make(chan struct{})
 		go c.runScenario(seed)
 		err = <-c.result
 		// The last random number depends on every scheduling decision before it.

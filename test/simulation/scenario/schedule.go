@@ -69,7 +69,7 @@ func (c *cluster) runOperations() {
 			chooseOne(membershipOperations...)(c)
 		}
 	}
-	operations := drawSubset(operationCatalog)
+	operations := c.profile.drawOperations()
 	for time.Now().Before(c.faults.end) {
 		if c.losesMajority && isChosen(0.5) {
 			c.loseMajority()
@@ -96,6 +96,14 @@ func (c *cluster) waitForActiveFaults() {
 	for c.faults.activeCount > 0 {
 		time.Sleep(faultPollInterval)
 	}
+}
+
+// suspendFaults returns once no fault is active and the cluster is repaired. None starts until resume is called.
+func (c *cluster) suspendFaults() (resume func()) {
+	c.faults.isSuspended = true
+	c.waitForActiveFaults()
+	c.WaitUntilRepaired()
+	return func() { c.faults.isSuspended = false }
 }
 
 func (f *faultState) canStartFault() bool {

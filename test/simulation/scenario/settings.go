@@ -27,6 +27,8 @@ type settings struct {
 	// preemptionProbability applies to each acquisition of a mutex.
 	preemptionProbability float64
 	hasSmallThresholds    bool
+	// hasMinimalThresholds makes each of the small thresholds its minimum.
+	hasMinimalThresholds bool
 	// losesMajority adds loseMajority to the operations, and endsWithRollback rollBackMajority to the end.
 	losesMajority, endsWithRollback bool
 	// outdatesDisks adds runOnOutdatedDisk to the operations.
@@ -80,6 +82,9 @@ func (c *cluster) drawThreshold(normal, minimum int64) int64 {
 	minimum = max(minimum, 1)
 	if !c.hasSmallThresholds || minimum >= normal {
 		return normal
+	}
+	if c.hasMinimalThresholds {
+		return minimum
 	}
 	key := [2]int64{normal, minimum}
 	if c.thresholdLimits[key] == 0 {

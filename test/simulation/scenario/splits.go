@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -15,9 +16,7 @@ const splitTimeout = 10 * time.Second
 // delaySplitOfFollowers keeps a split's child without a majority while its parent continues. One follower stalls in
 // the split. The other crashes with the entry unapplied, and returns once the parent may have truncated or removed it.
 func (c *cluster) delaySplitOfFollowers() {
-	c.faults.isSuspended = true
-	c.waitForActiveFaults()
-	c.WaitUntilRepaired()
+	resumeFaults := c.suspendFaults()
 	members, started, resumed := c.shuffleMembers(), make(chan struct{}), make(chan struct{})
 	var first *machine
 	var restartFollower func()
@@ -50,7 +49,8 @@ func (c *cluster) delaySplitOfFollowers() {
 		time.Sleep(drawLogUniform(time.Second, 8*time.Second))
 	case <-time.After(splitTimeout):
 	}
-	c.observeEvent, c.faults.isSuspended = nil, false
+	c.observeEvent = nil
+	resumeFaults()
 	close(resumed)
 	c.startFaults(c.faultPhaseDuration)
 }
@@ -80,4 +80,38 @@ func (c *cluster) changeMembersBeforeSplit() {
 	c.removeMachine(leaving)
 	<-resumed
 	c.observeEvent, c.observeLogLine = nil, nil
+}
+
+// skipSplitOfFollower leaves a split's child on one node. One follower misses the entry, and returns once the parent may
+// have truncated it. The other stalls in the split, and then stays down.
+func (c *cluster) skipSplitOfFollower() {
+	defer c.suspendFaults()()
+	members, isStalled, resumed := c.shuffleMembers(), make(chan struct{}, 1), make(chan struct{})
+	var leader, lagging, stalled *machine
+	restartLagging := func() {}
+	c.observeEvent = func(m *machine, name string) {
+		switch {
+		case name == "split/before-propose" && leader == nil && slices.Contains(members, m):
+			followers := slices.DeleteFunc(members, func(other *machine) bool { return other == m })
+			leader, lagging, stalled = m, followers[0], followers[1]
+			c.logEvent("FAULT kill %s before the split, and stall it on %s", lagging, stalled)
+			scheduler.RunOutsideProcess(func() { restartLagging = killNode(lagging) })
+		case name == "split/before-flush" && m == stalled:
+			concurrent.Signal(isStalled)
+			<-resumed
+		}
+	}
+	c.joinNode()
+	select {
+	case <-isStalled:
+		time.Sleep(drawLogUniform(8*time.Second, 25*time.Second))
+		restartStalled := killNode(stalled)
+		restartLagging()
+		c.requireProgressWithout([]*machine{stalled}, []*machine{leader, lagging})
+		restartStalled()
+	case <-time.After(splitTimeout):
+		restartLagging()
+	}
+	c.observeEvent = nil
+	close(resumed)
 }

@@ -16,19 +16,20 @@ import (
 
 func main() {
 	seed := flag.Uint64("seed", 1, "the seed")
-	profilePath := flag.String("cpuprofile", "", "the file for a CPU profile")
+	profileName := flag.String("profile", "", fmt.Sprintf("narrows the draws to one of %q", scenario.ListProfiles()))
+	cpuProfilePath := flag.String("cpuprofile", "", "the file for a CPU profile")
 	heapSeed := flag.Uint64("heap-seed", 0, "selects the addresses of objects, which must not change the log")
 	flag.Parse()
-	if err := runSeed(*seed, *heapSeed, *profilePath); err != nil {
+	if err := runSeed(*seed, *heapSeed, *profileName, *cpuProfilePath); err != nil {
 		fmt.Println("FAILED:", err)
 		os.Exit(1)
 	}
 }
 
-func runSeed(seed, heapSeed uint64, profilePath string) error {
+func runSeed(seed, heapSeed uint64, profileName, cpuProfilePath string) error {
 	defer runtime.KeepAlive(fragmentHeap(heapSeed))
-	if profilePath != "" {
-		profile, err := os.Create(profilePath)
+	if cpuProfilePath != "" {
+		profile, err := os.Create(cpuProfilePath)
 		if err != nil {
 			return err
 		}
@@ -38,7 +39,7 @@ func runSeed(seed, heapSeed uint64, profilePath string) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	return scenario.Run(seed, os.Stdout)
+	return scenario.Run(seed, profileName, os.Stdout)
 }
 
 // fragmentHeap leaves free slots and pages between the returned objects.
