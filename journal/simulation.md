@@ -73,6 +73,28 @@ Each count is from one build with several reverts, so the steps were not measure
 The history check has no notion of a permitted loss. So that `recover` needs none, the clients get no response from before the last `verify` until the majority is lost,
 or the nodes are lost in two steps with progress in between.
 
+### Profiles
+
+Later edits changed the draws, and seven of the reverts were not found within 50 seeds. A list of seeds would be outdated by the next edit.
+So a profile narrows the draws to one operation or focus, and each of the seven has a regular test that `TestDirectedHazards` shows to fail with its patch.
+Without profiles, one build with all seven reverts failed 14 of 499 seeds.
+
+| revert | profile | seeds that failed |
+|---|---|---|
+| `mixed-files` | `mixed-copies` | 5 of 40 |
+| `leaderless-child` | `skipped-split` | 8 of 8 |
+| `abandoned-split-with-stale-members` | `splits` | 1 of 10 |
+| `stop-in-membership-entry` | `membership-stops` | 2 of 10 |
+| `sender-term` | `stalled-new-leader` | 4 of 12 |
+| `install-after-fence` | `rollbacks` | **0 of 60** |
+| `uncommitted-snapshot` | none | **0 of 50** with frequent elections and snapshots |
+
+- Choosing only faults and a focus found three of them in 0 of 39, 20 and 50 seeds. Each needed an operation that orders the steps.
+- The regular test of `stop-in-membership-entry` passed with the revert, because it stopped the host one step too late. A second test stops it within the entry.
+- Since starts are confirmed, the outdated node of a rolled-back majority waits for its witnesses, so that operation no longer left the fault model. The simulated operator now resumes it,
+  and 4 of 6 seeds fence a replica. No seed fenced one while its snapshot was queued, also with a stall of up to 3 s before each install.
+- `uncommitted-snapshot` needs a snapshot whose index lies between a follower's commit index and its last entry, which a steady workload leaves at once.
+
 ## Faults found
 
 | fault | rate | fix |

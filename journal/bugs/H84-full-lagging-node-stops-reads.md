@@ -19,5 +19,6 @@ a second path for linearizable reads, and fails under any ordinary load. The att
 If not, the new value is on one disk, and the other two nodes lose it once this one fails.
 
 **Not tried.** Serving the keys that those entries do not touch. It needs a read barrier that decodes unapplied commands.
+The full node could instead store only the entries after the leader's commit index, and so commit them. Its log would then have a gap, which is a new format and a new kind of voter.
 
 **Test.** `test/knownbugs/scripts/h84_full_lagging_node_stops_reads.py`, an expected failure.
