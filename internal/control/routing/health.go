@@ -45,9 +45,9 @@ type nodeHealth struct {
 	failedProbe atomic.Bool
 	// lastBarrier is the time of the last reply that passed a read barrier.
 	lastBarrier timestamp
-	// lastLeaderReply is the time of the last reply to CallLeader.
-	lastLeaderReply timestamp
-	reportPending   atomic.Bool
+	// lastLeaderReply is the time of the last reply to CallLeader, and lastReport that of the last reply to a probe.
+	lastLeaderReply, lastReport timestamp
+	reportPending               atomic.Bool
 	// stepPending is set during the one step that stepShardIfResponsive allows.
 	stepPending atomic.Bool
 	// latency is a moving average of read calls in nanoseconds. Concurrent updates
@@ -56,6 +56,11 @@ type nodeHealth struct {
 }
 
 func (h *nodeHealth) isDegraded() bool { return h.isSlow.Load() || h.isRecovering.Load() }
+
+// getSilence returns the time since the node last replied to CallLeader or to a probe.
+func (h *nodeHealth) getSilence() time.Duration {
+	return min(h.lastLeaderReply.getAge(), h.lastReport.getAge())
+}
 
 func (h *nodeHealth) recordLatency(sample time.Duration) {
 	const sampleWeight = 16
@@ -103,6 +108,9 @@ func (r *Router) requestReport(ctx context.Context, node transport.NodeID) (*pee
 	report, err := r.GetClient(node).GetReport(probeContext, &peerpb.GetReportRequest{})
 	if ctx.Err() == nil {
 		r.getHealth(node).failedProbe.Store(err != nil)
+	}
+	if err == nil {
+		r.getHealth(node).lastReport.setToNow()
 	}
 	r.ApplyReport(report)
 	return report, err

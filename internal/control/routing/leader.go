@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// leaderCheckDelay is how long a call to a leader runs before its shards are
-	// watched for a new one. No election ends sooner.
+	// leaderCheckDelay is how long a call runs, and its leader is silent, before its shards are
+	// watched for a new leader. No election ends sooner.
 	leaderCheckDelay    = 200 * time.Millisecond
 	leaderCheckInterval = 25 * time.Millisecond
 	leaderCallTimeout   = 5 * time.Second
@@ -137,13 +137,15 @@ func (r *Router) probeLeader(ctx context.Context, node transport.NodeID, isRelay
 	return err == nil
 }
 
+// waitForOtherRoute asks for reports only while the leader is silent. In an overload every call is slow,
+// so each node would otherwise poll all others. See journal/many-processes.md.
 func (r *Router) waitForOtherRoute(ctx context.Context, call LeaderCall, isRelayed bool) {
 	for deadline := time.Now().Add(leaderCallTimeout); time.Now().Before(deadline); {
 		table, changedCount := r.GetTable(), 0
 		for _, called := range call.Shards {
 			if shard := table.FindShard(called.Range.First); shard.Leader != called.Leader && shard.Term > called.Term {
 				changedCount++
-			} else {
+			} else if r.getHealth(called.Leader).getSilence() >= leaderCheckDelay {
 				r.RefreshShard(shard)
 			}
 		}

@@ -67,3 +67,34 @@ func TestConcurrentCallsToAnIdleLeaderShareAProbe(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowCallsPollOnlyWhileTheLeaderIsSilent(t *testing.T) {
+	const callDuration, peerCount = 800 * time.Millisecond, 2
+	for _, test := range []struct {
+		name             string
+		replyInterval    time.Duration
+		expectedRequests int
+	}{
+		{"the leader completes other calls", leaderCheckDelay / 2, 0},
+		{"the leader only answers probes", time.Hour, peerCount * 3},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(clockOrigin) + time.Hour)
+			router, peers := newTestRouter(t, newRingState(3)), &delayedPeers{delay: time.Millisecond}
+			router.transport, router.local.server = peers, peerpb.UnimplementedDataServer{}
+			call := LeaderCall{Shards: []*Shard{&router.GetTable().Shards[1]}, Repeatable: true}
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			go func() {
+				for concurrent.Sleep(ctx, test.replyInterval) {
+					_ = router.CallLeader(ctx, call, func(context.Context, peerpb.DataClient) error { return nil })
+				}
+			}()
+			require.Nil(t, router.CallLeader(ctx, call, func(ctx context.Context, _ peerpb.DataClient) error {
+				concurrent.Sleep(ctx, callDuration)
+				return ctx.Err()
+			}))
+			require.EqualValues(t, test.expectedRequests, peers.callCount.Load(), test.name)
+		})
+	}
+}
