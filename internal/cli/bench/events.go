@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -53,14 +54,24 @@ func (r *runner) startEvents(ctx context.Context, group *errgroup.Group, m measu
 	if burst := r.config.Burst; burst.Factor > 0 {
 		events = append(events, Event{"burst", burst.Start, burst.Start + burst.Length})
 	}
-	for _, event := range events {
-		group.Go(func() error {
-			if concurrent.Sleep(ctx, time.Until(m.start.Add(event.Start))) {
-				m.recorder.setEvent(event.Name, true)
-				concurrent.Sleep(ctx, time.Until(m.start.Add(event.End)))
-				m.recorder.setEvent(event.Name, false)
-			}
-			return nil
-		})
+	type boundary struct {
+		name     string
+		time     time.Duration
+		isActive bool
 	}
+	var starts, ends []boundary
+	for _, event := range events {
+		starts, ends = append(starts, boundary{event.Name, event.Start, true}), append(ends, boundary{event.Name, event.End, false})
+	}
+	// An end precedes a start at the same time, so that consecutive events share no period.
+	boundaries := slices.Concat(ends, starts)
+	slices.SortStableFunc(boundaries, func(a, b boundary) int { return cmp.Compare(a.time, b.time) })
+	group.Go(func() error {
+		for _, next := range boundaries {
+			if concurrent.Sleep(ctx, time.Until(m.start.Add(next.time))) {
+				m.recorder.setEvent(next.name, next.isActive)
+			}
+		}
+		return nil
+	})
 }
