@@ -33,6 +33,10 @@ type batch struct {
 	deletes, direct, prepared []component.Write
 	updates                   []component.Update
 
+	// overlap loses its AfterPrepare when that is called, and isFollowed is then its result.
+	overlap    Overlap
+	isFollowed bool
+
 	plannedWrites []fieldindex.PlannedWrite
 	// changedFieldCount counts the fields of existing rows that the running writeRows has changed.
 	changedFieldCount int
@@ -42,18 +46,26 @@ type batch struct {
 // harmless. It retains no part of changes. After memory.ErrExhausted the index
 // is consistent, the deletes have taken effect, each other key has either its
 // old or its new state, and the same changes may be applied again.
-func (x *Index) Apply(changes []Change) error { return x.apply(changes, false) }
+func (x *Index) Apply(changes []Change) error { return x.ApplyOverlapped(changes, Overlap{}) }
 
-// ApplyAndReclaim is like Apply. While the workers would only wait for the
-// rows of a large batch to be written, they run the sweep, as in Reclaim.
-func (x *Index) ApplyAndReclaim(changes []Change) error { return x.apply(changes, true) }
+// Overlap is the work that may run while the workers would only wait for the last rows of a large batch.
+type Overlap struct {
+	// AfterPrepare, if not nil, is called once all embeddings are linked, and may call VisitHints. isOverlapped says
+	// that rows are written meanwhile. If it reports that another batch follows at once, the components leave their
+	// maintenance to the start of that batch. After an error it may not have been called.
+	AfterPrepare func(isOverlapped bool) (isFollowed bool)
+	// MayReclaim allows the sweep, as in Reclaim.
+	MayReclaim bool
+}
 
-func (x *Index) apply(changes []Change, mayReclaim bool) error {
+// ApplyOverlapped is Apply with further work.
+func (x *Index) ApplyOverlapped(changes []Change, overlap Overlap) error {
 	if x.rows.IsClosed() {
 		return ErrClosed
 	}
 	b := &x.batch
 	defer x.resetBatch()
+	b.overlap = overlap
 	for i := range changes {
 		for id := range changes[i].Parts.All() {
 			x.notePart(id)
@@ -65,9 +77,15 @@ func (x *Index) apply(changes []Change, mayReclaim bool) error {
 	if err == nil {
 		b.classifyWrites()
 		for rest := b.prepared; err == nil && len(rest) > 0; {
-			rest, err = x.prepareAndWrite(rest, mayReclaim)
+			rest, err = x.prepareAndWrite(rest)
 		}
 		err = errors.Join(err, x.writeDirectRows())
+	}
+	if err == nil {
+		b.finishPreparing(false)
+	}
+	for _, m := range x.listMembers() {
+		m.batch.IsFollowed = b.isFollowed && err == nil
 	}
 	for _, update := range b.updates {
 		err = errors.Join(err, update.Finish())
@@ -86,6 +104,7 @@ func (x *Index) resetBatch() {
 	if !isRetained {
 		*b = batch{}
 	}
+	b.overlap, b.isFollowed = Overlap{}, false
 	clear(b.numbersByKey)
 	clear(b.updates)
 	clear(b.plannedWrites[:cap(b.plannedWrites)])

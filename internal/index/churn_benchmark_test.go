@@ -13,7 +13,6 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/process"
 	"github.com/lagbound/lagbound/internal/cli/workload"
-	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
 var (
@@ -93,10 +92,6 @@ func isSweepDue(x *Index) bool {
 	return float64(stats.TombstoneCount) >= *churnSweepShare*float64(stats.RowCount)
 }
 
-func attachHints(source *Index, changes []Change) {
-	source.VisitHints(changes, func(changeIndex int, hint hnsw.Hint) { changes[changeIndex].Hint = slices.Clone(hint) })
-}
-
 // BenchmarkChurn measures the time per change of one node of three: a peer applies
 // two thirds of each batch first, and supplies their hints. Use -benchtime 1x.
 func BenchmarkChurn(b *testing.B) {
@@ -115,11 +110,11 @@ func BenchmarkChurn(b *testing.B) {
 				hinted = append(hinted, change)
 			}
 		}
-		require.NoError(b, peer.Apply(hinted))
-		attachHints(peer, hinted)
+		applyAndAttachHints(b, peer, hinted, len(hinted))
 		apply.measureCall(b, "apply", func() {
-			require.NoError(b, f.index.Apply(slices.Concat(own, hinted)))
-			attachHints(f.index, own)
+			changes := slices.Concat(own, hinted)
+			applyAndAttachHints(b, f.index, changes, len(own))
+			own = changes[:len(own)]
 		})
 		require.NoError(b, peer.Apply(own))
 		if isSweepDue(peer) {

@@ -1,31 +1,65 @@
 package index
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/vectorindex"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
-func TestVisitHintsVisitsEachPresentEmbeddingInOrder(t *testing.T) {
-	config := newConfig(t, 8, 32<<20)
-	x, changes := newIndex(t, config), newModel(3, config.Schema, 300).generateChanges(1000, 10)
-	require.NoError(t, x.Apply(changes))
-	type visit struct {
-		changeIndex int
-		hint        hnsw.Hint
+// applyAndAttachHints applies changes, and then gives the first hintedCount of them the hints of x.
+func applyAndAttachHints(t testing.TB, x *Index, changes []Change, hintedCount int) {
+	hints := make([]hnsw.Hint, hintedCount)
+	require.NoError(t, x.ApplyOverlapped(changes, Overlap{AfterPrepare: func(bool) bool {
+		x.VisitHints(0, hintedCount, func(changeIndex int, hint hnsw.Hint) { hints[changeIndex] = slices.Clone(hint) })
+		return false
+	}}))
+	for i, hint := range hints {
+		changes[i].Hint = hint
 	}
-	var expected, actual []visit
-	for i, change := range changes {
-		if row := x.table.FindRow(change.Key); !change.Deleted && len(change.Embedding) > 0 && row != noRow && inspect(x).GetSlot(row) != hnsw.NoSlot {
-			expected = append(expected, visit{i, inspect(x).Graph.AppendHint(nil, inspect(x).GetSlot(row))})
+}
+
+func TestVisitHintsVisitsTheLastEmbeddingOfEachKey(t *testing.T) {
+	for _, workerCount := range []int{1, 4} {
+		config := newConfig(t, 8, 32<<20)
+		config.Workers = workerCount
+		x, changes := newIndex(t, config), newModel(3, config.Schema, 3000).generateChanges(3000, 10)
+		applyAndAttachHints(t, x, changes, len(changes))
+		isSuperseded, hintCount := map[record.Key]bool{}, 0
+		for i, change := range slices.Backward(changes) {
+			embedding, isChanged := change.GetPart(record.EmbeddingPart)
+			if len(embedding) == 0 || isSuperseded[change.Key] {
+				require.Empty(t, change.Hint, "change %d", i)
+			} else {
+				slot := inspect(x).GetSlot(x.table.FindRow(change.Key))
+				require.EqualValues(t, inspect(x).Graph.AppendHint(nil, slot), change.Hint, "change %d", i)
+				hintCount++
+			}
+			isSuperseded[change.Key] = isSuperseded[change.Key] || isChanged
 		}
+		require.Greater(t, hintCount, 2*vectorindex.HintsPerGroup)
 	}
-	x.VisitHints(changes, func(changeIndex int, hint hnsw.Hint) {
-		actual = append(actual, visit{changeIndex, append(hnsw.Hint(nil), hint...)})
-	})
-	require.Greater(t, len(expected), 2*vectorindex.HintsPerGroup)
-	require.Equal(t, expected, actual)
+}
+
+func TestAfterPrepareIsCalledOnceForEachBatch(t *testing.T) {
+	config := newConfig(t, 8, 32<<20)
+	config.Workers = 4
+	x, m := newIndex(t, config), newModel(4, config.Schema, 12000)
+	for _, length := range []int{1, 4000, 50, 4000, 4000, 1} {
+		var calls []bool
+		overlap := Overlap{AfterPrepare: func(isOverlapped bool) bool {
+			calls = append(calls, isOverlapped)
+			return true
+		}}
+		require.NoError(t, x.ApplyOverlapped(m.generateChanges(length, 10), overlap))
+		require.Equal(t, []bool{length > minChunkLength}, calls)
+		// The cells are valid although their maintenance is pending.
+		requireValidStructure(t, x)
+	}
+	m.requireSameRows(t, x)
+	m.requireSameAnswers(t, x, 20)
 }

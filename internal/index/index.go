@@ -1,7 +1,7 @@
 // Package index is a node's in-memory index: a row table with field columns, and a component for each indexed part
 // of the records, such as an embedding. It answers queries and counts, and passes searches to the components.
 //
-// Apply, ApplyAndReclaim, FillRows, RunTask, Compact, ReleaseMemory, VisitHints, Reclaim, ReclaimUntil, SetFields,
+// Apply, ApplyOverlapped, FillRows, RunTask, Compact, ReleaseMemory, Reclaim, ReclaimUntil, SetFields,
 // SetComponents, SetWorkerCount, CheckStructure and BeginCheckpoint are writer methods: one goroutine
 // calls them at a time. All other methods may run on any goroutine, concurrently with the writer.
 //

@@ -192,7 +192,7 @@ func checkExhaustionInsideThePipeline(t *testing.T, workerCount int) {
 		changes := m.generateChanges(3000, 10)
 		withheldBytes := config.Budget.Limit() - config.Budget.Used() - int64(round%4)<<16
 		require.NoError(t, config.Budget.TryReserve(withheldBytes))
-		err := x.ApplyAndReclaim(changes)
+		err := x.ApplyOverlapped(changes, Overlap{MayReclaim: true})
 		config.Budget.Release(withheldBytes)
 		requireValidStructure(t, x)
 		if err != nil {
@@ -218,7 +218,7 @@ func TestReclaimBesideRowWritesGivesExactState(t *testing.T) {
 		// A reader holds up the row writer until the sweep has started.
 		require.NoError(t, x.rows.RunShortRead(func() error {
 			require.Positive(t, graph.GetStats().TombstoneCount)
-			go func() { applied <- x.ApplyAndReclaim(changes) }()
+			go func() { applied <- x.ApplyOverlapped(changes, Overlap{MayReclaim: true}) }()
 			assert.Eventually(t, func() bool { stats := graph.GetStats(); return stats.SweepInProgress || stats.TombstoneCount == 0 }, time.Minute, time.Millisecond)
 			return nil
 		}))

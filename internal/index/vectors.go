@@ -73,16 +73,17 @@ func (x *Index) Search(ctx context.Context, request SearchRequest) (candidates [
 	return candidates, err
 }
 
-// VisitHints is vectorindex.Index.VisitHints for the part that FindHintedPart returns for each of changes.
-func (x *Index) VisitHints(changes []Change, visit func(changeIndex int, hint hnsw.Hint)) {
-	for start, end := 0, 0; start < len(changes); start = end {
-		var partID record.PartID
-		partID, end = findHintedRun(changes, start)
+// VisitHints is vectorindex.Index.VisitHints for the part that FindHintedPart returns for each change of the running
+// batch, from start up to end. Only Overlap.AfterPrepare may call it.
+func (x *Index) VisitHints(start, end int, visit func(changeIndex int, hint hnsw.Hint)) {
+	for start < end {
+		partID, runEnd := findHintedRun(x.batch.changes[:end], start)
 		// An embedding without an index has no hints.
 		_ = x.UseVectors(component.ID(partID), func(vectors *vectorindex.Index) error {
-			vectors.VisitHints(changes[start:end], partID, func(i int, hint hnsw.Hint) { visit(start+i, hint) })
+			vectors.VisitHints(x.batch.writeNumbers, start, runEnd, visit)
 			return nil
 		})
+		start = runEnd
 	}
 }
 

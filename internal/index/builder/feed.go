@@ -204,6 +204,16 @@ func (f *Feed) getLagLocked() time.Duration {
 	return time.Since(f.marks[0].time)
 }
 
+// getLagAfter returns what the lag will be once the watermark is sequence.
+func (f *Feed) getLagAfter(sequence uint64) time.Duration {
+	f.builder.mutex.Lock()
+	defer f.builder.mutex.Unlock()
+	if i := slices.IndexFunc(f.marks, func(m mark) bool { return m.sequence > sequence }); i >= 0 {
+		return time.Since(f.marks[i].time)
+	}
+	return 0
+}
+
 // WaitFor returns once the index holds every change up to sequence. It returns
 // ErrNotReady if the feed is not ready, or stops being ready.
 func (f *Feed) WaitFor(ctx context.Context, sequence uint64) error {

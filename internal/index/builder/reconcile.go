@@ -70,7 +70,7 @@ func (r *run) repairSlices(pass *reconciliation) (result comparison, err error) 
 
 // applySlice applies the run's batch, which holds the differences up to the key last.
 func (r *run) applySlice(pass *reconciliation, last record.Key) error {
-	if err := r.applyChanges(r.batch.changes); errors.Is(err, memory.ErrExhausted) {
+	if err := r.applyChanges(r.batch.changes, nil); errors.Is(err, memory.ErrExhausted) {
 		pass.exhaustion = err
 	} else if err != nil {
 		return err

@@ -76,6 +76,8 @@ type Batch struct {
 	// PartChanges holds, for each write, the index of its last change of the part, or -1.
 	// BeginUpdate may set it to -1 if the row already has the value.
 	PartChanges []int32
+	// IsFollowed is valid in Update.Finish, and says that another batch is about to start.
+	IsFollowed bool
 }
 
 // GetChange returns the last change of write, which has its key and all its fields.
@@ -131,4 +133,10 @@ type Update interface {
 	// Finish frees what was prepared and not published. It also does the maintenance that must keep pace with writes,
 	// whose time then counts toward admission.
 	Finish() error
+}
+
+// Maintainer is an Update whose Finish may leave its maintenance to the next one, if Batch.IsFollowed.
+type Maintainer interface {
+	// Maintain does that work beside the first Prepare of a large batch. Otherwise it is left to Finish.
+	Maintain() error
 }

@@ -59,6 +59,14 @@ func (p *Partition) runLoop(loop concurrent.Loop, work func(w *worker, start, en
 // Assign moves each of rows, which have an embedding, to a near cell. After an error, such as
 // memory.ErrExhausted, the partition must be closed.
 func (p *Partition) Assign(rows []uint32) error {
+	if err := p.AssignDeferring(rows); err != nil || len(rows) == 0 {
+		return err
+	}
+	return p.Maintain()
+}
+
+// AssignDeferring is Assign, but leaves the work of up to maxBatchRows rows to the next Maintain.
+func (p *Partition) AssignDeferring(rows []uint32) error {
 	for len(rows) > 0 {
 		if p.rowCount == 0 {
 			p.workers[0].loadPoint(rows[0], p.workers[0].point)
@@ -67,12 +75,16 @@ func (p *Partition) Assign(rows []uint32) error {
 			}
 		}
 		// Cells split between the batches, so a small partition takes small ones.
-		batch := rows[:min(len(rows), maxBatchRows, max(minSplitRows, p.rowCount/4))]
+		limit := min(maxBatchRows, max(minSplitRows, p.rowCount/4))
+		batch := rows[:min(len(rows), limit)]
 		rows = rows[len(batch):]
-		if err := p.assignRows(batch, nil); err != nil {
-			return err
+		if p.unmaintainedCount+len(batch) > limit {
+			if err := p.Maintain(); err != nil {
+				return err
+			}
 		}
-		if err := p.Maintain(); err != nil {
+		p.unmaintainedCount += len(batch)
+		if err := p.assignRows(batch, nil); err != nil {
 			return err
 		}
 	}

@@ -27,6 +27,7 @@ func (p *Partition) enqueue(id uint32) {
 // a number of changes that is proportional to its size, so the cost per change is constant. Every row in a cell
 // must have an embedding. After an error the partition must be closed.
 func (p *Partition) Maintain() error {
+	p.unmaintainedCount = 0
 	for len(p.queue) > 0 {
 		if err := p.replaceCells(p.takeReplacements()); err != nil {
 			return err

@@ -112,7 +112,10 @@ type Partition struct {
 	saved       *Logs
 
 	// queue holds the cells that Maintain must examine.
-	queue   []uint32
+	queue []uint32
+	// unmaintainedCount rows were assigned since the last Maintain.
+	unmaintainedCount int
+
 	pool    *concurrent.WorkerPool
 	workers []*worker
 	batch   assignments
