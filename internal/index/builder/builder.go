@@ -75,6 +75,8 @@ type Builder struct {
 	preload *Preload
 	// wake signals new work, and urgent a reader that waits for it.
 	wake, urgent chan struct{}
+	// batchDue signals that missingWeight is 0.
+	batchDue chan struct{}
 
 	// attached is signaled by Attach.
 	attached chan struct{}
@@ -94,6 +96,8 @@ type Builder struct {
 	attachedRecordCount uint64
 	// orphans are ranges that may hold rows of removed replicas.
 	orphans []*reconciliation
+	// missingWeight is what the unindexed changes lack for the next batch to start early.
+	missingWeight uint64
 	// resetCount rises whenever a watermark stops being valid.
 	resetCount uint64
 	// isCheckpointDiscarded voids the watermarks of a checkpoint that was being loaded when it was discarded.
@@ -107,7 +111,7 @@ func New(config Config) *Builder {
 	}
 	history := logHistory{retention: config.Retention}
 	b := &Builder{config: config, history: history, preload: config.Preload, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), cancel: func() {}}
-	b.attached = make(chan struct{}, 1)
+	b.attached, b.batchDue = make(chan struct{}, 1), make(chan struct{}, 1)
 	b.fittingFields = record.CollectFieldIDs(config.Index.Schema.ListIndexedFields()) &^ config.Index.Schema.Building
 	b.schema.Store(config.Index.Schema)
 	return b

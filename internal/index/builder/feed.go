@@ -99,6 +99,7 @@ func (f *Feed) Publish(state *store.ShardState) {
 }
 
 func (f *Feed) publishLocked(state *store.ShardState) {
+	f.builder.addPendingWeightLocked(state.Weight - f.state.Weight)
 	f.state = state
 	now := time.Now()
 	if count := len(f.marks); count == 0 || count < maxMarkCount && now.Sub(f.marks[count-1].time) >= markResolution {
