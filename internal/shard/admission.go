@@ -48,6 +48,13 @@ func (r *Replica) HasServingReport() bool {
 	return r.proposer.controller.GetPolicy().HasServingReplica
 }
 
+// GetReportedWeight returns the weight that a majority has indexed, by the latest reports.
+func (r *Replica) GetReportedWeight() uint64 {
+	r.proposer.mutex.Lock()
+	defer r.proposer.mutex.Unlock()
+	return r.proposer.controller.GetPolicy().IndexedWeight
+}
+
 // IsRestoring reports whether the cluster is reserved for a restore, and so refuses clients' writes.
 func (s *Set) IsRestoring() bool { return s.config.CheckWritable() != nil }
 
