@@ -1,6 +1,7 @@
 package postings
 
 import (
+	"math"
 	"unsafe"
 
 	"golang.org/x/sys/cpu"
@@ -18,7 +19,7 @@ var instructionSets = []instructionSet{
 	{"AVX-512", hasAVX512, kernelSet{
 		selectPostings:    selectPostingsAVX512,
 		lookUpArray:       lookUpArrayAVX512,
-		lookUpEliasFano:   lookUpEliasFanoAVX512,
+		lookUpEliasFano:   lookUpEliasFanoAVX2,
 		findSetBits:       findSetBitsAVX2,
 		lookUpBitmap:      lookUpBitmapAVX512,
 		addImpacts:        addImpactsAVX512,
@@ -62,29 +63,27 @@ var setBitIndexes = func() (table [256][8]uint8) {
 	return table
 }()
 
-// maxDecodedPerCandidate is the most postings for each candidate at which an Elias-Fano list is decoded and then searched
-// like an array. With sparser candidates, most registers of documents would hold none of them.
-const maxDecodedPerCandidate = 16
+// maxHighWords bounds the high bits of an Elias-Fano list. A longer list is a bitmap.
+const maxHighWords = ((MaxDocuments+1)/64*bytesPerBitmapWord/2 + 256) / 64
 
-func lookUpEliasFanoAVX512(candidates []int32, source list, output []uint16, buffer *[]uint16) {
-	if len(source.impacts) > maxDecodedPerCandidate*len(candidates) {
-		searchEliasFanoAVX2(candidates, source.lowBytes, source.highBits, source.impacts, output)
-		return
-	}
-	expandBitmapAVX512(resizeBuffer(buffer, len(source.impacts)), source.highBits)
-	joinLowBytesAVX512(*buffer, source.lowBytes)
-	lookUpArrayAVX512(candidates, *buffer, source.impacts, output)
-}
-
+// lookUpEliasFanoAVX2 first locates the run of every high byte, unless the candidates are too few to pay for that.
 func lookUpEliasFanoAVX2(candidates []int32, source list, output []uint16, buffer *[]uint16) {
-	if len(source.impacts) > maxDecodedPerCandidate*len(candidates) {
+	if len(candidates) < len(source.highBits) {
 		searchEliasFanoAVX2(candidates, source.lowBytes, source.highBits, source.impacts, output)
 		return
 	}
-	expandBitmapAVX2(resizeBuffer(buffer, len(source.impacts)), source.highBits)
-	joinLowBytesAVX2(*buffer, source.lowBytes)
-	lookUpArrayAVX2(candidates, *buffer, source.impacts, output)
+	var inverted [maxHighWords]uint64
+	for i, word := range source.highBits {
+		inverted[i] = ^word
+	}
+	clearBits := resizeBuffer(buffer, 1+64*len(source.highBits)-len(source.impacts))
+	clearBits[0] = math.MaxUint16
+	expandBitmapAVX2(clearBits[1:], inverted[:len(source.highBits)])
+	searchRunsAVX2(candidates, source.lowBytes, clearBits, source.impacts, output)
 }
+
+//go:noescape
+func searchRunsAVX2(candidates []int32, lowBytes []uint8, clearBits []uint16, impacts []uint8, output []uint16)
 
 //go:noescape
 func searchEliasFanoAVX2(candidates []int32, lowBytes []uint8, highBits []uint64, impacts []uint8, output []uint16)

@@ -180,6 +180,49 @@ longRun:
 	LEAL 32(CX)(DX*1), CX
 	JMP  readRun
 
+// R11 points to the positions of the clear bits, after a -1. The run of the high byte h lies between its elements h and
+// h+1. Only a run of more than 32 postings takes a branch that depends on the data.
+TEXT ·searchRunsAVX2(SB), NOSPLIT, $0-120
+	LOAD_CANDIDATES(R10, output_base+96(FP))
+	MOVQ lowBytes_base+24(FP), SI
+	MOVQ clearBits_base+48(FP), R11
+	MOVQ impacts_base+72(FP), DI
+loop:
+	MOVBLZX 1(R8), DX
+	MOVWLSX (R11)(DX*2), CX
+	MOVWLZX 2(R11)(DX*2), AX
+	INCL CX
+	SUBL CX, AX // The length of the run.
+	SUBL DX, CX // The index of its first posting.
+	VPBROADCASTB (R8), Y0
+compare:
+	VPCMPEQB (SI)(CX*1), Y0, Y1
+	VPMOVMSKB Y1, BX
+	CMPL AX, $32
+	JA   longRun
+	BZHIL AX, BX, BX
+store:
+	TZCNTL BX, DX
+	ADDQ DI, CX
+	ADDQ CX, DX
+	TESTL BX, BX
+	CMOVQEQ R8, DX
+	MOVBLZX (DX), DX
+	CMOVLEQ BX, DX
+	MOVW DX, (R9)
+	ADDQ $4, R8
+	ADDQ $2, R9
+	DECQ R10
+	JNZ  loop
+	VZEROUPPER
+	RET
+longRun:
+	TESTL BX, BX
+	JNZ  store
+	ADDL $32, CX
+	SUBL $32, AX
+	JMP  compare
+
 // R13 is the current word, and R12 its position. R14 counts the set bits before it, and R15 also those in it.
 TEXT ·findSetBitsAVX2(SB), NOSPLIT, $0-72
 	MOVQ indexes_base+0(FP), R8

@@ -72,10 +72,12 @@ func runKernels(set kernelSet, seed uint64) map[string][]int {
 	set.lookUpBitmap(probes, bitmap, ranks, impacts, found)
 	outputs["lookUpBitmap"] = convertIntegers(found)
 
-	encoded := list{impacts: impacts, lowBytes: generateValues[uint8](random, len(documents), 0, 255)}
-	highWordCount := countHighWords(len(documents), len(bitmap))
+	// A list with more postings is a bitmap in any segment.
+	listed := documents[:min(len(documents), bytesPerBitmapWord*countBitmapWords(MaxDocuments)/2)]
+	encoded := list{impacts: impacts[:len(listed)], lowBytes: generateValues[uint8](random, len(listed), 0, 255)}
+	highWordCount := countHighWords(len(listed), len(bitmap))
 	encoded.highBits = append(make([]uint64, highWordCount), random.Uint64())[:highWordCount]
-	encodeEliasFano(encoded.lowBytes, encoded.highBits, documents)
+	encodeEliasFano(encoded.lowBytes, encoded.highBits, listed)
 	found = generateValues[uint16](random, len(probes), 1, 255)
 	set.lookUpEliasFano(probes, encoded, found, new([]uint16))
 	outputs["lookUpEliasFano"] = convertIntegers(found)
