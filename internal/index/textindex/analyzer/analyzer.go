@@ -74,13 +74,13 @@ func (a *Analyzer) String() string {
 func (a *Analyzer) HasStemmer() bool { return a.stemmer != nil }
 
 // StemWord returns the term of a Token.Word. The result may alias word.
-func (a *Analyzer) StemWord(word []byte) []byte { return a.stemWord(word, nil) }
+func (a *Analyzer) StemWord(word []byte) []byte { return a.StemWordInto(word, nil) }
 
 // StemString is StemWord for a string.
 func (a *Analyzer) StemString(word string) string { return string(a.StemWord([]byte(word))) }
 
-// stemWord may overwrite buffer.
-func (a *Analyzer) stemWord(word, buffer []byte) []byte {
+// StemWordInto is StemWord with a buffer that it may overwrite.
+func (a *Analyzer) StemWordInto(word, buffer []byte) []byte {
 	if a.stemmer == nil {
 		return word
 	}

@@ -3,6 +3,7 @@ package analyzer
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"unicode"
 	"unicode/utf8"
 
@@ -16,6 +17,10 @@ const (
 	combiningDiaeresis = '\u0308'
 	cyrillicSmallIe    = '\u0435'
 )
+
+// SpareBytes is the capacity that most words of a Token have beyond their length, so that a reader can load whole
+// machine words.
+const SpareBytes = 16
 
 // baseLetters maps the lower-case Latin letters that have no decomposition to what people type for them.
 var baseLetters = map[rune]string{
@@ -68,8 +73,16 @@ func findNonASCII(text []byte) (index int) {
 }
 
 func appendFoldedASCII(output, text []byte) []byte {
-	output = append(output, text...)
+	output = append(slices.Grow(output, len(text)+SpareBytes), text...)
 	added := output[len(output)-len(text):]
+	// Adding to 8 bytes below 0x80 at once sets the high bit of each that has at least a certain value.
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	for ; len(added) >= 8; added = added[8:] {
+		word := binary.LittleEndian.Uint64(added)
+		isUpper := (word + (0x80-'A')*ones) &^ (word + (0x80-'Z'-1)*ones) & highBits
+		isBacktick := (word + (0x80-'`')*ones) &^ (word + (0x80-'`'-1)*ones) & highBits
+		binary.LittleEndian.PutUint64(added, (word|isUpper>>2)^isBacktick>>7*('`'^'\''))
+	}
 	for i, character := range added {
 		added[i] = foldedASCII[character]
 	}

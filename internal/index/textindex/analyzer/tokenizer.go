@@ -2,6 +2,8 @@ package analyzer
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/bits"
 	"unicode"
 	"unicode/utf8"
 
@@ -112,10 +114,7 @@ func (t *Tokenizer) splitUnspacedRun(run []byte) {
 // splitSpacedRun needs UAX #29 only for the parts between spaces that are not just ASCII letters and digits.
 func (t *Tokenizer) splitSpacedRun(run []byte) {
 	for len(run) > 0 {
-		end := 0
-		for end < len(run) && isAlphanumericASCII[run[end]] {
-			end++
-		}
+		end := countAlphanumerics(run)
 		if end < len(run) && run[end] != ' ' {
 			part, _, _ := bytes.Cut(run, []byte{' '})
 			t.splitPart(part)
@@ -127,12 +126,24 @@ func (t *Tokenizer) splitSpacedRun(run []byte) {
 	}
 }
 
-var isAlphanumericASCII = func() (table [256]bool) {
-	for character := range rune(utf8.RuneSelf) {
-		table[character] = IsWordCharacter(character)
+// countAlphanumerics returns the length of the prefix of folded text that has only ASCII letters and digits. It tests
+// 8 bytes at once, which saves a mispredicted branch for most words.
+func countAlphanumerics(text []byte) (count int) {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	for ; count+8 <= len(text); count += 8 {
+		word := binary.LittleEndian.Uint64(text[count:])
+		low := word &^ highBits
+		isLetter := (low + (0x80-'a')*ones) &^ (low + (0x80-'z'-1)*ones)
+		isDigit := (low + (0x80-'0')*ones) &^ (low + (0x80-'9'-1)*ones)
+		if others := (word | ^(isLetter | isDigit)) & highBits; others != 0 {
+			return count + bits.TrailingZeros64(others)/8
+		}
 	}
-	return table
-}()
+	for count < len(text) && (text[count]-'a' < 26 || text[count]-'0' < 10) {
+		count++
+	}
+	return count
+}
 
 func (t *Tokenizer) splitPart(part []byte) {
 	t.handleSeparator(' ')
@@ -210,7 +221,7 @@ func (t *Tokenizer) emitToken(word []byte, kind TokenKind) {
 	}
 	token := Token{Word: word, Kind: kind}
 	if t.initials == nil || t.initials.containsFirstByte(word) {
-		token.Term = t.analyzer.stemWord(word, t.stem[:])
+		token.Term = t.analyzer.StemWordInto(word, t.stem[:])
 	}
 	t.visit(token)
 }

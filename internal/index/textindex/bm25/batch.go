@@ -29,6 +29,8 @@ type batchTerm struct {
 // Batch analyzes documents into postings, and numbers their distinct terms from 0. The index builds a segment from
 // it, and a coordinator scores a record with it. It is not safe for concurrent use.
 type Batch struct {
+	analyzer *analyzer.Analyzer
+	// tokenizer does not stem.
 	tokenizer *analyzer.Tokenizer
 	fields    []Field
 	// visitToken is addToken, bound once to avoid an allocation per text.
@@ -40,6 +42,9 @@ type Batch struct {
 	terms     []batchTerm
 	termBytes []byte
 	postings  []Posting
+	// words is nil until a batch has minCachedPostings.
+	words *wordCache
+	stem  [analyzer.MaxTermBytes]byte
 
 	// The remaining fields describe the last document. Its postings begin at documentStart.
 	documentStart int
@@ -52,7 +57,7 @@ type Batch struct {
 // NewBatch returns an empty batch for documents that have the given fields.
 func NewBatch(textAnalyzer *analyzer.Analyzer, fields []Field) *Batch {
 	batch := &Batch{
-		tokenizer: textAnalyzer.NewTokenizer(), fields: fields,
+		analyzer: textAnalyzer, tokenizer: textAnalyzer.RemoveStemming().NewTokenizer(), fields: fields,
 		seed: maphash.MakeSeed(), slots: make([]uint32, minTableSlots),
 	}
 	batch.visitToken = batch.addToken
@@ -65,7 +70,9 @@ func (b *Batch) Reset() {
 	if len(b.slots) > minTableSlots && len(b.slots) > 16*len(b.terms) {
 		b.slots = b.slots[:len(b.slots)/2]
 	}
-	clear(b.slots)
+	if clear(b.slots); b.words != nil {
+		b.words.reset()
+	}
 	b.terms, b.termBytes, b.postings, b.documentStart = b.terms[:0], b.termBytes[:0], b.postings[:0], 0
 }
 
@@ -76,6 +83,9 @@ func (b *Batch) SelectInitials(initials *analyzer.Initials) { b.tokenizer.Select
 // AddDocument analyzes one text per field, and returns the number of postings that it appended.
 func (b *Batch) AddDocument(texts [][]byte) (postingCount int) {
 	b.documentStart, b.frequencies = len(b.postings), b.frequencies[:0]
+	if b.words == nil && len(b.postings) >= minCachedPostings {
+		b.words = new(wordCache)
+	}
 	for i, text := range texts {
 		b.occurrences, b.fieldLength = b.occurrences[:0], 0
 		b.tokenizer.VisitTokens(text, b.visitToken)
@@ -120,13 +130,26 @@ func (b *Batch) addToken(token analyzer.Token) {
 	if token.Term == nil {
 		return
 	}
-	termIndex := b.internTerm(token.Term)
+	termIndex := b.internWord(token.Word)
 	term := &b.terms[termIndex]
 	if int(term.postingEnd) <= b.documentStart {
 		b.postings, b.frequencies = append(b.postings, Posting{TermIndex: termIndex}), append(b.frequencies, 0)
 		term.postingEnd = uint32(len(b.postings))
 	}
 	b.occurrences = append(b.occurrences, term.postingEnd-1-uint32(b.documentStart))
+}
+
+// internWord stems a word and looks up its term only once for most batches.
+func (b *Batch) internWord(word []byte) (termIndex uint32) {
+	entry, isFound := b.words.findEntry(word)
+	if isFound {
+		return entry.termIndex
+	}
+	termIndex = b.internTerm(b.analyzer.StemWordInto(word, b.stem[:]))
+	if entry != nil {
+		entry.termIndex = termIndex
+	}
+	return termIndex
 }
 
 func (b *Batch) internTerm(term []byte) (termIndex uint32) {

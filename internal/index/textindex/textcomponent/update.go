@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A worker builds one segment from documentsPerWorker documents, which takes about 2 ms for listings.
-	documentsPerWorker = 128
+	// A worker builds one segment from 128 listings in about 1 ms. Larger parts share more of their terms.
+	minDocumentsPerWorker, maxDocumentsPerWorker = 128, 384
 	// A byte of text pays for this many postings of merges. A posting takes about 8 bytes, and is copied 4 times on its
 	// way to a full segment, and 20 times by the rewrites that reclaim the text which it replaces. The rest is slack.
 	mergedPostingsPerByte = 16
@@ -87,9 +87,11 @@ func (u *update) Prepare(writes []component.Write) error {
 			states, documents = append(states, state), append(documents, state.document)
 		}
 	}
+	pool := u.environment.Rows.GetWorkerPool()
+	documentsPerWorker := min(max(len(documents)/pool.GetWorkerCount()+1, minDocumentsPerWorker), maxDocumentsPerWorker)
 	partCount := (len(documents) + documentsPerWorker - 1) / documentsPerWorker
 	parts, errs := make([]*textindex.Prepared, partCount), make([]error, partCount)
-	u.environment.Rows.GetWorkerPool().Run(concurrent.Loop{Length: partCount}, func(_, start, end int) {
+	pool.Run(concurrent.Loop{Length: partCount}, func(_, start, end int) {
 		for i := start; i < end; i++ {
 			rest := documents[i*documentsPerWorker:]
 			parts[i], errs[i] = u.index.Prepare(rest[:min(len(rest), documentsPerWorker)])
