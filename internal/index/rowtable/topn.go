@@ -56,6 +56,24 @@ func (t *TopN[T]) Add(item T) {
 	}
 }
 
+// Insert is Add for a caller that gains from a last item which is always current. It keeps few results sorted.
+func (t *TopN[T]) Insert(item T) {
+	const maxSortedLimit = 64
+	if !t.isFull || len(t.items) != t.Limit || t.Limit > maxSortedLimit || t.SelectItems != nil {
+		t.Add(item)
+		return
+	}
+	index, _ := slices.BinarySearchFunc(t.items, item, t.Compare)
+	key, replaced := t.GetKey(item), 0
+	for replaced < len(t.items)-1 && t.GetKey(t.items[replaced]) != key {
+		replaced++
+	}
+	if replaced >= index {
+		copy(t.items[index+1:replaced+1], t.items[index:])
+		t.items[index] = item
+	}
+}
+
 // CompactIfFillable sets the last item soon after there are enough items.
 func (t *TopN[T]) CompactIfFillable() {
 	if !t.isFull && len(t.items) >= max(t.Limit, t.keptCount+t.keptCount/4) {

@@ -122,7 +122,7 @@ type estimator struct {
 
 // addCommand omits the operations that apply will defer, because they are admitted again.
 func (e *estimator) addCommand(command Command) (err error) {
-	if !e.isNarrow {
+	if e.view != nil {
 		e.view.Prefetch(listKeys(command), nil)
 	}
 	switch command := command.(type) {
