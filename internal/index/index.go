@@ -20,6 +20,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
@@ -52,6 +53,8 @@ type Config struct {
 	// ReservedBytesPerRecord is the part of Budget that each record leaves unused,
 	// for what it takes outside the index.
 	ReservedBytesPerRecord int
+	// VersionGate keeps the checkpoints suitable for the previous release. It may be nil.
+	VersionGate *version.Gate
 }
 
 // GetDefinitions returns the components of an index with schema.

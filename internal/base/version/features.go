@@ -48,6 +48,9 @@ var (
 	// PackedEmbeddings tells clients that they may send embeddings as bytes to any node.
 	PackedEmbeddings = Feature{"packed embeddings", Current}
 
+	// SkippedRefreshes keeps a checkpoint's segments for several cycles, in which the previous release would add a copy each.
+	SkippedRefreshes = Feature{"skipped refreshes", Current}
+
 	// SharedBlobs lets the store keep its blobs in the files of the Raft log.
 	SharedBlobs = Feature{"shared blobs", Current}
 

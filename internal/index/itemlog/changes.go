@@ -19,7 +19,7 @@ type changeWord struct {
 // members that it will write, so that an item that changes meanwhile is a member again afterwards.
 type ChangeSet struct {
 	words           *memory.Array[changeWord]
-	sealedWordCount int
+	sealedItemCount int
 }
 
 func countWords(itemCount int) int { return (itemCount + itemsPerWord - 1) / itemsPerWord }
@@ -46,14 +46,14 @@ func (s *ChangeSet) Truncate(itemCount, oldItemCount int) {
 		s.words.Items[i].added.And(kept)
 		s.words.Items[i].sealed &= kept
 	}
-	s.sealedWordCount = min(s.sealedWordCount, countWords(itemCount))
+	s.sealedItemCount = min(s.sealedItemCount, itemCount)
 	s.words.Shrink(countWords(itemCount))
 }
 
 // Close releases the set's memory.
 func (s *ChangeSet) Close() {
 	s.words.Close()
-	s.sealedWordCount = 0
+	s.sealedItemCount = 0
 }
 
 // Add records a change of an item. Several goroutines may call it at a time.
@@ -68,8 +68,8 @@ func (s *ChangeSet) IsAddedSinceSeal(number uint32) bool {
 
 // Seal seals all members, which are below itemCount, and returns their count.
 func (s *ChangeSet) Seal(itemCount int) int {
-	s.sealedWordCount = countWords(itemCount)
-	for i := range s.sealedWordCount {
+	s.sealedItemCount = itemCount
+	for i := range countWords(s.sealedItemCount) {
 		word := &s.words.Items[i]
 		if word.added.Load() != 0 {
 			word.sealed |= word.added.Swap(0)
@@ -80,7 +80,7 @@ func (s *ChangeSet) Seal(itemCount int) int {
 
 // CountSealed returns the number of sealed members below limit.
 func (s *ChangeSet) CountSealed(limit int) (count int) {
-	for i := range min(countWords(limit), s.sealedWordCount) {
+	for i := range countWords(min(limit, s.sealedItemCount)) {
 		count += bits.OnesCount64(s.words.Items[i].sealed << max(0, (i+1)*itemsPerWord-limit))
 	}
 	return count
@@ -93,7 +93,7 @@ func (s *ChangeSet) getSealedBits(number uint32) uint64 {
 
 // RemoveSealed follows a successful checkpoint.
 func (s *ChangeSet) RemoveSealed() {
-	for i := range s.sealedWordCount {
+	for i := range countWords(s.sealedItemCount) {
 		s.words.Items[i].sealed = 0
 	}
 }

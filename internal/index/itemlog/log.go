@@ -79,6 +79,8 @@ func (s *state) getSize() (size int64) {
 // Log lists the segments of one array. Its zero value is empty. It is not safe for concurrent use.
 type Log struct {
 	committed, pending state
+	// sweep is that of pending.
+	sweep sweep
 }
 
 // GetItemCount returns the length of the array in the last committed checkpoint.
@@ -97,8 +99,11 @@ func (l *Log) AppendPending(buffer []byte) []byte {
 	return buffer
 }
 
-// Commit reports that the output of AppendPending is durable.
-func (l *Log) Commit() { l.committed = l.pending }
+// Commit reports that the output of AppendPending is durable. It precedes ChangeSet.RemoveSealed.
+func (l *Log) Commit() {
+	l.sweep.commit(l.pending.itemCount)
+	l.committed, l.sweep = l.pending, sweep{}
+}
 
 // ReadLog reads the output of AppendPending.
 func ReadLog(decoder *wire.Decoder) Log {

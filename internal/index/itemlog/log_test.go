@@ -14,19 +14,21 @@ import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 	"github.com/lagbound/lagbound/internal/index/itemlog/itemlogtest"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
-const itemCount, itemBytes, refreshFactor = 2000, 100, 2
+const itemCount, itemBytes, refreshFactor = 2000, 256, 2
 
 type testArray struct {
 	t       *testing.T
 	random  *rand.Rand
 	items   []string
 	changes itemlog.ChangeSet
+	skips   itemlog.SkipCounts
 	log     itemlog.Log
 	writer  itemlog.Writer
 	// manifest and savedItems are those of the last successful checkpoint.
@@ -44,6 +46,9 @@ func newArray(t *testing.T, fs vfs.FS) *testArray {
 	require.NoError(t, a.changes.Initialize(memory.NewBudget("changes", 1<<20), itemCount))
 	t.Cleanup(a.changes.Close)
 	require.NoError(t, a.changes.Grow(itemCount))
+	require.NoError(t, a.skips.Initialize(memory.NewBudget("skips", 1<<20), itemCount, itemBytes))
+	t.Cleanup(a.skips.Close)
+	require.NoError(t, a.skips.Grow(itemCount))
 	return a
 }
 
@@ -72,21 +77,37 @@ func (a *testArray) changeRandomItems(count int) {
 	}
 }
 
-func (a *testArray) saveCheckpoint() error {
+func (a *testArray) writeLog() error {
 	changedCount := a.changes.Seal(len(a.items))
 	a.writer.Sequence++
-	err := a.writer.Write(&a.log, itemlog.Source{
-		ItemCount: len(a.items), Changes: &a.changes, ChangedCount: changedCount,
+	return a.writer.Write(&a.log, itemlog.Source{
+		ItemCount: len(a.items), Changes: &a.changes, ChangedCount: changedCount, Skips: &a.skips,
 		GarbageCount: a.changes.CountSealed(a.log.GetItemCount()), RefreshFactor: refreshFactor,
 		AppendItem: func(buffer []byte, number uint32) []byte { return append(buffer, a.items[number]...) },
 	})
-	if err != nil {
+}
+
+func (a *testArray) saveCheckpoint() error {
+	if err := a.writeLog(); err != nil {
 		return err
 	}
 	a.manifest, a.savedItems = a.log.AppendPending(nil), slices.Clone(a.items)
 	a.log.Commit()
 	a.changes.RemoveSealed()
 	return a.writer.Directory.RemoveUnlisted(&a.log)
+}
+
+// restart continues from manifest. It does not load the items.
+func (a *testArray) restart(manifest []byte) {
+	a.log = parseManifest(manifest)
+	a.skips.Truncate(0)
+	require.NoError(a.t, a.skips.Grow(itemCount))
+	ages, err := a.writer.Directory.Read(&a.log, 3, func(_ int, item itemlog.Item) error {
+		a.skips.Restore(&item)
+		return nil
+	})
+	require.NoError(a.t, err)
+	ages.Close()
 }
 
 func parseManifest(manifest []byte) itemlog.Log {
@@ -107,12 +128,13 @@ func loadItems(fs vfs.FS, manifest []byte) ([]string, error) {
 func (a *testArray) requireLoadable(fs vfs.FS) {
 	items, err := loadItems(fs, a.manifest)
 	require.NoError(a.t, err)
-	require.True(a.t, slices.Equal(a.savedItems, items))
+	require.True(a.t, slices.Equal(a.savedItems, items[:len(a.savedItems)]))
 }
 
 func TestWritesAndSizeStayBounded(t *testing.T) {
 	const changesPerCheckpoint, overhead = 20, 1.1
 	a := newArray(t, vfs.NewMem())
+	a.writer.VersionGate = &version.Gate{}
 	// A few changes accompany the growth.
 	for range 100 {
 		a.addItems(itemCount / 100)
@@ -122,13 +144,67 @@ func TestWritesAndSizeStayBounded(t *testing.T) {
 	for round := range 300 {
 		a.changeRandomItems(changesPerCheckpoint)
 		if round%7 == 0 {
-			a.log = parseManifest(a.manifest)
+			a.restart(a.manifest)
 		}
 		writtenBytes := itemlogtest.MeasureWrites(t, a.writer.Directory, func() { require.NoError(t, a.saveCheckpoint()) })
 		require.Less(t, float64(writtenBytes), overhead*changesPerCheckpoint*itemBytes*(1+refreshFactor))
 		_, totalBytes := itemlogtest.MeasureFiles(t, a.writer.Directory)
 		require.Less(t, float64(totalBytes), overhead*itemCount*itemBytes*(1+1.0/refreshFactor))
 		a.requireLoadable(a.writer.Directory.FS)
+	}
+}
+
+func TestSkipsHalveTheRefreshesInAboutTheSameSpace(t *testing.T) {
+	const roundCount, overhead = 200, 1.05
+	for _, changesPerCheckpoint := range []int{40, itemCount / 4} {
+		a := newSavedArray(t, vfs.NewMem())
+		var writtenCount, changedCount, meanCopies, maxCopies float64
+		for round := range roundCount {
+			for _, number := range a.random.Perm(itemCount)[:changesPerCheckpoint] {
+				a.changeItem(number)
+			}
+			writtenBytes := itemlogtest.MeasureWrites(t, a.writer.Directory, func() { require.NoError(t, a.saveCheckpoint()) })
+			if round%7 == 0 {
+				a.restart(a.manifest)
+			}
+			_, totalBytes := itemlogtest.MeasureFiles(t, a.writer.Directory)
+			copies := float64(totalBytes) / (overhead * itemCount * itemBytes)
+			meanCopies, maxCopies = meanCopies+copies/roundCount, max(maxCopies, copies)
+			writtenCount += float64(writtenBytes) / (overhead * itemBytes)
+			changedCount += float64(changesPerCheckpoint)
+		}
+		t.Logf("%.2f writes per change, %.2f copies, at most %.2f", writtenCount/changedCount, meanCopies, maxCopies)
+		require.Less(t, writtenCount/changedCount, 1+refreshFactor/2.0)
+		require.Less(t, meanCopies, 1.6)
+		require.Less(t, maxCopies, 1.9)
+	}
+}
+
+func TestSkipsLoseNoItemThroughResizesAbortsAndRestarts(t *testing.T) {
+	a := newSavedArray(t, vfs.NewMem())
+	for range 600 {
+		// A node's gate is closed until it has read its metadata.
+		if a.writer.VersionGate = nil; a.random.IntN(15) == 0 {
+			a.writer.VersionGate = &version.Gate{}
+		}
+		a.changeRandomItems(a.random.IntN(1 << a.random.IntN(11)))
+		switch length := 1 + a.random.IntN(itemCount); {
+		case a.random.IntN(15) > 0:
+		case length < len(a.items):
+			a.changes.Truncate(length, len(a.items))
+			require.NoError(t, a.changes.Grow(itemCount))
+			a.items = a.items[:length]
+		default:
+			a.addItems(length - len(a.items))
+		}
+		if a.random.IntN(5) == 0 {
+			require.NoError(t, a.writeLog())
+			continue
+		}
+		require.NoError(t, a.saveCheckpoint())
+		if a.requireLoadable(a.writer.Directory.FS); a.random.IntN(10) == 0 {
+			a.restart(a.manifest)
+		}
 	}
 }
 
@@ -170,7 +246,8 @@ func TestFilesOfDifferentTimesLoadExactlyOrFail(t *testing.T) {
 		if round%4 == 3 {
 			old := moments[round-2]
 			if _, err := loadItems(disk, old.manifest); err == nil {
-				a.log, a.items, a.writer.Sequence = parseManifest(old.manifest), slices.Clone(old.items), a.writer.Sequence-1
+				a.restart(old.manifest)
+				a.items, a.writer.Sequence = slices.Clone(old.items), a.writer.Sequence-1
 			}
 		}
 		a.changeRandomItems(5)

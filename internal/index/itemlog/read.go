@@ -35,6 +35,7 @@ type Item struct {
 	Sequence uint32
 	// IsChanged is false for a refresh.
 	IsChanged bool
+	skipCount uint8
 	Content   []byte
 }
 
@@ -113,7 +114,7 @@ func (d Directory) readFrames(log *Log, workerCount int, visit func(workerIndex 
 	errs := make([]error, max(1, min(workerCount, len(segments))))
 	concurrent.RunParallel(len(errs), func(workerIndex int) {
 		reader := segmentReader{
-			directory: d, itemCount: log.GetItemCount(), buffer: make([]byte, maxFrameBytes+trailerBytes),
+			directory: d, state: &log.committed, buffer: make([]byte, maxFrameBytes+trailerBytes),
 			visit: func(items []Item) error { return visit(workerIndex, items) },
 		}
 		for index := remainingCount.Add(-1); index >= 0; index = remainingCount.Add(-1) {
@@ -128,7 +129,7 @@ func (d Directory) readFrames(log *Log, workerCount int, visit func(workerIndex 
 
 type segmentReader struct {
 	directory Directory
-	itemCount int
+	state     *state
 	visit     func([]Item) error
 	buffer    []byte
 	batch     [itemsPerBatch]Item
@@ -152,7 +153,7 @@ func (r *segmentReader) readSegment(s *segment) (err error) {
 		if s.computeChecksum(end, frame[:len(frame)-4]) != binary.LittleEndian.Uint32(trailer[8:]) {
 			return fmt.Errorf("%w: the frame at offset %d has a wrong checksum", safefile.ErrCorrupt, end)
 		}
-		if err := r.visitItems(binary.LittleEndian.Uint32(trailer), items); err != nil {
+		if err := r.visitItems(binary.LittleEndian.Uint32(trailer), s.obsoleteAt, items); err != nil {
 			return fmt.Errorf("frame at offset %d: %w", end, err)
 		}
 	}
@@ -177,7 +178,7 @@ func readFrame(file io.ReaderAt, end int64, buffer []byte) ([]byte, error) {
 	return readTail(int64(binary.LittleEndian.Uint32(trailer[4:])) + trailerBytes)
 }
 
-func (r *segmentReader) visitItems(sequence uint32, data []byte) (err error) {
+func (r *segmentReader) visitItems(sequence uint32, obsoleteAt uint64, data []byte) (err error) {
 	decoder, number := wire.NewDecoder(data), int64(0)
 	for err == nil && decoder.HasMore() {
 		batch := r.batch[:0]
@@ -189,9 +190,10 @@ func (r *segmentReader) visitItems(sequence uint32, data []byte) (err error) {
 				return wire.ErrMalformed
 			}
 			// The array may have been longer.
-			if number < int64(r.itemCount) {
+			if number < int64(r.state.itemCount) {
 				batch = append(batch, Item{
 					Number: uint32(number), Sequence: sequence, IsChanged: header&1 != 0, Content: content,
+					skipCount: r.state.computeSkipCount(uint32(number), obsoleteAt),
 				})
 			}
 		}

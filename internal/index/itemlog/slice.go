@@ -92,6 +92,7 @@ type selection struct {
 	mutex                      sync.Mutex
 	state                      *state
 	changes                    *ChangeSet
+	sweep                      *sweep
 	refreshCount, changedCount int
 	nextChanged                uint32
 }
@@ -102,13 +103,17 @@ func (s *selection) fillChunk(chunk []selectedItem) []selectedItem {
 	defer s.mutex.Unlock()
 	for len(chunk) < cap(chunk) && s.hasMore() {
 		number, changedBit := s.takeNext()
-		chunk = append(chunk, selectedItem{number, changedBit, s.state.findNextRefresh(number)})
+		obsoleteAt := s.state.findNextRefresh(number) + uint64(s.sweep.writtenSkipCount)*cycleLength
+		chunk = append(chunk, selectedItem{number, changedBit, obsoleteAt})
 	}
 	return chunk
 }
 
 func (s *selection) hasMore() bool {
-	for s.refreshCount > 0 && s.changes.getSealedBits(uint32(s.state.cursor))&1 != 0 {
+	for s.refreshCount > 0 {
+		if number := uint32(s.state.cursor); s.sweep.isDue(number) && s.changes.getSealedBits(number)&1 == 0 {
+			break
+		}
 		s.advanceCursor()
 	}
 	return s.refreshCount+s.changedCount > 0

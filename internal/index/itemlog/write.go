@@ -2,6 +2,7 @@ package itemlog
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/safefile"
+	"github.com/lagbound/lagbound/internal/base/version"
 )
 
 const (
@@ -33,6 +35,8 @@ type Source struct {
 	// GarbageCount saved items have become obsolete since the last checkpoint. For each, the cursor advances by
 	// RefreshFactor items, so the log holds about 1 + 1/RefreshFactor versions per item.
 	GarbageCount, RefreshFactor int
+	// Skips, if not nil, spares over half of the refreshes. Any item may then stay unchanged for longer.
+	Skips *SkipCounts
 	// AppendItem appends the present content of an item, which is at most 60 KiB. Calls for different items may overlap.
 	AppendItem func(buffer []byte, number uint32) []byte
 }
@@ -51,6 +55,8 @@ type Writer struct {
 	Slice []byte
 	// WorkerCount is the maximum parallelism within a turn.
 	WorkerCount int
+	// VersionGate decides whether the cursor skips.
+	VersionGate *version.Gate
 }
 
 // Write appends the changed and the refreshed items of source to log, and syncs them. They are ignored unless
@@ -64,26 +70,41 @@ func (w *Writer) Write(log *Log, source Source) (err error) {
 	if number := s.cursor % cycleLength; number >= uint64(s.itemCount) {
 		s.cursor += cycleLength - number
 	}
-	garbageCount := max(0, source.GarbageCount, log.committed.itemCount-s.itemCount)
-	debt := min(s.itemCount, s.refreshDebt+source.RefreshFactor*garbageCount)
-	refreshCount := min(debt, baseRefreshCount+maxGarbagePerChange*source.RefreshFactor*source.ChangedCount)
-	s.refreshDebt = debt - refreshCount
+	log.sweep = w.planSweep(s, source, max(0, source.GarbageCount, log.committed.itemCount-s.itemCount))
 
 	var replacingCount int
 	if err := w.ReadGuarded(func() { replacingCount = source.Changes.CountSealed(log.committed.itemCount) }); err != nil {
 		return err
 	}
 	for kind, items := range [segmentKindCount]*selection{
-		replacingKind: {refreshCount: refreshCount, changedCount: replacingCount},
+		replacingKind: {refreshCount: log.sweep.length, changedCount: replacingCount},
 		extendingKind: {nextChanged: uint32(log.committed.itemCount), changedCount: source.ChangedCount - replacingCount},
 	} {
-		items.state, items.changes = s, source.Changes
+		items.state, items.changes, items.sweep = s, source.Changes, &log.sweep
 		if err := w.writeItems(kind, items, source.AppendItem); err != nil {
 			return err
 		}
 	}
 	s.segments = slices.DeleteFunc(s.segments, func(old segment) bool { return old.obsoleteAt <= s.cursor })
 	return nil
+}
+
+// planSweep updates the debt of s. It advances the cursor by all cycles but the last, in which the items are written.
+func (w *Writer) planSweep(s *state, source Source, garbageCount int) sweep {
+	planned := sweep{skips: source.Skips, changes: source.Changes, start: int(s.cursor % cycleLength), passCount: 1}
+	speedup := 1
+	if source.Skips.hasCounts() && w.VersionGate.IsActive(version.SkippedRefreshes) {
+		speedup, planned.writtenSkipCount = skipSpeedup, maxSkipCount
+	}
+	maxDebt := s.itemCount * int(1+planned.writtenSkipCount)
+	debt := min(maxDebt, math.MaxInt32, s.refreshDebt+speedup*source.RefreshFactor*garbageCount)
+	planned.length = min(debt, speedup*(baseRefreshCount+maxGarbagePerChange*source.RefreshFactor*source.ChangedCount))
+	if planned.length > s.itemCount {
+		planned.length, planned.passCount = s.itemCount, planned.length/s.itemCount
+	}
+	s.refreshDebt = debt - planned.length*planned.passCount
+	s.cursor += uint64(planned.passCount-1) * cycleLength
+	return planned
 }
 
 // ReadGuarded calls read within Guard.

@@ -161,3 +161,24 @@ func TestRepeatedLoadsKeepNewSlotsLinked(t *testing.T) {
 	}
 	f.requireHealthy(0.95)
 }
+
+func TestLongCodesAreRefreshedRarelyAlsoAfterLoads(t *testing.T) {
+	const dimensions, slotCount, stepCount, roundCount = 2048, 400, 10, 60
+	f, writer := newFixture(t, newConfig(vector.Cosine, dimensions)), newLogWriter()
+	f.insertGenerated(slotCount)
+	f.saveCheckpoint(writer, func() {})
+	writtenBytes := 0
+	for round := range roundCount {
+		f.replaceOldest(stepCount)
+		var manifest []byte
+		writtenBytes += int(itemlogtest.MeasureWrites(t, writer.Directory, func() { manifest = f.saveCheckpoint(writer, func() {}) }))
+		if original := f.Graph; round%5 == 4 {
+			f.Graph = loadGraph(t, f.config, writer, manifest)
+			f.FinishLoad(original.IsLive)
+			for _, slot := range f.liveSlots {
+				require.True(t, f.IsLive(slot) && f.HasEmbedding(slot, f.embeddings[slot]), "slot %d", slot)
+			}
+		}
+	}
+	require.Less(t, writtenBytes, 2*roundCount*stepCount*dimensions)
+}

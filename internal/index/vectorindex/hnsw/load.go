@@ -67,6 +67,7 @@ func (g *Graph) readLogs(directory itemlog.Directory) error {
 	g.slots.count.Store(int64(slotCount))
 	codes := make([]slotcodes.Code, len(g.workers))
 	ages, err := directory.Read(&g.saved.codes, len(codes), func(workerIndex int, item itemlog.Item) error {
+		g.slots.codeSkips.Restore(&item)
 		return g.parseCodeItem(item.Number, item.Content, &codes[workerIndex])
 	})
 	if err != nil {

@@ -19,6 +19,7 @@ type slotTable struct {
 	generations *memory.Array[uint8]
 	// allocated holds the slots whose codes the checkpoint lacks.
 	allocated itemlog.ChangeSet
+	codeSkips itemlog.SkipCounts
 
 	count atomic.Int64
 	// stateCounts holds the tombstone count in its high half and the live count
@@ -39,17 +40,19 @@ func (t *slotTable) initialize(config Config) (err error) {
 	t.liveLimit = config.MaxSlots
 	t.generations, err = memory.NewArray[uint8](config.Budget, config.MaxSlots)
 	return errors.Join(err, t.occupied.initialize(config), t.live.initialize(config), t.retired.initialize(config),
-		t.allocated.Initialize(config.Budget, config.MaxSlots))
+		t.allocated.Initialize(config.Budget, config.MaxSlots),
+		t.codeSkips.Initialize(config.Budget, config.MaxSlots, config.Dimensions))
 }
 
 func (t *slotTable) grow(slotCount int) error {
-	return errors.Join(t.generations.Grow(slotCount), t.allocated.Grow(slotCount),
+	return errors.Join(t.generations.Grow(slotCount), t.allocated.Grow(slotCount), t.codeSkips.Grow(slotCount),
 		t.occupied.grow(slotCount), t.live.grow(slotCount), t.retired.grow(slotCount))
 }
 
 // truncate removes the slots from slotCount on, which are free.
 func (t *slotTable) truncate(slotCount int) {
 	t.allocated.Truncate(slotCount, t.getCount())
+	t.codeSkips.Truncate(slotCount)
 	t.count.Store(int64(slotCount))
 	t.generations.Shrink(slotCount)
 	t.occupied.shrink(slotCount)
@@ -60,6 +63,7 @@ func (t *slotTable) truncate(slotCount int) {
 func (t *slotTable) close() {
 	t.generations.Close()
 	t.allocated.Close()
+	t.codeSkips.Close()
 	t.occupied.array.Close()
 	t.live.array.Close()
 	t.retired.array.Close()
