@@ -21,7 +21,19 @@ var powersOfTen = [...]int64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e1
 // It returns the array's length in bytes, or 0 unless that has 1 to MaxDimensions numbers in the float32 range.
 func AppendJSONArray(values []float32, text []byte) (_ []float32, length int) {
 	rest, hasBracket := bytes.CutPrefix(text, []byte("["))
-	for count := 0; hasBracket && count < MaxDimensions; count++ {
+	if !hasBracket {
+		return values, 0
+	}
+	if values, length = AppendJSONElements(values, rest); length > 0 {
+		length++
+	}
+	return values, length
+}
+
+// AppendJSONElements is AppendJSONArray for the text after the opening bracket.
+func AppendJSONElements(values []float32, text []byte) (_ []float32, length int) {
+	rest := text
+	for range MaxDimensions {
 		var value float32
 		if len(rest) > windowBytes {
 			if rest[0] == ' ' {

@@ -36,6 +36,8 @@ type decoder struct {
 	// text, packed and floats are scratch space.
 	text, packed []byte
 	floats       []float32
+	// lookahead backs source.prefix while that is a part of an embedding.
+	lookahead []byte
 	// names interns field names across documents.
 	names map[string]string
 }

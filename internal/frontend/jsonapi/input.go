@@ -56,7 +56,8 @@ func EstimateCharge(length int64) int64 {
 type source struct {
 	decoder *decoder
 	reader  io.Reader
-	// prefix holds the bytes that were read to look for a byte order mark, or for the end of a long string.
+	// prefix holds the bytes that were read to look for a byte order mark, or for the end of a long string or
+	// an embedding. Its spare capacity may be overwritten.
 	prefix        []byte
 	prefixStorage [len(byteOrderMark)]byte
 	// err is the first error from reader.
@@ -99,13 +100,19 @@ func (s *source) Read(buffer []byte) (int, error) {
 	if err := s.chargeBuffer(); err != nil {
 		return 0, err
 	}
-	count := copy(buffer, s.prefix)
+	// A read ends where an embedding begins, for readUntokenizedEmbedding.
+	count := copy(buffer, s.prefix[:findEmbeddingStart(s.prefix[:min(len(s.prefix), len(buffer))])])
 	s.prefix = s.prefix[count:]
 	for count == 0 && s.err == nil {
 		count, s.err = s.reader.Read(buffer[:min(len(buffer), maxReadBytes)])
 		switch {
 		case len(bytes.TrimLeft(buffer[:count], whitespace)) > 0:
 			s.whitespaceRun = whitespaceRun{}
+			if end := findEmbeddingStart(buffer[:count]); end < count && count-end <= maxPooledValueBytes {
+				d := s.decoder
+				d.lookahead = append(d.lookahead[:0], buffer[end:count]...)
+				s.prefix, count = d.lookahead, end
+			}
 		case s.whitespaceRun.length <= maxWhitespaceRunBytes:
 			s.whitespaceRun.length += count
 		case !s.whitespaceRun.hasControlCharacter && bytes.ContainsAny(buffer[:count], "\t\r\n"):
@@ -132,7 +139,6 @@ func (s *source) Read(buffer []byte) (int, error) {
 // chargeBuffer accounts for the tokenizer's buffer and stack, which grow by doubling.
 func (s *source) chargeBuffer() error {
 	valueBytes := s.deliveredBytes - s.decoder.tokens.InputOffset()
-	bufferedBytes := valueBytes + s.stackBytes
 	switch {
 	case s.isTerminating:
 		return nil
@@ -140,7 +146,12 @@ func (s *source) chargeBuffer() error {
 		return errLongValue
 	case valueBytes > maxValueBytes:
 		return s.decoder.abort(newLongValueError(s.decoder.getInputOffset()))
-	case bufferedBytes <= s.peakBufferedBytes:
+	}
+	return s.chargeBufferedBytes(valueBytes + s.stackBytes)
+}
+
+func (s *source) chargeBufferedBytes(bufferedBytes int64) error {
+	if bufferedBytes <= s.peakBufferedBytes {
 		return nil
 	}
 	growth := bufferedBytes - s.peakBufferedBytes

@@ -167,11 +167,13 @@ func (d *decoder) readFieldName() (string, error) {
 	return name, d.charge(mapEntryHeapBytes + len(name))
 }
 
-// readEmbedding lets the tokenizer validate the whole array, then splits its
-// text, which is faster than reading a token for each number.
+// readEmbedding splits the text of the whole array, which is faster than reading a token for each number.
 func (d *decoder) readEmbedding() ([]float32, error) {
 	if d.tokens.PeekKind() == '{' {
 		return d.readPackedEmbedding()
+	}
+	if values, isRead, err := d.readUntokenizedEmbedding(); isRead {
+		return values, err
 	}
 	text, err := d.readRaw('[', "an array of numbers")
 	if err != nil {
