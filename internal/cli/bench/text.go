@@ -44,7 +44,7 @@ func (r *runner) prepareText(status *lagboundv1.StatusResponse) error {
 // listPageClasses returns the classes that the schema allows.
 func (r *runner) listPageClasses() []workload.PageClass {
 	if r.hasSignals {
-		return slices.Concat(workload.TextClasses, workload.PageClasses)
+		return slices.Concat(workload.TextClasses, workload.PageClasses, workload.FrequentWordClasses)
 	}
 	return workload.TextClasses
 }

@@ -13,6 +13,8 @@ type PageClass struct {
 	// WordCount words of a title are the text query.
 	WordCount  int
 	MatchesAny bool
+	// IsFrequent replaces them by the most frequent word of the description.
+	IsFrequent bool
 	// HasEmbedding makes it a vector search.
 	HasEmbedding bool
 	// The filter may have a category, a price range and a circle.
@@ -46,6 +48,12 @@ var PageClasses = []PageClass{
 	{Name: "embedding, price, 2 boosts", HasEmbedding: true, HasPriceRange: true, Boosts: commonBoosts},
 }
 
+// FrequentWordClasses show the cost of a page that about half of all listings match. No mix has them.
+var FrequentWordClasses = []PageClass{
+	{Name: "frequent word", WordCount: 1, IsFrequent: true},
+	{Name: "frequent word, price, 2 boosts", WordCount: 1, IsFrequent: true, HasPriceRange: true, Boosts: commonBoosts, HasFacets: true},
+}
+
 // Page is a request of a PageClass.
 type Page struct {
 	// Text is nil without words.
@@ -63,6 +71,9 @@ func (g *Generator) DrawPage(random *rand.Rand, class PageClass, listing Listing
 		words := slices.Compact(slices.Sorted(slices.Values(g.ComputeText(listing).Title)))
 		random.Shuffle(len(words), func(i, j int) { words[i], words[j] = words[j], words[i] })
 		page.Text = &TextQuery{Words: words[:min(len(words), class.WordCount)], MatchesAny: class.MatchesAny}
+	}
+	if class.IsFrequent {
+		page.Text.Words = []Word{slices.Min(g.ComputeText(listing).Description)}
 	}
 	if class.HasEmbedding {
 		page.Embedding = g.ComputeQuery(random.Uint64())
