@@ -155,16 +155,20 @@ func (r *Reader) FilterRows(rows []uint32) []uint32 {
 	const batchSize = 256
 	var locations [batchSize]struct{ slot, document uint16 }
 	count := 0
+	r.growMatchSets()
 	for batch := range slices.Chunk(rows, batchSize) {
 		for i, row := range batch {
 			entry := &r.index.rows.Items[row]
 			locations[i].slot, locations[i].document = entry.slot, entry.document
 		}
 		for _, location := range locations[:len(batch)] {
-			if slot := int(location.slot); slot >= len(r.matchSets) || r.matchSets[slot].segment != r.index.slots[slot] {
-				r.evaluateSegment(r.index.slots[slot])
+			if owner := r.index.slots[location.slot]; r.matchSets[location.slot].segment != owner {
+				r.resetMatchSet(owner)
+				r.unevaluated = append(r.unevaluated, owner)
 			}
 		}
+		r.evaluateSegments(r.unevaluated)
+		r.unevaluated = r.unevaluated[:0]
 		for i, location := range locations[:len(batch)] {
 			words := cmp.Or(r.matchSets[location.slot].words, &noMatches)
 			rows[count] = batch[i]
@@ -174,13 +178,15 @@ func (r *Reader) FilterRows(rows []uint32) []uint32 {
 	return rows[:count]
 }
 
-// evaluateSegment stores the match set of owner, which is nil for the rows without a document.
-func (r *Reader) evaluateSegment(owner *segment) {
-	if r.growMatchSets(); owner == nil {
-		return
-	}
-	r.resetMatchSet(owner)
-	for _, current := range r.planSegments(owner) {
-		r.findMatches(current)
+// evaluateSegments stores the match sets of owners. It looks up their lists together, so that the cache misses overlap.
+func (r *Reader) evaluateSegments(owners []*segment) {
+	for group := range slices.Chunk(owners, max(1, maxPlannedEntries/max(1, len(r.terms)))) {
+		planned := r.planSegments(group...)
+		for i, current := range planned {
+			if i+1 < len(planned) {
+				planned[i+1].PrefetchLists(planned[i+1].entries)
+			}
+			r.findMatches(current)
+		}
 	}
 }
