@@ -10,14 +10,38 @@ Package `boost` has the formula. `rowtable.Booster` applies it to the columns, a
 score. The bounds need no second formula: the range of values whose factor exceeds a threshold comes from a bisection of the stored integers.
 A new type of field needs one case in `measureDistances`. Without one in `findPeak`, its decay only lacks those bounds.
 
-The text index already skipped segments by the range of a column, so it needed only an adapter.
-
 A vector search orders by the *boosted distance*, -ln(score / highest factor). It ascends like a distance, so the heaps, groups, pages and the
 coordinator's error margins stayed as they were. Mapping the score back to a distance of the metric would have done the same, but a float32 then
 cannot tell records apart once their factors are far below the highest.
 
 The cursor's fingerprint omits the boosts. A caller who sets `origin` to the current time for each page would otherwise be refused, and the cursor's
 list of keys prevents repeats in any order.
+
+## The text search: levels in each segment
+
+The first version skipped a segment by the range of a boosted column. That helps only if the column follows the age of the segments, and a filter has no range.
+Otherwise the bound of every segment is the highest factor, here 3, and BM25 scores differ by less than that. So a search read the columns of nearly every match.
+
+Each segment now caches a *level* for each document and boosted input: one bit for a filter, and four for a column, whose levels are narrow where the factor is highest.
+A level has a range of values, so its bound holds for any origin. The search tests the levels of its candidates, in the order of the postings, before it reads a row.
+If the minimum score requires a small level, that level's documents are looked up in the postings instead, which costs the same however frequent the word is.
+
+| question | answer |
+|---|---|
+| Edits | An edited document gets the highest level, without a read of its value. A set is dropped once a sixteenth is edited. |
+| Filters that never recur, such as one buyer's sellers | Building their levels would read every row. Each input earns credit for the rows that it has had evaluated, and a search spends only that. |
+| Memory | At most 8 inputs for each segment, of under a byte a document each, on the Go heap. |
+| A dropped column | Its edits are not reported, so the cached ranges were wrong once it was added again. The key of an input now has a version of the columns. |
+| `geo_point`, negative weights, `$id` and `exists` of a part | They have no levels, and keep their highest factor as the bound. |
+
+CPU time in µs of a whole request for one word of a title among 2,500,000 listings, with a price filter, a filter boost for 2% and a decay that is unrelated to the order of the writes.
+The plain search took 555 to 605. These are single runs on a busy machine.
+
+| | with boosts | also with a count and three sampled facets |
+|---|---|---|
+| Ranges | 4,525 | 5,767 |
+| Levels, and [a sample of the postings](sampled-counts.md#a-sample-of-a-texts-matches) | 1,656 | 2,032 |
+| And small levels lead | 1,208 | 1,938 |
 
 ## The vector search: rounds over tiers of factors
 
@@ -49,7 +73,20 @@ if it lay just behind the last neighbor.
 
 ## What failed
 
-Both were measured on a busy machine, so their counts say more than their times. Neither was committed.
+The recall is far above its target, so we tried to spend that margin. Cells are the codes measured and the recall, for 200,000 rows of 128 dimensions, where a plain search measures 880.
+
+| variant | 2% promoted | `saturate` | all three |
+|---|---|---|---|
+| As it is | 5,459, 1.000 | 7,731, 1.000 | 6,986, 1.000 |
+| Four times the limit in the first round | 5,789, 1.000 | 6,786, 1.000 | 6,399, 1.000 |
+| T from the 10th of 14 candidates | 5,449, 1.000 | 6,036, 1.000 | 6,583, 1.000 |
+| B from twice the spread of the last neighbors beyond them | 5,454, 1.000 | 4,625, 0.988 | 6,202, 0.998 |
+| From five times | 5,282, 0.980 | 4,219, 0.945 | 5,395, 0.987 |
+| That, with the 10th candidate and smaller rounds | 5,325, 1.000 | 4,202, 0.920 | 5,884, 0.981 |
+
+The recall falls below 0.95 while the work is still five times the plain search's, so none was kept. The promoted rows are a 2% filter, and no bound makes that search cheaper.
+
+The next two were measured on a busy machine, so their counts say more than their times. Neither was committed.
 
 - **One scan of the cells, in which each row's factor sets the distance that it needs.** It ended by the planner's rule on late findings, and took B from
   a quartile of the distances that it had reached. The guess was that it would cover thousands of rows for the price of a plain search. But a plain search

@@ -30,3 +30,13 @@ with N = 10,000, on an AMD EPYC with a load average above 100:
 We expected about 1 ms, and the cost to fall with the matches. It rises, because a selective filter needs more rows for the same sample.
 A profile of the first three rows has 40% of the time in the seller's counters, which take a byte for each distinct keyword on the node, and are cleared
 and scanned whatever the sample. The rest is cache misses. A counter that starts as a hash table for a small sample is the next step.
+
+## A sample of a text's matches
+
+With a text, the sample of rows saved little: a row is known only through its document, so the node still visited every match to test it.
+The text index now draws the sample itself. It takes one of every 2^k postings of the shortest list, and looks up the other terms for those. A query for any of several
+terms has no such list, and samples the documents of its bitmap. Below k = 3, the rows are sampled as before.
+
+A merge renumbers documents, so a segment that is merged during the read would get a second, independent sample. The read therefore visits the newest segments first.
+A merge keeps the order of the documents, so those that still lack their sample are a prefix of the merged segment.
+For words with 138,000 to 1,495,000 matches among 2,500,000 listings, two sampled facets then took 535 to 609 µs.

@@ -95,6 +95,9 @@ so we ran those tests under Bochs 2.7 as an Ice Lake. They first failed, because
 mask. With that one case bypassed in the emulated build, they pass. Most of those kernels are the prototype's, which ran on a
 Xeon, but their speed with Elias-Fano lists is not measured. `PDEP` is slow before Zen 3, which is not measured either.
 
+The AVX-512 source was later rewritten with macros. Its assembled instructions differ from the emulated ones only in the order in which they load their arguments,
+and in `XORL` for `XORQ` to clear a register. Lookups in Elias-Fano lists now use the AVX2 kernels on both kinds of processors.
+
 ## Not built
 
 The prototype also indexed a category as a term. That took a search within an unrelated category from a mean of 4.9 ms and a p99 of

@@ -77,5 +77,22 @@ or 5.6 and 4.6 floors, where [an earlier run](text-index.md#results) on a quiete
 
 We also expected to skip most lookups by selecting on the impacts of the second list. A count showed that 70% to 90% of its postings would pass, so we did not build that.
 
-A create takes 36% in the text index, 17% in the other indexes, 14% in apply and 12% in JSON. [Performance](../docs/performance.md#text-search-against-opensearch) has the
+Later we replaced that decoding. A lookup first finds where the run of each high byte ends, and then compares each candidate's low byte with its run, without a branch.
+These are the mean µs of a top 20 among 4,000,000 listings, with all variants interleaved query by query in one process, because separate runs differed by 25%.
+
+| variant | all terms | any term |
+|---|---|---|
+| Decoding | 265 | 327 |
+| Runs | **254** | **321** |
+| Runs, and the lists' headers prefetched three segments ahead | 257 | 323 |
+| And the next segment's documents and 2 KB of its impacts | 258 | 319 |
+| And its whole lists | 262 | 320 |
+
+A query that directly follows itself takes 35% to 48% less, so we expected much from prefetching. It only moved the wait into the prefetch instructions, and was not kept.
+The profile is flat: no kernel has more than 15%.
+
+Analysis stemmed and hashed every token. A batch now caches the term of each word, and under a backlog a worker builds a segment from up to 384 listings instead of 128.
+In two alternating runs of the index alone, a create took 24.3 and 21.7 µs before, 22.1 and 21.0 with the cache, and 18.0 and 16.9 with both.
+
+Before that, a create took 36% in the text index, 17% in the other indexes, 14% in apply and 12% in JSON. [Performance](../docs/performance.md#text-search-against-opensearch) has the
 comparison with OpenSearch.

@@ -3,6 +3,7 @@ package features_test
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -187,4 +188,55 @@ func TestExpiryOnATimestamp(t *testing.T) {
 	})
 	require.Equal(t, "m3 m1 m2", c.listMatches("/v1/query", `"order_by": {"field": "listed_at"}`))
 	require.Contains(t, c.getStatus().Purges[0].Filter, `"lte":"2`)
+}
+
+func TestCloseNumbersAndDistantTimesKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	c := startTypedCluster(t, 3)
+	for i := range typedFields {
+		c.requireSuccess(fmt.Sprint("delete m", i))
+	}
+	for id, values := range map[string][2]string{
+		"a": {"-0.0", "9999-12-31T23:59:59Z"}, "b": {"0.0", "2400-06-01T00:00:00Z"}, "c": {"-1e6", "2040-03-01T09:00:00+09:00"},
+		"d": {"19.99", "2040-03-01T00:00:00Z"}, "e": {"19.990000001", "2020-01-01T00:00:00Z"},
+	} {
+		c.requireHTTP("PUT", "/v1/records/"+id, fmt.Sprintf(`{"fields": {"rating": %s, "listed_at": %q}}`, values[0], values[1]))
+	}
+	listPages := func(request *lagboundv1.QueryRequest) (ids string) {
+		request.Limit, request.Consistency = new(uint32(1)), lagboundv1.Consistency_CONSISTENCY_STRONG
+		for isDone := false; !isDone; isDone = request.Cursor == "" {
+			response, err := c.client.Query(t.Context(), request)
+			require.NoError(t, err)
+			for _, found := range response.Records {
+				ids += found.Id
+			}
+			request.Cursor = response.NextCursor
+		}
+		return ids
+	}
+	for _, test := range []struct {
+		expected, json string
+		condition      *lagboundv1.Condition
+	}{
+		{"ab", `0`, client.Equal(0.0)}, {"c", `{"lt": 0}`, client.LessThan(0.0)}, {"abcd", `{"lte": 19.99}`, client.AtMost(19.99)},
+		{"d", `19.99`, client.Equal(19.99)}, {"e", `{"gt": 19.99}`, client.GreaterThan(19.99)},
+	} {
+		expected := strings.Split(test.expected, "")
+		require.ElementsMatch(t, expected, strings.Fields(c.listMatches("/v1/query", `"filter": {"rating": `+test.json+`}`)))
+		request := &lagboundv1.QueryRequest{Filter: client.Filter{"rating": test.condition}}
+		require.ElementsMatch(t, expected, strings.Split(listPages(request), ""))
+	}
+	for pattern, order := range map[string]*lagboundv1.OrderBy{
+		"^c(ab|ba)de$": {Field: "rating"}, "^ed(ab|ba)c$": {Field: "rating", Descending: true}, "^e(cd|dc)ba$": {Field: "listed_at"},
+	} {
+		require.Regexp(t, pattern, listPages(&lagboundv1.QueryRequest{OrderBy: order}))
+	}
+	require.Regexp(t, "^(c d|d c)$", c.listMatches("/v1/query", `"filter": {"listed_at": "2040-03-01T00:00:00Z"}`))
+	_, err := c.newStub().Patch(t.Context(), &lagboundv1.PatchRequest{Id: "a", Fields: client.Fields{"rating": client.Float64(math.NaN())}})
+	require.ErrorContains(t, err, "expected a finite")
+
+	c.requireSuccess("expiry set listed_at --every 1s")
+	c.waitUntil("only e has expired", func() bool {
+		return len(listPages(&lagboundv1.QueryRequest{})) == 4 && c.listMatches("/v1/query", `"filter": {"$id": "e"}`) == ""
+	})
 }

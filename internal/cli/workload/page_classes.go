@@ -42,16 +42,25 @@ var commonBoosts = []Boost{PromotedBoost, FreshnessBoost}
 var PageClasses = []PageClass{
 	{Name: "1 word, price, 2 boosts", WordCount: 1, HasPriceRange: true, Boosts: commonBoosts, HasFacets: true},
 	{Name: "2 words, price, 2 boosts", WordCount: 2, HasPriceRange: true, Boosts: commonBoosts, HasFacets: true},
-	{Name: "1 word, nearby, 2 boosts", WordCount: 1, IsNearby: true, Boosts: []Boost{FavoritesBoost, ProximityBoost}, HasFacets: true},
+	{
+		Name: "1 word, nearby, 2 boosts", WordCount: 1, IsNearby: true,
+		Boosts: []Boost{FavoritesBoost, ProximityBoost}, HasFacets: true,
+	},
 	{Name: "2 words, promoted and nearest first", WordCount: 2, Order: []OrderKey{PromotedFirst, NearestFirst}, HasFacets: true},
-	{Name: "category, promoted and newest first", HasCategory: true, Order: []OrderKey{PromotedFirst, NewestFirst, CheapestFirst}, HasFacets: true},
+	{
+		Name: "category, promoted and newest first", HasCategory: true,
+		Order: []OrderKey{PromotedFirst, NewestFirst, CheapestFirst}, HasFacets: true,
+	},
 	{Name: "embedding, price, 2 boosts", HasEmbedding: true, HasPriceRange: true, Boosts: commonBoosts},
 }
 
 // FrequentWordClasses show the cost of a page that about half of all listings match. No mix has them.
 var FrequentWordClasses = []PageClass{
 	{Name: "frequent word", WordCount: 1, IsFrequent: true},
-	{Name: "frequent word, price, 2 boosts", WordCount: 1, IsFrequent: true, HasPriceRange: true, Boosts: commonBoosts, HasFacets: true},
+	{
+		Name: "frequent word, price, 2 boosts", WordCount: 1, IsFrequent: true, HasPriceRange: true,
+		Boosts: commonBoosts, HasFacets: true,
+	},
 }
 
 // Page is a request of a PageClass.

@@ -212,7 +212,8 @@ func (m *Model) checkVectorScore(request *Request, record *lagboundv1.Record, fi
 	} else if m.metric == vector.Dot && distance < 0 {
 		base = 1 - distance
 	}
-	if expected := base * request.Ranking.ComputeFactor(fields.Signals); math.Abs(record.GetScore()-expected) > 1e-4*expected {
+	expected := base * request.Ranking.ComputeFactor(fields.Signals)
+	if math.Abs(record.GetScore()-expected) > 1e-4*expected {
 		return fmt.Errorf("wrong score: %s has %g; expected %g", record.GetId(), record.GetScore(), expected)
 	}
 	return nil
@@ -234,7 +235,8 @@ func (r Read) CheckResults(request *Request, records []*lagboundv1.Record) error
 				return AreDistancesEqual(record.GetDistance(), vector.ComputeDistance(r.model.metric, request.Embedding, embedding))
 			}
 		}
-		if err := cmp.Or(r.checkRecord(record, request.Text, matchesDistance), r.model.checkVectorScore(request, record, fields)); err != nil {
+		err := cmp.Or(r.checkRecord(record, request.Text, matchesDistance), r.model.checkVectorScore(request, record, fields))
+		if err != nil {
 			return err
 		}
 		switch {
