@@ -1,7 +1,7 @@
 # 4-bit codes against immutable anchors
 
 Hardware: an AMD EPYC (family 25, AVX2) virtual machine that other jobs kept at a load average of up to 250.
-Times are CPU time. **No node converts its codes yet:** [What remains](#what-remains) lists why.
+Times are CPU time.
 
 ## Problem
 

@@ -146,6 +146,7 @@ func (c *collector) isResultFinal(frontier rank) (bool, error) {
 		return false, nil
 	}
 	progress := readProgress{readCount: c.takenCount, matchCount: c.matchCount, distanceErrors: c.distanceErrors}
+	progress.hasBounds = !slices.ContainsFunc(c.sources, func(s source) bool { return !s.hasBounds })
 	for i := 0; c.hits[i].distance < last.distance; i++ {
 		progress.usefulCount = max(progress.usefulCount, c.hits[i].candidateIndex+1)
 	}

@@ -44,6 +44,8 @@ type assignedScan struct {
 type scanReply struct {
 	scan
 	candidates []rank
+	// hasBounds is peerpb.SearchResponse.HasBounds.
+	hasBounds  bool
 	watermarks []*peerpb.Watermark
 	startToken []byte
 	profile    *lagboundv1.NodeProfile
@@ -73,4 +75,6 @@ type readProgress struct {
 	// every hit nearer than the last.
 	usefulCount    int
 	distanceErrors distanceErrors
+	// hasBounds says that the distances of all sources are statistical lower bounds.
+	hasBounds bool
 }

@@ -38,6 +38,8 @@ type distanceErrors struct {
 	highest float64
 	// largeErrorCount records were more than maxMarginFactor margins nearer than their candidates.
 	largeErrorCount int
+	// violationCount records were nearer than their candidates at all.
+	violationCount int
 }
 
 func newDistanceErrors() distanceErrors {
@@ -50,6 +52,9 @@ func (e *distanceErrors) addRecord(candidate rank, distance float64) {
 	if value <= maxRoundingMargins*float64(candidate.errorMargin) {
 		e.highest = max(e.highest, value)
 	}
+	if value < 0 {
+		e.violationCount++
+	}
 	if candidate.errorMargin > 0 && value < -maxMarginFactor*float64(candidate.errorMargin) {
 		e.largeErrorCount++
 	}
@@ -60,15 +65,32 @@ func isWithinMargin(last, next rank, marginFactor float64) bool {
 	return next.errorMargin > 0 && next.distance-last.distance < marginFactor*float64(next.errorMargin)
 }
 
-// isResultFinal reads on while the node's error margin, or the errors seen so far, could put an unread candidate
-// before last, as among near-duplicates. The lowest may be a stale embedding's.
+// isResultFinal stops at the first lower bound that excludes a better result. The bounds of an approximate search are
+// statistical, and frequent violations show that they do not describe the data.
 func (r *searchRanking) isResultFinal(last, frontier rank, progress readProgress) (bool, error) {
-	if r.Exact {
+	seen := &progress.distanceErrors
+	switch {
+	case r.Exact:
 		return r.compareRanks(last, frontier) <= 0, nil
-	}
-	if last.distance <= vector.GetMinDistance(r.metric) {
+	case last.distance <= vector.GetMinDistance(r.metric):
 		return true, nil
+	case !progress.hasBounds || seen.violationCount > 1+seen.count/maxReadsPerLargeError:
+		return r.isFinalWithinMargins(last, frontier, progress)
+	case last.distance > frontier.distance && seen.count >= r.computeMaxUnresolvedReads():
+		return false, errUnranked
+	default:
+		return last.distance <= frontier.distance, nil
 	}
+}
+
+func (r *searchRanking) computeMaxUnresolvedReads() int {
+	return maxRerankFactor*r.rerankCount + maxReadsPerEf*cmp.Or(r.Ef, planner.DefaultEf)
+}
+
+// isFinalWithinMargins is isResultFinal for int8 codes, whose rounding errors may be aligned with the data. It reads
+// on while the node's error margin, or the errors seen so far, could put an unread candidate before last, as among
+// near-duplicates. The lowest may be a stale embedding's.
+func (r *searchRanking) isFinalWithinMargins(last, frontier rank, progress readProgress) (bool, error) {
 	maxReadCount, seen := maxRerankFactor*r.rerankCount, &progress.distanceErrors
 	excess, lowError := last.distance-frontier.distance, seen.secondLowest
 	// The candidates with the lowest errors come last, so a large error needs a margin.
@@ -77,7 +99,7 @@ func (r *searchRanking) isResultFinal(last, frontier rank, progress readProgress
 	case !isUnresolved && !r.isStillImproving(progress) && !r.mayMisorder(last, frontier, seen):
 		return excess <= min(lowError, distanceTolerance*math.Abs(frontier.distance)) ||
 			progress.readCount >= maxReadCount, nil
-	case seen.count < maxReadCount+maxReadsPerEf*cmp.Or(r.Ef, planner.DefaultEf):
+	case seen.count < r.computeMaxUnresolvedReads():
 		return false, nil
 	case excess <= seen.lowest-max(0, seen.highest-seen.lowest) && !isWithinMargin(last, frontier, 1):
 		// So many errors rule out aligned rounding. Within one margin, they say nothing about a rare record whose code

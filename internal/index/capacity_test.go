@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
 	"github.com/lagbound/lagbound/test/testtier"
@@ -25,6 +26,8 @@ func TestRestoreHasTheCapacityOfRelease030(t *testing.T) {
 		require.NoError(t, err)
 		config := newConfig(t, test.dimensions, plan.Records)
 		config.Schema.Metric, config.ReservedBytesPerRecord = vector.Cosine, keydir.BytesPerEntry
+		// int8 codes have the lowest capacity.
+		config.VersionGate = &version.Gate{}
 		x := newIndex(t, config)
 		require.Less(t, x.GetStats().RecordCapacity, test.expectedCapacity, "%+v", test)
 		require.GreaterOrEqual(t, x.GetRestoreStats().RecordCapacity, test.expectedCapacity, "%+v", test)

@@ -48,13 +48,13 @@ type Config struct {
 	// ScanBudget is charged for the scratch memory of Search, Query and Count, which
 	// return memory.ErrExhausted if it stays full. See rowtable.Config.
 	ScanBudget *memory.Budget
+	// VersionGate tells which formats a checkpoint may have. If it is nil, all are allowed.
+	VersionGate *version.Gate
 	// Workers is the maximum parallelism of Apply, Reclaim and Load.
 	Workers int
 	// ReservedBytesPerRecord is the part of Budget that each record leaves unused,
 	// for what it takes outside the index.
 	ReservedBytesPerRecord int
-	// VersionGate keeps the checkpoints suitable for the previous release. It may be nil.
-	VersionGate *version.Gate
 }
 
 // GetDefinitions returns the components of an index with schema.

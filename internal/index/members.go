@@ -174,7 +174,7 @@ func (x *Index) addMember(definition component.Definition) error {
 	x.notePart(definition.PartID)
 	opened, err := definition.Kind.Open(component.Environment{
 		Rows: x.rows, Budget: x.config.Budget, MaxRows: x.maxRows, Meters: &x.meters,
-		GetMemoryModel: x.getMemoryModel, DirectoryName: getDirectoryName(definition.ID),
+		GetMemoryModel: x.getMemoryModel, DirectoryName: getDirectoryName(definition.ID), VersionGate: x.config.VersionGate,
 	})
 	if err != nil {
 		return err

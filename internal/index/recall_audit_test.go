@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/index/vectorindex"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
 	"github.com/lagbound/lagbound/test/testtier"
@@ -47,7 +48,7 @@ func TestAuditsLowerTheEffortOnEasyData(t *testing.T) {
 	require.InDelta(t, measureSearchRecall(t, x, queries), stats.Recall, 0.01)
 }
 
-// The codes of these embeddings lose much of what the queries depend on, and so do the bounds of the cells.
+// The int8 codes of these embeddings lose much of what the queries depend on, and so do the bounds of the cells.
 func TestAuditsReportALowRecallAndRaiseTheEffort(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
@@ -62,7 +63,7 @@ func TestAuditsReportALowRecallAndRaiseTheEffort(t *testing.T) {
 	for _, query := range queries {
 		clear(query[:dimensions/2])
 	}
-	x := newRecallFixture(t, vector.Dot, embeddings).index
+	x := newGatedRecallFixture(t, vector.Dot, embeddings, &version.Gate{}).index
 	stats := auditSearches(t, x, queries[:200])
 	t.Log(stats)
 	require.Less(t, stats.Recall, 0.99)

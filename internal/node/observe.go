@@ -57,6 +57,7 @@ func (n *node) getMetricsState(queries *coordinator.Coordinator) (metrics.NodeSt
 	if data := n.data.Load(); data != nil {
 		result.LastDivergenceTime = data.Replicas.GetLastDivergenceTime()
 		result.IndexedVectors, result.RecallStats = data.Builder.CountVectors(), data.Builder.ListRecallStats()
+		result.ShortCodeShares = data.Builder.ListShortCodeShares()
 	}
 	return result, err
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/cli/workload"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/component"
@@ -99,10 +100,14 @@ func writeMatrix(t *testing.T, matrix map[string]measurement) {
 const categoryField, priceField, sellerField record.FieldID = 0, 2, 3
 
 func newIndex(t testing.TB, budget *memory.Budget, metric vector.Metric, dimensions int) *index.Index {
+	return newGatedIndex(t, budget, metric, dimensions, nil)
+}
+
+func newGatedIndex(t testing.TB, budget *memory.Budget, metric vector.Metric, dimensions int, gate *version.Gate) *index.Index {
 	schema, err := record.NewSchema(dimensions, metric, record.DefaultFieldTypes)
 	require.NoError(t, err)
 	// One worker builds the same graph in every run.
-	x, err := index.New(index.Config{Schema: schema, Budget: budget, Workers: 1})
+	x, err := index.New(index.Config{Schema: schema, Budget: budget, Workers: 1, VersionGate: gate})
 	require.NoError(t, err)
 	t.Cleanup(x.Close)
 	return x
@@ -121,6 +126,11 @@ func insertRows(t testing.TB, x *index.Index, rows []row, start, end int) {
 	for batch := range slices.Chunk(changes, 1000) {
 		require.NoError(t, x.Apply(batch))
 	}
+	runBackgroundTasks(t, x)
+}
+
+// runBackgroundTasks completes the cells, and a conversion of the codes.
+func runBackgroundTasks(t testing.TB, x *index.Index) {
 	for hasWorked := true; hasWorked; {
 		var err error
 		hasWorked, err = x.RunTask(component.FillCache)

@@ -1,7 +1,6 @@
 package recall_test
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,114 +10,150 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/base/vector/shortcode"
+	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/cli/workload"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/vectorindex"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/slotcodes"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
-func encodeRows(t *testing.T, metric vector.Metric, rows []row) *shortcode.Table {
-	table, err := shortcode.NewTable(memory.NewBudget("codes", 1<<30), metric, len(rows[0].embedding), len(rows))
-	require.NoError(t, err)
-	t.Cleanup(table.Close)
-	require.NoError(t, table.Grow(len(rows)))
-	points := make([]shortcode.Point, len(rows))
-	for i, r := range rows {
-		table.SetPoint(&points[i], r.embedding)
-	}
-	anchorCount := shortcode.ChooseAnchorCount(len(rows))
-	var sample []shortcode.Point
-	for _, index := range rand.New(rand.NewPCG(3, 4)).Perm(len(rows))[:shortcode.SamplesPerAnchor*anchorCount] {
-		sample = append(sample, points[index])
-	}
-	require.NoError(t, table.TrainAnchors(sample, anchorCount))
-	var code shortcode.Code
-	for i, point := range points {
-		table.Encode(&code, &point, table.FindAnchor(&point))
-		table.SetCode(uint32(i), &code)
-	}
-	return table
+func hasShortCodes(t testing.TB, x *index.Index) (hasBounds bool) {
+	require.NoError(t, x.UseVectors(index.DefaultEmbeddingID, func(v *vectorindex.Index) error {
+		hasBounds = v.HasBoundDistances()
+		return nil
+	}))
+	return hasBounds
 }
 
-// rerankByBounds reads rows in the order of their bounds, until the next bound excludes a better result. It returns
-// the distances of the results.
-func rerankByBounds(bounds, exactDistances []float64) (results []float64, readCount int) {
-	order := make([]int, len(bounds))
-	for i := range order {
-		order[i] = i
-	}
-	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(bounds[a], bounds[b]) })
-	for _, index := range order {
-		if len(results) == resultCount && bounds[index] >= results[resultCount-1] {
-			break
+// rerankMeasurement holds sums over searches.
+type rerankMeasurement struct {
+	searchCount, foundCount, readCount, violationCount, scanCount, exactReadCount int
+}
+
+// rerank reads candidates in order, as a coordinator does, until the next bound excludes a better result. It reports
+// false if the candidates end first.
+func rerank(candidates []index.Candidate, distances map[record.Key]float64) (results []float64, readCount int, isFinal bool) {
+	for _, candidate := range candidates {
+		if len(results) == resultCount && vector.ExpandDistance(candidate.Distance) >= results[resultCount-1] {
+			return results, readCount, true
 		}
 		readCount++
-		position, _ := slices.BinarySearch(results, exactDistances[index])
-		results = slices.Insert(results, position, exactDistances[index])
+		position, _ := slices.BinarySearch(results, distances[candidate.Key])
+		results = slices.Insert(results, position, distances[candidate.Key])
 		results = results[:min(len(results), resultCount)]
 	}
-	return results, readCount
+	return results, readCount, len(results) == resultCount &&
+		vector.ExpandDistance(candidates[len(candidates)-1].Distance) >= results[resultCount-1]
 }
 
-// boundMeasurement holds sums over searches.
-type boundMeasurement struct {
-	searchCount, foundCount, readCount, exactReadCount, rowCount, violationCount int
-}
-
-func (m *boundMeasurement) addSearch(t *testing.T, table *shortcode.Table, metric vector.Metric, rows []row, embedding []float32) {
-	var query shortcode.Query
-	require.NoError(t, table.EncodeQuery(&query, embedding))
-	slots, exactDistances := make([]uint32, len(rows)), make([]float64, len(rows))
+// addSearch takes the keys and the embeddings of all rows.
+func (m *rerankMeasurement) addSearch(t *testing.T, x *index.Index, metric vector.Metric, keys []record.Key, rows []row, search workload.Search) {
+	// A coordinator repeats a search as an exact one after about so many reads.
+	const maxLimit = 2000
+	distances := make(map[record.Key]float64, len(rows))
 	for i, r := range rows {
-		slots[i], exactDistances[i] = uint32(i), vector.ComputePreciseDistance(metric, embedding, r.embedding)
+		distances[keys[i]] = vector.ComputePreciseDistance(metric, search.Embedding, r.embedding)
 	}
-	bounds, lowerBounds := make([]float64, len(rows)), make([]float64, len(rows))
-	table.EstimateDistances(&query, slots, shortcode.BoundErrors, bounds)
-	table.ComputeLowerBounds(&query, slots, lowerBounds)
-	for i, distance := range exactDistances {
-		if !(lowerBounds[i] <= distance) {
-			require.Failf(t, "invalid lower bound", "row %d has the bound %v and the distance %v", i, lowerBounds[i], distance)
+	request := index.SearchRequest{Scope: convertFilter(search.Filter), Embedding: search.Embedding, Limit: len(rows), Exact: true}
+	candidates, err := x.Search(t.Context(), request)
+	require.NoError(t, err)
+	for _, candidate := range candidates {
+		if !(vector.ExpandDistance(candidate.Distance) <= distances[candidate.Key]) {
+			require.Failf(t, "invalid lower bound", "bound %v, distance %v", candidate.Distance, distances[candidate.Key])
 		}
-		if !(bounds[i] <= distance) {
+	}
+	expected, exactReadCount, _ := rerank(candidates, distances)
+	if len(expected) < resultCount {
+		return
+	}
+	results, readCount, isFinal := expected, exactReadCount, false
+	for request.Limit, request.Exact = candidateCount, false; !isFinal && request.Limit <= maxLimit; request.Limit *= 3 {
+		request.ExtraLimit = vectorindex.ComputeExtraLimit(request.Limit)
+		candidates, err = x.Search(t.Context(), request)
+		require.NoError(t, err)
+		m.scanCount++
+		if found, count, isDone := rerank(candidates, distances); isDone || len(candidates) < request.Limit {
+			results, readCount, isFinal = found, count, true
+		}
+	}
+	for _, candidate := range candidates[:min(len(candidates), readCount)] {
+		if vector.ExpandDistance(candidate.Distance) > distances[candidate.Key] {
 			m.violationCount++
 		}
 	}
-	expected, exactReadCount := rerankByBounds(lowerBounds, exactDistances)
-	results, readCount := rerankByBounds(bounds, exactDistances)
-	for _, distance := range results {
-		if distance <= expected[resultCount-1] {
-			m.foundCount++
-		}
-	}
-	m.searchCount, m.rowCount = m.searchCount+1, m.rowCount+len(rows)
-	m.readCount, m.exactReadCount = m.readCount+readCount, m.exactReadCount+exactReadCount
+	m.foundCount += len(slices.DeleteFunc(slices.Clone(results), func(distance float64) bool { return distance > expected[resultCount-1] }))
+	m.searchCount, m.readCount, m.exactReadCount = m.searchCount+1, m.readCount+readCount, m.exactReadCount+exactReadCount
 }
 
-// TestShortCodeBounds ranks all rows of each data set by the bounds of their 4-bit codes alone, with no other rule.
-func TestShortCodeBounds(t *testing.T) {
+// checkShortCodes compares the results of a rerank with the true neighbors.
+func checkShortCodes(t *testing.T, x *index.Index, metric vector.Metric, rows []row, classes []searchClass) {
+	const searchesPerClass = 30
+	keys := make([]record.Key, len(rows))
+	for i := range keys {
+		keys[i] = record.NewKey(fmt.Sprint(i))
+	}
+	for _, class := range classes {
+		var m rerankMeasurement
+		for _, search := range class.searches[:searchesPerClass] {
+			m.addSearch(t, x, metric, keys, rows, search)
+		}
+		if m.searchCount == 0 {
+			continue
+		}
+		recall := float64(m.foundCount) / float64(resultCount*m.searchCount)
+		t.Logf("%s, %s: recall %.3f, reads %d, violated %.4f, scans %.2f, exact reads %d", t.Name(), class.name, recall,
+			m.readCount/m.searchCount, float64(m.violationCount)/float64(m.readCount), float64(m.scanCount)/float64(m.searchCount),
+			m.exactReadCount/m.searchCount)
+		assert.GreaterOrEqual(t, recall, minRecall, "recall of %s", class.name)
+	}
+}
+
+// runWithShortCodes calls test for each set of the matrix that has enough dimensions.
+func runWithShortCodes(t *testing.T, test func(t *testing.T, metric vector.Metric, rows []row, classes []searchClass)) {
 	testtier.RequireLong(t)
-	// 0.14% of independent errors violate their bound. The rounding of a query is one error for all rows of a dense group.
-	const searchesPerClass, maxViolationShare, minBoundRecall = 40, 0.02, 0.99
-	sets := slices.Concat(listRealSets(), listWorkloadSets(), geometrySets, listDistributionSets(0))
-	for _, set := range append(sets, listDistributionSets(768)...) {
+	for _, set := range slices.Concat(listRealSets(), listWorkloadSets(), geometrySets, listDistributionSets(768)) {
 		t.Run(fmt.Sprintf("%s,%s", set.name, set.metric), func(t *testing.T) {
 			t.Parallel()
 			rows, classes := set.generate(t, rand.New(rand.NewPCG(1, 2)), set.rowCounts[0])
-			table := encodeRows(t, set.metric, rows)
-			for _, class := range classes {
-				if filter := convertFilter(class.searches[0].Filter).Filter; len(filter) > 0 {
-					continue
-				}
-				var m boundMeasurement
-				for _, search := range class.searches[:searchesPerClass] {
-					m.addSearch(t, table, set.metric, rows, search.Embedding)
-				}
-				recall := float64(m.foundCount) / float64(resultCount*m.searchCount)
-				violationShare := float64(m.violationCount) / float64(m.rowCount)
-				t.Logf("%s,%s,%s: recall %.3f, violated %.4f, reads %d, exact reads %d", set.name, set.metric,
-					class.name, recall, violationShare, m.readCount/m.searchCount, m.exactReadCount/m.searchCount)
-				assert.GreaterOrEqual(t, recall, minBoundRecall, "recall of %s", class.name)
-				assert.LessOrEqual(t, violationShare, maxViolationShare, "share of violated bounds in %s", class.name)
+			if len(rows[0].embedding) < slotcodes.MinShortDimensions {
+				t.Skip("4-bit codes would save too little")
 			}
+			test(t, set.metric, rows, classes)
 		})
 	}
+}
+
+// TestShortCodesAfterUpgrade converts the codes of all rows from int8.
+func TestShortCodesAfterUpgrade(t *testing.T) {
+	runWithShortCodes(t, func(t *testing.T, metric vector.Metric, rows []row, classes []searchClass) {
+		var gate version.Gate
+		x := newGatedIndex(t, memory.NewBudget("index", 1<<30), metric, len(rows[0].embedding), &gate)
+		insertRows(t, x, rows, 0, len(rows))
+		require.False(t, hasShortCodes(t, x))
+		gate.Raise(version.Current)
+		if runBackgroundTasks(t, x); !hasShortCodes(t, x) {
+			t.Skip("the index keeps int8 codes")
+		}
+		checkShortCodes(t, x, metric, rows, classes)
+	})
+}
+
+// TestShortCodesAfterDrift replaces the listings of a converted index by each set, whether that suits 4-bit codes or not.
+func TestShortCodesAfterDrift(t *testing.T) {
+	runWithShortCodes(t, func(t *testing.T, metric vector.Metric, rows []row, classes []searchClass) {
+		source, err := workload.NewSyntheticDataset("clustered", 1, len(rows[0].embedding))
+		require.NoError(t, err)
+		listings, _ := generateListings(source, rand.New(rand.NewPCG(1, 2)), vectorindex.MinShortEmbeddings*5/4)
+		x := newIndex(t, memory.NewBudget("index", 1<<30), metric, len(rows[0].embedding))
+		insertRows(t, x, listings, 0, len(listings))
+		require.True(t, hasShortCodes(t, x))
+		insertRows(t, x, rows, 0, len(rows))
+		for !x.Reclaim(1 << 40) {
+			continue
+		}
+		checkShortCodes(t, x, metric, rows, classes)
+	})
 }

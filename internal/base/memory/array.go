@@ -25,10 +25,11 @@ type Array[T any] struct {
 	// a successful Grow may be accessed.
 	Items []T
 
-	budget       *Budget
-	mapping      []byte
-	aligned      []byte
-	chargedBytes int64
+	budget  *Budget
+	mapping []byte
+	aligned []byte
+	// The bytes from discardedBytes up to endBytes are charged.
+	discardedBytes, endBytes int64
 }
 
 // NewArray maps an array of capacity elements and charges nothing yet. Its
@@ -68,17 +69,18 @@ func (a *Array[T]) Grow(length int) error {
 	if length > len(a.Items) {
 		return fmt.Errorf("%w: %s array length %d exceeds capacity %d", ErrExhausted, a.budget.name, length, len(a.Items))
 	}
-	if size <= a.chargedBytes {
+	if size <= a.endBytes {
 		return nil
 	}
 	size = EstimateArrayBytes(size)
-	if err := a.budget.TryReserve(size - a.chargedBytes); err != nil {
+	if err := a.budget.TryReserve(size - a.endBytes); err != nil {
 		return err
 	}
-	if start, end := a.chargedBytes/hugePageBytes*hugePageBytes, size/hugePageBytes*hugePageBytes; start < end {
-		adviseHugePages(a.aligned[start:end], a.chargedBytes > start)
+	start := max(a.endBytes/hugePageBytes*hugePageBytes, roundUp(a.discardedBytes, hugePageBytes))
+	if end := size / hugePageBytes * hugePageBytes; start < end {
+		adviseHugePages(a.aligned[start:end], a.endBytes > start)
 	}
-	a.chargedBytes = size
+	a.endBytes = size
 	return nil
 }
 
@@ -87,14 +89,31 @@ func (a *Array[T]) Grow(length int) error {
 func (a *Array[T]) Shrink(length int) {
 	var element T
 	size := EstimateArrayBytes(int64(length) * int64(unsafe.Sizeof(element)))
-	if size >= a.chargedBytes {
+	if size = max(size, a.discardedBytes); size >= a.endBytes {
 		return
 	}
-	adviseSmallPages(a.aligned[size/hugePageBytes*hugePageBytes : a.chargedBytes])
-	discardPages(a.aligned[size:a.chargedBytes])
-	a.budget.Release(a.chargedBytes - size)
-	a.chargedBytes = size
+	adviseSmallPages(a.aligned[size/hugePageBytes*hugePageBytes : a.endBytes])
+	discardPages(a.aligned[size:a.endBytes])
+	a.budget.Release(a.endBytes - size)
+	a.endBytes = size
 }
+
+// DiscardPrefix is Shrink for the whole pages of the first length elements, which must never be written again.
+// Grow no longer charges them.
+func (a *Array[T]) DiscardPrefix(length int) {
+	var element T
+	size := EstimateDiscardedBytes(int64(length) * int64(unsafe.Sizeof(element)))
+	if size <= a.discardedBytes {
+		return
+	}
+	adviseSmallPages(a.aligned[a.discardedBytes:roundUp(size, hugePageBytes)])
+	discardPages(a.aligned[a.discardedBytes:size])
+	a.budget.Release(min(size, a.endBytes) - a.discardedBytes)
+	a.discardedBytes, a.endBytes = size, max(size, a.endBytes)
+}
+
+// EstimateDiscardedBytes returns how many of the first size bytes of an Array DiscardPrefix releases.
+func EstimateDiscardedBytes(size int64) int64 { return size / smallGrowthBytes * smallGrowthBytes }
 
 // EstimateArrayBytes returns what an Array charges to hold size bytes.
 func EstimateArrayBytes(size int64) int64 {
@@ -105,7 +124,7 @@ func EstimateArrayBytes(size int64) int64 {
 }
 
 // ChargedBytes returns the bytes that the array holds in its budget.
-func (a *Array[T]) ChargedBytes() int64 { return a.chargedBytes }
+func (a *Array[T]) ChargedBytes() int64 { return a.endBytes - a.discardedBytes }
 
 // Close unmaps the array and releases its bytes. No goroutine may access Items
 // afterwards. Closing a nil or closed array does nothing.
@@ -116,7 +135,7 @@ func (a *Array[T]) Close() {
 	if err := unix.Munmap(a.mapping); err != nil {
 		panic(fmt.Sprintf("unmap %d bytes of %s: %v", len(a.mapping), a.budget.name, err))
 	}
-	a.budget.Release(a.chargedBytes)
+	a.budget.Release(a.ChargedBytes())
 	*a = Array[T]{}
 }
 

@@ -171,18 +171,18 @@ func (t *CodeTable) ParseCode(code *Code, data []byte) error {
 }
 
 // DecodeCode stores in values a vector whose product with multiplier is the point that code represents. Unlike
-// DecodeSlot, it loses no precision for subnormal embeddings.
-func (t *CodeTable) DecodeCode(code *Code, values []float32) (multiplier float64) {
+// DecodeSlot, it loses no precision for subnormal embeddings. step is that of the code's components.
+func (t *CodeTable) DecodeCode(code *Code, values []float32) (multiplier, step float64) {
 	if isExtended(code.components) {
 		t.decodeExtended(code.components, code.scale, values)
-		return 1
+		return 1, float64(code.scale)
 	}
 	clear(values)
 	AddComponents(values[:t.dimensions], code.components, 1)
-	if t.metric == Cosine {
-		return float64(code.scale)
+	if step = float64(code.scale); t.metric != Cosine {
+		step /= maxComponent
 	}
-	return float64(code.scale) / maxComponent
+	return step, step
 }
 
 // FindCodeByHash reports whether hash is that of a code of embedding, whichever centers existed when it was computed.

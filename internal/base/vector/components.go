@@ -40,3 +40,27 @@ func AddComponents(sums []float32, components []byte, weight float32) {
 	unpackValues(components[:len(sums)], 8, weight, sums, sums[:length])
 	unpackPortable(components[length:], 8, weight, sums[length:], sums[length:])
 }
+
+// ScaleValues fills products with values times multiplier, clamped to float32. Both may be one slice.
+func ScaleValues(products, values []float32, multiplier float64) {
+	values = values[:len(products)]
+	for i := scaleSIMD(products, values, multiplier); i < len(values); i++ {
+		products[i] = clampToFloat32(float64(values[i]) * multiplier)
+	}
+}
+
+// MultiplyRowPrefixes is MultiplyComponents for rows of stride bytes, which may exceed the length of query.
+func MultiplyRowPrefixes(query, table []byte, stride int, rows []uint32, products []int32) {
+	if len(query) == stride {
+		MultiplyComponents(query, table, rows, products)
+		return
+	}
+	var sums [prefixBatchSize]prefixSums
+	for start := 0; start < len(rows); start += prefixBatchSize {
+		batch := rows[start:min(len(rows), start+prefixBatchSize)]
+		multiplyPrefixes(query, table, stride, batch, &sums)
+		for i := range batch {
+			products[start+i] = sums[i].product
+		}
+	}
+}

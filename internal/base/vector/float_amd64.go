@@ -16,3 +16,9 @@ func quantizeSIMD(values []float32, multiplier float64, components []byte) (done
 
 //go:noescape
 func unpackSIMD(values []float32, packed []byte, center []float32, layout *unpackLayout, width int, step float32) (done int)
+
+//go:noescape
+func scaleSIMD(products, values []float32, multiplier float64) (done int)
+
+//go:noescape
+func multiplySIMD(values, factors []float32) (done int)

@@ -176,3 +176,58 @@ nextEight:
 
 done:
 	RET
+
+// SCALE_FOUR takes the multiplier in Y4, and the extremes of float32 in X5 and X6.
+#define SCALE_FOUR(offset) \
+	VCVTPS2PD  offset(SI)(BX*4), Y0 \
+	VMULPD     Y4, Y0, Y0 \
+	VCVTPD2PSY Y0, X0 \
+	VMINPS     X0, X5, X0 \
+	VMAXPS     X0, X6, X0 \
+	VMOVUPS    X0, offset(DI)(BX*4)
+
+TEXT ·scaleSIMD(SB), NOSPLIT, $0-64
+	MOVQ products_base+0(FP), DI
+	MOVQ products_len+8(FP), CX
+	MOVQ values_base+24(FP), SI
+	SELECT_PREFIX
+	MOVQ CX, done+56(FP)
+	JZ   done
+	VBROADCASTSD multiplier+48(FP), Y4
+	MOVL         $0x7f7fffff, AX
+	VMOVD        AX, X5
+	VPBROADCASTD X5, X5
+	MOVL         $0xff7fffff, AX
+	VMOVD        AX, X6
+	VPBROADCASTD X6, X6
+
+nextEight:
+	SCALE_FOUR(0)
+	SCALE_FOUR(16)
+	ADDQ $8, BX
+	CMPQ BX, CX
+	JB   nextEight
+	VZEROUPPER
+
+done:
+	RET
+
+TEXT ·multiplySIMD(SB), NOSPLIT, $0-56
+	MOVQ values_base+0(FP), DI
+	MOVQ values_len+8(FP), CX
+	MOVQ factors_base+24(FP), SI
+	SELECT_PREFIX
+	MOVQ CX, done+48(FP)
+	JZ   done
+
+nextEight:
+	VMOVUPS (DI)(BX*4), Y0
+	VMULPS  (SI)(BX*4), Y0, Y0
+	VMOVUPS Y0, (DI)(BX*4)
+	ADDQ    $8, BX
+	CMPQ    BX, CX
+	JB      nextEight
+	VZEROUPPER
+
+done:
+	RET

@@ -65,11 +65,15 @@ func transformHadamardPortable(values, factors []float32) {
 func (r *Rotation) ApplyInverse(values []float32) {
 	window := len(r.factors[0])
 	for round := rotationRounds - 1; round >= 0; round-- {
-		part, factors := values[round%2*(len(values)-window):][:window], r.factors[round][:window]
+		part := values[round%2*(len(values)-window):][:window]
 		transformHadamard(part, unitFactors[:window])
-		for i := range part {
-			part[i] *= factors[i]
-		}
+		multiplyValues(part, r.factors[round])
+	}
+}
+
+func multiplyValues(values, factors []float32) {
+	for i := multiplySIMD(values, factors[:len(values)]); i < len(values); i++ {
+		values[i] *= factors[i]
 	}
 }
 

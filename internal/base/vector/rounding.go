@@ -20,7 +20,8 @@ const (
 // stepRange holds the extremes of the positive steps that a table has stored, as float32 bits.
 type stepRange struct{ maxBits, invertedMinBits atomic.Uint32 }
 
-func storeMaximum(target *atomic.Uint32, value uint32) {
+// StoreMaximum raises target to value.
+func StoreMaximum(target *atomic.Uint32, value uint32) {
 	for old := target.Load(); old < value && !target.CompareAndSwap(old, value); {
 		old = target.Load()
 	}
@@ -28,8 +29,8 @@ func storeMaximum(target *atomic.Uint32, value uint32) {
 
 func (r *stepRange) addStep(step float32) {
 	if step > 0 {
-		storeMaximum(&r.maxBits, math.Float32bits(step))
-		storeMaximum(&r.invertedMinBits, ^math.Float32bits(step))
+		StoreMaximum(&r.maxBits, math.Float32bits(step))
+		StoreMaximum(&r.invertedMinBits, ^math.Float32bits(step))
 	}
 }
 
@@ -75,16 +76,23 @@ func (t *CodeTable) isCodeCoarse(plain *Code, embedding []float32) bool {
 func (t *CodeTable) EstimateErrorMargin(query *Query, slot uint32, distance float32) float32 {
 	// Equal codes have a distance of 0, but their embeddings differ by two rounding errors.
 	estimate, errorNorm := float64(distance), float64(t.GetStep(slot))*math.Sqrt(float64(t.dimensions)/6)
-	// Far from the query, the rounding of the distance itself may exceed the error of the codes.
-	resolution := float32Epsilon*math.Abs(estimate) + math.SmallestNonzeroFloat32
 	switch t.metric {
 	case Cosine:
-		estimate, resolution = max(estimate, errorNorm*errorNorm/2), resolution+cosineError
+		estimate = max(estimate, errorNorm*errorNorm/2)
 	case L2:
 		estimate = max(estimate, errorNorm)
 	case Dot:
 	}
-	return clampToFloat32(estimate - t.lowerDistance(query, slot, estimate, marginErrors) + resolution)
+	return clampToFloat32(estimate - t.lowerDistance(query, slot, estimate, marginErrors) + t.ComputeResolution(distance))
+}
+
+// ComputeResolution returns the rounding of distance itself. Far from the query, it may exceed the error of the codes.
+func (t *CodeTable) ComputeResolution(distance float32) float64 {
+	resolution := float32Epsilon*math.Abs(float64(distance)) + math.SmallestNonzeroFloat32
+	if t.metric == Cosine {
+		resolution += cosineError
+	}
+	return resolution
 }
 
 // ComputeAlignedMarginFactor returns the multiple of EstimateErrorMargin that half a step in every dimension amounts to.

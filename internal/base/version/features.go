@@ -61,6 +61,9 @@ var (
 	// Boosts multiplies the scores of a search.
 	Boosts = Feature{"boosts", Current}
 
+	// ShortCodes stores 4-bit codes in the index and its checkpoints.
+	ShortCodes = Feature{"4-bit codes", Current}
+
 	// OrderLists sorts a query by several fields.
 	OrderLists = Feature{"several keys in order_by", Current}
 

@@ -24,6 +24,8 @@ type NodeState struct {
 	RunningPurges map[uint64]uint64
 	// IndexedVectors maps the name of each embedding to the number of distinct values in its index.
 	IndexedVectors map[string]int
+	// ShortCodeShares maps it to the share of those that have 4-bit codes.
+	ShortCodeShares map[string]float64
 	// RecallStats maps the name of each embedding to the result of its audits.
 	RecallStats map[string]vectorindex.RecallStats
 	// LastDivergenceTime is in Unix seconds, or 0.
@@ -62,6 +64,9 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	for name, count := range state.IndexedVectors {
 		e.withLabel("embedding", name).emitGauge("indexed_vectors", "Distinct values in the index of an embedding.", float64(count))
+	}
+	for name, share := range state.ShortCodeShares {
+		e.withLabel("embedding", name).emitGauge("short_code_ratio", "Share of the values of an embedding that have 4-bit codes.", share)
 	}
 	for name, stats := range state.RecallStats {
 		e.emitRecall(name, stats)

@@ -72,14 +72,23 @@ func (b *Builder) CountVectors() map[string]int {
 
 // ListRecallStats returns the result of the audits of each embedding whose index is complete, by name.
 func (b *Builder) ListRecallStats() map[string]vectorindex.RecallStats {
-	stats := map[string]vectorindex.RecallStats{}
+	return collectByEmbedding(b, (*vectorindex.Index).GetRecallStats)
+}
+
+// ListShortCodeShares is like ListRecallStats, for the share of 4-bit codes.
+func (b *Builder) ListShortCodeShares() map[string]float64 {
+	return collectByEmbedding(b, (*vectorindex.Index).GetShortCodeShare)
+}
+
+func collectByEmbedding[T any](b *Builder, getValue func(*vectorindex.Index) T) map[string]T {
+	values := map[string]T{}
 	for embedding := range b.GetSchema().AllEmbeddings {
 		if current, err := b.GetIndex(); err == nil {
 			_ = current.UseVectors(record.ComponentID(embedding.PartID), func(vectors *vectorindex.Index) error {
-				stats[embedding.Name] = vectors.GetRecallStats()
+				values[embedding.Name] = getValue(vectors)
 				return nil
 			})
 		}
 	}
-	return stats
+	return values
 }

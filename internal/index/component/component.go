@@ -16,6 +16,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
@@ -52,6 +53,8 @@ type Environment struct {
 	MaxRows int
 	// Meters measure the rates from which admission derives its windows.
 	Meters *admission.WorkMeters
+	// VersionGate tells which formats a checkpoint may have.
+	VersionGate *version.Gate
 	// GetMemoryModel describes the whole index, this component included. The caller is the writer or holds the lock.
 	GetMemoryModel func() *capacity.Model
 	// DirectoryName is a subdirectory of the checkpoint's directory, for files other than the segments of ListLogs.

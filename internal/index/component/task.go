@@ -5,7 +5,7 @@ package component
 type Task uint8
 
 const (
-	// FillCache computes a missing cache, if there is room.
+	// FillCache computes a missing cache, if there is room, or converts a structure to a smaller format.
 	FillCache Task = iota
 	// RefreshCache updates the parts of a cache that CompactValues has left stale.
 	RefreshCache

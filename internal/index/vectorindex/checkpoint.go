@@ -25,6 +25,7 @@ type checkpoint struct {
 // BeginCheckpoint implements component.Component.
 func (x *Index) BeginCheckpoint() component.Checkpoint {
 	c := &checkpoint{index: x, graph: x.graph.BeginCheckpoint()}
+	x.conversion.readingCheckpoint.Store(c)
 	if x.cells.partition != nil {
 		c.partition, c.cells = x.cells.partition, x.cells.partition.BeginCheckpoint(x.GetRowState)
 	}
@@ -32,6 +33,7 @@ func (x *Index) BeginCheckpoint() component.Checkpoint {
 }
 
 func (c *checkpoint) Write(writer component.CheckpointWriter) (section []byte, err error) {
+	defer c.endReading()
 	cellManifest, err := c.writeCells(writer.Writer)
 	if err != nil {
 		return nil, err
@@ -68,8 +70,11 @@ func (c *checkpoint) Commit() {
 	}
 }
 
-// Abort has nothing to release, because the sealed changes stay in their sets.
-func (c *checkpoint) Abort() {}
+// Abort leaves the sealed changes in their sets.
+func (c *checkpoint) Abort() { c.endReading() }
+
+// endReading runs on any goroutine. It has no effect on a later checkpoint.
+func (c *checkpoint) endReading() { c.index.conversion.readingCheckpoint.CompareAndSwap(c, nil) }
 
 // ListLogs implements component.Component.
 func (x *Index) ListLogs() []*itemlog.Log {

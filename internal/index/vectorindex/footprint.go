@@ -2,11 +2,13 @@ package vectorindex
 
 import (
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/vector/shortcode"
 	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/tags"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/cells"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/slotcodes"
 )
 
 // layout holds what determines the size of an index's arrays, on this node or on another.
@@ -14,8 +16,6 @@ type layout struct {
 	Kind
 	budget            *memory.Budget
 	maxRows, maxSlots int
-	// anchorCount is 0 for int8 codes.
-	anchorCount int
 }
 
 func (k Kind) newLayout(budget *memory.Budget, maxRows int) layout {
@@ -23,13 +23,18 @@ func (k Kind) newLayout(budget *memory.Budget, maxRows int) layout {
 }
 
 // ComputeMaxSlots returns the number of slots for which a graph reserves address space. It stays within the graph's
-// narrow layout for as long as that holds more records than the wide one.
+// narrow layout for as long as that holds more records than the wide one with int8 codes, which a full index
+// of release 0.5.0 has.
 func (k Kind) ComputeMaxSlots(budgetBytes int64) int {
 	// These are the bytes per slot beside the code: a lower bound, and a typical
 	// value in the wide layout, with the slot's share of the rows.
 	const minSlotBytes, wideSlotBytes = 64, 225
 	codeBytes := int64(max(64, k.Dimensions))
-	maxSlots := min(budgetBytes/(codeBytes+minSlotBytes)+1, hnsw.SlotLimit)
+	minCodeBytes := codeBytes
+	if k.Dimensions >= slotcodes.MinShortDimensions {
+		minCodeBytes = int64(shortcode.GetSlotBytes(k.Dimensions))
+	}
+	maxSlots := min(budgetBytes/(minCodeBytes+minSlotBytes)+1, hnsw.SlotLimit)
 	if budgetBytes/(codeBytes+wideSlotBytes) <= hnsw.NarrowSlotLimit {
 		maxSlots = min(maxSlots, hnsw.NarrowSlotLimit)
 	}
@@ -37,9 +42,7 @@ func (k Kind) ComputeMaxSlots(budgetBytes int64) int {
 }
 
 func (l *layout) getGraphConfig() hnsw.Config {
-	return hnsw.Config{
-		Dimensions: l.Dimensions, Metric: l.Metric, MaxSlots: l.maxSlots, Budget: l.budget, Seed: 1, AnchorCount: l.anchorCount,
-	}
+	return hnsw.Config{Dimensions: l.Dimensions, Metric: l.Metric, MaxSlots: l.maxSlots, Budget: l.budget, Seed: 1}
 }
 
 func (l *layout) getCellConfig(host cells.Host) cells.Config {
@@ -58,12 +61,20 @@ func (l *layout) estimateCellBytes(rowCount int, partition *cells.Partition, col
 	return config.EstimateBytes(rowCount, cellLimit, columns)
 }
 
-// newFootprint describes an index with the given layout and partition, and the tag columns of x.
-func (x *Index) newFootprint(l *layout, partition *cells.Partition) capacity.Footprint {
+// newFootprint describes an index with the given layout, format and partition, and the tag columns of x.
+func (x *Index) newFootprint(l *layout, format slotcodes.Format, partition *cells.Partition) capacity.Footprint {
 	graphConfig, fixedBytes := l.getGraphConfig(), x.cells.moves.GetChargedBytes()
+	expectsShortCodes := format.ShortLimit != slotcodes.AllSlots && x.expectsShortCodes()
+	estimateGraphBytes := func(slotCount int) int64 {
+		if !expectsShortCodes {
+			return graphConfig.EstimateBytes(slotCount, format)
+		}
+		return max(graphConfig.EstimateBytes(min(slotCount, maxUndecidedSlots), format),
+			graphConfig.EstimateBytes(slotCount, slotcodes.Format{ShortLimit: slotcodes.AllSlots}))
+	}
 	return capacity.Footprint{
 		EstimateArrayBytes: func(rowLimit, slotCount int) int64 {
-			return fixedBytes + l.estimateLinkBytes(rowLimit, slotCount) + graphConfig.EstimateBytes(slotCount)
+			return fixedBytes + l.estimateLinkBytes(rowLimit, slotCount) + estimateGraphBytes(slotCount)
 		},
 		MaxEntryCount: l.maxSlots,
 		Cache: capacity.Cache{
@@ -75,7 +86,7 @@ func (x *Index) newFootprint(l *layout, partition *cells.Partition) capacity.Foo
 
 // GetFootprint implements component.Component.
 func (x *Index) GetFootprint() capacity.Footprint {
-	footprint, graph := x.newFootprint(&x.layout, x.cells.partition), x.graph.GetStats()
+	footprint, graph := x.newFootprint(&x.layout, x.graph.GetCodes().GetFormat(), x.cells.partition), x.graph.GetStats()
 	footprint.EntryLimit = graph.SlotCount
 	footprint.Cache.IsDropped = x.cells.partition == nil && graph.LiveCount >= MinCellEmbeddings
 	return footprint
@@ -83,7 +94,11 @@ func (x *Index) GetFootprint() capacity.Footprint {
 
 // EstimateFootprint implements component.Component.
 func (x *Index) EstimateFootprint(peer component.Peer) capacity.Footprint {
-	return x.newFootprint(new(x.newLayout(peer.Budget, peer.MaxRows)), nil)
+	var format slotcodes.Format
+	if x.graph.GetCodes().IsConverted() {
+		format.ShortLimit = slotcodes.AllSlots
+	}
+	return x.newFootprint(new(x.newLayout(peer.Budget, peer.MaxRows)), format, nil)
 }
 
 func (x *Index) getSpareSlotCount() int {

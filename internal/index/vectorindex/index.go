@@ -41,7 +41,8 @@ type Index struct {
 	// cellManifest is set from ReadCheckpoint until FinishLoad.
 	cellManifest []byte
 
-	recall recallMonitor
+	recall     recallMonitor
+	conversion conversion
 
 	update update
 	meters *admission.WorkMeters
@@ -62,7 +63,7 @@ func (k Kind) Open(environment component.Environment) (component.Component, erro
 		rows:   environment.Rows, table: environment.Rows.Columns,
 		getMemoryModel: environment.GetMemoryModel, meters: environment.Meters,
 	}
-	x.update.Index = x
+	x.update.Index, x.conversion.gate = x, environment.VersionGate
 	var err error
 	if x.graph, err = hnsw.New(x.getGraphConfig()); err != nil {
 		return nil, err
@@ -115,7 +116,10 @@ func (x *Index) Sweep(maxDuration time.Duration, shouldStop func() bool) (isDone
 func (x *Index) RunTask(task component.Task, isUrgent bool) (hasWorked bool, err error) {
 	switch task {
 	case component.FillCache:
-		return x.fillCells()
+		if hasWorked, err = x.fillCells(); hasWorked || err != nil {
+			return hasWorked, err
+		}
+		return x.convertCodes(conversionSlotsPerStep)
 	case component.RefreshCache:
 		return x.refreshTags()
 	case component.DropCache:
@@ -124,7 +128,10 @@ func (x *Index) RunTask(task component.Task, isUrgent bool) (hasWorked bool, err
 	case component.CompactRowIndexes:
 		return x.compactCells()
 	case component.CompactEntries:
-		if isUrgent {
+		if x.isConverting() {
+			// A slot cannot be copied to one of the other format.
+			return x.convertCodes(conversionSlotsPerStep)
+		} else if isUrgent {
 			return x.compactSlots()
 		}
 		return x.compactSlotsIfSpare()

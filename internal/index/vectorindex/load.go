@@ -38,7 +38,7 @@ func (x *Index) replaceGraph(load func(hnsw.Config) (*hnsw.Graph, error)) error 
 		return err
 	}
 	x.graph.Close()
-	x.graph, x.anchorCount = graph, graph.GetCodes().GetAnchorCount()
+	x.graph = graph
 	x.graph.SetWorkerPool(pool)
 	return nil
 }

@@ -37,6 +37,7 @@ func (s *search) scanInParallel() error {
 	}
 	for _, part := range parts {
 		s.work.Add(part.work)
+		s.mergeExtras(part)
 		s.copies.mergeOmissions(&part.copies)
 		for _, candidate := range part.results.Compact() {
 			if s.results.Accepts(candidate) && s.admitMergedCopy(candidate) {

@@ -67,7 +67,7 @@ func (r *SearchRequest) IsAuditable() bool {
 // get the lowest efforts that reach planner.TargetRecall. One audit may run at a time.
 func (x *Index) AuditSearch(ctx context.Context, request SearchRequest) error {
 	var work Work
-	request.Work = &work
+	request.Work, request.ExtraLimit = &work, 0
 	found, err := x.Search(ctx, request)
 	if err != nil {
 		return err

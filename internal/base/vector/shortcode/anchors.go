@@ -3,39 +3,48 @@ package shortcode
 import (
 	"fmt"
 	"math"
+	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 // AnchorID identifies an anchor: a point from which codes store their difference. Anchors are only ever appended, so
-// no code changes its meaning. Anchor 0 is the origin.
+// no code changes its meaning.
 type AnchorID uint16
 
 const (
-	// MaxAnchors is the number of anchors in a full table, including the origin.
-	MaxAnchors = math.MaxUint16 + 1
-	// SamplesPerAnchor is the size of a sufficient sample for TrainAnchors, for each anchor.
-	SamplesPerAnchor = 16
-	// trainingRounds is the number of Lloyd iterations in TrainAnchors.
-	trainingRounds = 3
+	originID    AnchorID = 0
+	maxAnchors           = math.MaxUint16 + 1
+	anchorBytes          = int(unsafe.Sizeof(anchor{}))
+	// maxAnchorDepth sums of int8 components have the precision of float32.
+	maxAnchorDepth = 3
 	// batchSize is the number of rows in one call of a kernel.
 	batchSize = 64
 )
 
-// anchor describes int8 components in the rotated space. The anchor is exactly their product with step.
-type anchor struct{ step, squaredNorm float64 }
+// anchor is the sum of its parent, and step times its int8 components, in the rotated space.
+type anchor struct {
+	step, squaredNorm  float64
+	prefixSquaredNorms [len(prefixLengths)]float64
+	// lastChildID is originID if the anchor has no child.
+	parentID, lastChildID AnchorID
+	// depth is 0 for the origin.
+	depth uint8
+}
 
 type anchorTable struct {
 	components *memory.Array[byte]
 	factors    *memory.Array[anchor]
 	count      atomic.Int32
+	// mutex serializes the additions of ProposeAnchor.
+	mutex sync.Mutex
 }
 
-// ChooseAnchorCount returns the count for TrainAnchors in a table of slotCount codes.
-func ChooseAnchorCount(slotCount int) int {
-	return min(MaxAnchors-1, int(2*math.Sqrt(float64(slotCount))))
+func computeAnchorLimit(slotCount int) int {
+	return min(maxAnchors, 64+int(3*math.Sqrt(float64(slotCount))))
 }
 
 // GetAnchorCount returns the number of anchors, including the origin.
@@ -45,23 +54,18 @@ func (t *Table) getAnchorComponents(id AnchorID) []byte {
 	return t.anchors.components.Items[int(id)*t.length:][:t.length]
 }
 
-func multiplyComponents(a, b []byte) float64 {
-	var (
-		firstRow [1]uint32
-		product  [1]int32
-	)
-	vector.MultiplyComponents(a, b, firstRow[:], product[:])
-	return float64(product[0])
+// addAnchorTo adds weight times an anchor to values, from its longest term to its shortest.
+func (t *Table) addAnchorTo(values []float32, id AnchorID, weight float64) {
+	if a := &t.anchors.factors.Items[id]; id != originID {
+		t.addAnchorTo(values, a.parentID, weight)
+		vector.AddComponents(values[:t.length], t.getAnchorComponents(id), float32(weight*a.step))
+	}
 }
 
-func newAnchor(components []byte, step float64) anchor {
-	return anchor{step: step, squaredNorm: step * step * multiplyComponents(components, components)}
-}
-
-func (t *Table) addAnchor(components []byte, step float64) error {
+func (t *Table) addAnchor(parentID AnchorID, components []byte, step float64) error {
 	count := t.GetAnchorCount()
-	if count == MaxAnchors {
-		return fmt.Errorf("table has the maximum of %d anchors", MaxAnchors)
+	if count == maxAnchors {
+		return fmt.Errorf("table has the maximum of %d anchors", maxAnchors)
 	}
 	if err := t.anchors.components.Grow((count + 1) * t.length); err != nil {
 		return err
@@ -70,86 +74,89 @@ func (t *Table) addAnchor(components []byte, step float64) error {
 		return err
 	}
 	copy(t.getAnchorComponents(AnchorID(count)), components)
-	t.anchors.factors.Items[count] = newAnchor(components, step)
+	if count > 0 {
+		parent, a := &t.anchors.factors.Items[parentID], &t.anchors.factors.Items[count]
+		*a = anchor{step: step, parentID: parentID, depth: parent.depth + 1}
+		values, unit := make([]float32, t.length), max(step, math.Sqrt(parent.squaredNorm))
+		t.addAnchorTo(values, AnchorID(count), 1/unit)
+		a.squaredNorm = unit * unit * vector.ComputeProduct(values, values)
+		for i, length := range prefixLengths {
+			a.prefixSquaredNorms[i] = unit * unit * vector.ComputeProduct(values[:min(length, t.length)], values)
+		}
+		if parentID != originID {
+			parent.lastChildID = AnchorID(count)
+		}
+	}
 	t.anchors.count.Add(1)
 	return nil
 }
 
-// FindAnchor returns the anchor that is nearest to point. It reads all anchors.
-func (t *Table) FindAnchor(point *Point) AnchorID {
-	return AnchorID(findNearest(point, t.anchors.components.Items, t.anchors.factors.Items[:t.GetAnchorCount()]))
+// measureAnchor returns |r|² in multiples of |x|², which is not 0.
+func (t *Table) measureAnchor(point *Point, id AnchorID) float64 {
+	point.round()
+	square := 1 + (t.anchors.factors.Items[id].squaredNorm-2*t.getAnchorProduct(&point.Query, id))/(point.norm*point.norm)
+	if square < maxFineSquare {
+		return t.computeResidual(point, id)
+	}
+	return square
 }
 
-// findNearest returns the index of the first of the anchors that are nearest to point.
-func findNearest(point *Point, components []byte, anchors []anchor) (nearestIndex int) {
+// selectAnchor returns the nearest of the origin, candidates and its last descendants, with its result of measureAnchor.
+func (t *Table) selectAnchor(point *Point, candidates []AnchorID) (nearestID AnchorID, nearestSquare float64) {
+	if nearestSquare = 1; len(candidates) == 0 {
+		return originID, 1
+	}
 	var (
-		rows     [batchSize]uint32
+		ids      [batchSize]uint32
 		products [batchSize]int32
 	)
-	lowestScore := math.Inf(1)
-	for start := 0; start < len(anchors); start += batchSize {
-		batch := anchors[start:min(len(anchors), start+batchSize)]
-		for i := range batch {
-			rows[i] = uint32(start + i)
-		}
-		vector.MultiplyComponents(point.components, components, rows[:len(batch)], products[:])
-		for i, a := range batch {
-			if score := a.squaredNorm - float64(2*a.step*point.componentStep*float64(products[i])); score < lowestScore {
-				nearestIndex, lowestScore = start+i, score
-			}
-		}
+	for i, id := range candidates[:min(batchSize, len(candidates))] {
+		ids[i] = uint32(id)
 	}
-	return nearestIndex
-}
-
-// TrainAnchors appends the means of up to count clusters of sample, which is in random order. Existing codes stay
-// valid. Only one goroutine may call it at a time.
-func (t *Table) TrainAnchors(sample []Point, count int) error {
-	count = min(count, len(sample))
-	if count == 0 {
-		return nil
-	}
-	components, means := make([]byte, count*t.length), make([]anchor, count)
-	getComponents := func(index int) []byte { return components[index*t.length:][:t.length] }
-	for i := range means {
-		copy(getComponents(i), sample[i].components)
-		means[i] = newAnchor(getComponents(i), sample[i].componentStep)
-	}
-	members, sums := make([][]*Point, count), make([]float32, t.length)
-	for range trainingRounds {
-		clear(members)
-		for i := range sample {
-			nearest := findNearest(&sample[i], components, means)
-			members[nearest] = append(members[nearest], &sample[i])
-		}
-		for i, points := range members {
-			means[i] = computeMean(points, getComponents(i), sums)
-		}
-	}
-	for i, mean := range means {
-		if mean.squaredNorm == 0 {
+	point.round()
+	t.cacheAnchorProducts(&point.Query, ids[:min(batchSize, len(candidates))], &products)
+	for _, id := range candidates {
+		if id == nearestID {
 			continue
 		}
-		if err := t.addAnchor(getComponents(i), mean.step); err != nil {
-			return err
+		if square := t.measureAnchor(point, id); square < nearestSquare {
+			nearestID, nearestSquare = id, square
 		}
 	}
-	return nil
+	for id := t.anchors.factors.Items[nearestID].lastChildID; id != originID; id = t.anchors.factors.Items[id].lastChildID {
+		if square := t.measureAnchor(point, id); square < nearestSquare {
+			nearestID, nearestSquare = id, square
+		}
+	}
+	return nearestID, nearestSquare
 }
 
-// computeMean stores the mean of points in components, and overwrites sums. The mean of no points is the origin.
-func computeMean(points []*Point, components []byte, sums []float32) anchor {
-	var unit float64
-	for _, point := range points {
-		unit = max(unit, point.componentStep)
+// FindAnchor returns the anchor that is nearest to point. It reads all anchors.
+func (t *Table) FindAnchor(point *Point) AnchorID {
+	id, _ := t.scanAnchors(point, originID, 1, t.GetAnchorCount())
+	return id
+}
+
+// scanAnchors is selectAnchor for nearestID and the anchors from start up to end.
+func (t *Table) scanAnchors(point *Point, nearestID AnchorID, start, end int) (_ AnchorID, nearestSquare float64) {
+	if point.norm == 0 {
+		return originID, 0
 	}
-	if unit == 0 {
-		return anchor{}
+	nearestSquare = t.measureAnchor(point, nearestID)
+	var (
+		ids      [batchSize]uint32
+		products [batchSize]int32
+	)
+	for id := start; id < end; id++ {
+		if batch := ids[:min(batchSize, end-id)]; (id-start)%batchSize == 0 {
+			for i := range batch {
+				batch[i] = uint32(id + i)
+			}
+			t.cacheAnchorProducts(&point.Query, batch, &products)
+		}
+		if square := t.measureAnchor(point, AnchorID(id)); square < nearestSquare {
+			nearestID, nearestSquare = AnchorID(id), square
+		}
 	}
-	clear(sums)
-	for _, point := range points {
-		vector.AddComponents(sums, point.components, float32(point.componentStep/unit))
-	}
-	largest := vector.Quantize(sums, components)
-	return newAnchor(components, unit*float64(largest)/math.MaxInt8/float64(len(points)))
+	return nearestID, nearestSquare
 }

@@ -1,7 +1,6 @@
 package shortcode
 
 import (
-	"bytes"
 	"math"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
@@ -11,30 +10,56 @@ const (
 	maxLevel = 15
 	// levelStep is the step, in standard deviations, with which 16 uniform levels quantize a normal distribution best.
 	levelStep   = 0.3352
-	factorBytes = 16
-	roundedFlag = 1 << 15
+	factorBytes = 32
+	// The squared error of a normally distributed residual is 0.012 of |r|². A larger one comes from clipped components,
+	// for which the scale would bias all others.
+	maxSquaredError = 0.018
+	// Below maxFineSquare of |x|², |r|² makes a fine code: its error is less than the rounding of an int8 query.
+	maxFineSquare = 0.01
+	// positionError bounds the distance, relative to its length, by which float32 arithmetic moves a point.
+	positionError = 2e-6
 )
 
-// factors holds lengths in multiples of the code's unit, so that none overflows or underflows.
+// prefixLengths are the numbers of components from which a link distance can be estimated.
+var prefixLengths = [...]int{128, 256}
+
+func getPrefixIndex(prefixLength int) int { return convertToInt(prefixLength > prefixLengths[0]) }
+
+// half is the high half of a float32.
+type half uint16
+
+func roundToHalf(value float64) half   { return half((math.Float32bits(float32(value)) + 1<<15) >> 16) }
+func roundUpToHalf(value float64) half { return half(math.Float32bits(float32(value))>>16 + 1) }
+func (h half) expand() float64         { return float64(math.Float32frombits(uint32(h) << 16)) }
+
+// factors holds lengths in multiples of norm, so that none overflows or underflows. The zero value is a zero vector.
+//
+// An ordinary code approximates x by weight * c + scale * (2*level - maxLevel). Both factors include one multiplier,
+// which makes the error orthogonal to x. That error so affects only the part of a query that is orthogonal to x.
+// A fine code has no such multiplier, and is compared with the query's own residual.
 type factors struct {
-	scale float32
-	// squaredNorm is |x|².
-	squaredNorm float32
-	anchorID    AnchorID
-	// unitBits is the high quarter of a float64: Point.step, rounded up, with roundedFlag as its sign.
-	unitBits uint16
-	// These are the high halves of float32 values: |e|, rounded up, and <e, c>.
-	errorNormBits, anchorErrorBits uint16
+	// norm is |x|.
+	norm float64
+	// weight is -|r|² in a fine code.
+	weight, scale float32
+	errorNorm     float32
+	hash          uint32
+	// prefixOffsets make the estimated distance of x from its own code 0, for each of prefixLengths.
+	prefixOffsets [len(prefixLengths)]half
+	// sourceStep is that of the int8 code that the code was computed from, or 0.
+	sourceStep half
+	anchorID   AnchorID
 }
 
-func (f *factors) getUnit() float64 {
-	return math.Float64frombits(uint64(f.unitBits&^roundedFlag) << 48)
+func (f *factors) isFine() bool { return f.weight < 0 }
+
+// getAnchorWeight returns the multiple of c in the approximation of x.
+func (f *factors) getAnchorWeight() float64 {
+	if f.isFine() {
+		return 1
+	}
+	return float64(f.weight)
 }
-
-// IsRounded reports whether the code was computed from an int8 code instead of an embedding.
-func (f *factors) IsRounded() bool { return f.unitBits&roundedFlag != 0 }
-
-func expandHalf(bits uint16) float64 { return float64(math.Float32frombits(uint32(bits) << 16)) }
 
 // Code is a quantized embedding.
 type Code struct {
@@ -42,157 +67,125 @@ type Code struct {
 	factors
 }
 
-// Equal reports whether two codes of one table are identical.
-func (c *Code) Equal(other *Code) bool {
-	return c.factors == other.factors && bytes.Equal(c.levels, other.levels)
-}
-
-// GetAnchorID returns the anchor that the code is relative to.
-func (c *Code) GetAnchorID() AnchorID { return c.anchorID }
-
 // Point is a rotated embedding. Its zero value is ready for use.
 type Point struct {
-	// values is x in multiples of step, which is that of a plain int8 code of the embedding.
-	values    []float32
-	step      float64
+	// Hash is stored with the code.
+	Hash uint32
+	// Query holds x.
+	Query
+	sourceStep half
+	// isRounded says that Query.rounded is set, which only the choice of an anchor needs.
 	isRounded bool
-	// components times componentStep approximates x, for the choice of an anchor.
-	components    []byte
-	componentStep float64
-	// These are scratch memory of Encode.
-	center, residual, approximation []float32
+	// These are scratch memory.
+	residual, approximation []float32
+	code                    Code
 }
 
 // SetPoint stores embedding in point, at unit length for Cosine. It must be finite and have the table's dimensions.
 func (t *Table) SetPoint(point *Point, embedding []float32) {
-	multiplier := 1.0
-	if t.metric == vector.Cosine {
-		if squaredNorm := vector.ComputeProduct(embedding, embedding); squaredNorm > 0 {
-			multiplier = 1 / math.Sqrt(squaredNorm)
-		}
-	}
-	t.SetRoundedPoint(point, embedding, multiplier)
-	point.isRounded = false
+	t.SetRoundedPoint(point, embedding, 1, 0)
 }
 
 // SetRoundedPoint is SetPoint for the results of vector.CodeTable.DecodeCode. The bounds of its code also cover the
 // rounding of the int8 code.
-func (t *Table) SetRoundedPoint(point *Point, values []float32, multiplier float64) {
-	if point.values == nil {
-		point.values, point.components = make([]float32, t.length), make([]byte, t.length)
+func (t *Table) SetRoundedPoint(point *Point, values []float32, multiplier, step float64) {
+	if point.residual == nil {
+		point.residual, point.approximation = make([]float32, t.length), make([]float32, t.length)
+		point.code.levels = make([]byte, t.length/2)
 	}
-	valueStep := float64(vector.FindLargestMagnitude(values)) / math.MaxInt8
-	point.step, point.isRounded = multiplier*valueStep, true
-	t.rotateValues(point.values, values, valueStep)
-	point.componentStep = point.step * float64(vector.Quantize(point.values, point.components)) / math.MaxInt8
-}
-
-// rotateValues stores values in rotated, in multiples of unit, which is 0 only if all values are.
-func (t *Table) rotateValues(rotated, values []float32, unit float64) {
-	clear(rotated)
-	if unit > 0 {
-		multiplier := 1 / unit
-		for i, value := range values {
-			rotated[i] = float32(float64(value) * multiplier)
-		}
-		t.rotation.Apply(rotated)
+	norm := math.Sqrt(vector.ComputeProduct(values, values))
+	t.setQuery(&point.Query, values, norm, multiplier)
+	if point.isRounded, point.sourceStep = false, 0; step > 0 && point.norm > 0 {
+		point.sourceStep = roundUpToHalf(step / (norm * multiplier))
 	}
 }
 
-// Encode stores the code of point in code, reusing the buffer of code, which must not come from GetCode. anchorID
-// is a result of FindAnchor for point, at this or an earlier time. The code is the same on every CPU.
-func (t *Table) Encode(code *Code, point *Point, anchorID AnchorID) {
-	if code.levels == nil {
-		code.levels = make([]byte, t.length/2)
+func (p *Point) round() {
+	if !p.isRounded {
+		p.rounded.step, p.isRounded = p.norm*float64(vector.Quantize(p.values, p.rounded.components))/math.MaxInt8, true
 	}
-	if point.center == nil {
-		point.center, point.residual = make([]float32, t.length), make([]float32, t.length)
-		point.approximation = make([]float32, t.length)
-	}
-	code.factors = factors{anchorID: anchorID, unitBits: uint16((math.Float64bits(point.step) + 1<<48 - 1) >> 48)}
-	if point.isRounded {
-		code.unitBits |= roundedFlag
-	}
-	if point.step == 0 {
+}
+
+// computeResidual stores r in point.residual, and returns |r|², both in multiples of the point's norm.
+func (t *Table) computeResidual(point *Point, id AnchorID) float64 {
+	copy(point.residual, point.values)
+	t.addAnchorTo(point.residual, id, -1/point.norm)
+	return multiplyValues(point.residual, point.residual)
+}
+
+// Encode stores the code of point in slot, relative to the nearest of the origin and candidates.
+func (t *Table) Encode(slot uint32, point *Point, candidates []AnchorID) {
+	code := &point.code
+	code.factors = factors{norm: point.norm, hash: point.Hash, sourceStep: point.sourceStep}
+	if point.norm == 0 {
 		clear(code.levels)
+	} else {
+		code.anchorID, _ = t.selectAnchor(point, candidates)
+		t.encodeResidual(code, point, t.computeResidual(point, code.anchorID))
+	}
+	t.SetCode(slot, code)
+}
+
+func (t *Table) encodeResidual(code *Code, point *Point, squaredResidual float64) {
+	// A smaller residual is below the precision of the point, and its square may underflow.
+	const minSquare = 1e-24
+	residual, approximation := point.residual, point.approximation
+	if squaredResidual < minSquare {
+		clear(code.levels)
+		code.weight = -minSquare
 		return
 	}
-	center, residual, approximation := point.center, point.residual, point.approximation
-	clear(center)
-	vector.AddComponents(center, t.getAnchorComponents(anchorID), float32(t.anchors.factors.Items[anchorID].step/point.step))
-	for i, value := range point.values {
-		residual[i] = value - center[i]
+	quantize := func(step float64) (scale, squaredError float64) {
+		quantizeResidual(residual, float32(1/step), code.levels)
+		expandLevels(code.levels, 1, approximation)
+		scale = squaredResidual / multiplyValues(approximation, residual)
+		return scale, max(0, scale*scale*multiplyValues(approximation, approximation)-squaredResidual)
 	}
-	squaredResidual := vector.ComputeProduct(residual, residual)
-	var multiplier, scale float32
-	if squaredResidual > 0 {
-		multiplier = float32(1 / (levelStep * math.Sqrt(squaredResidual/float64(t.length))))
+	scale, squaredError := quantize(levelStep * math.Sqrt(squaredResidual/float64(t.length)))
+	if squaredError > maxSquaredError*squaredResidual {
+		scale, squaredError = quantize(float64(vector.FindLargestMagnitude(residual)) / ((maxLevel + 1) / 2))
 	}
-	quantizeResidual(residual, multiplier, code.levels, approximation)
-	if squaredResidual > 0 {
-		scale = float32(squaredResidual / vector.ComputeProduct(approximation, residual))
+	if squaredResidual < maxFineSquare {
+		code.weight, code.scale, code.errorNorm = float32(-squaredResidual), float32(scale), float32(math.Sqrt(squaredError))
+		return
 	}
-	residualError := approximation
-	for i, value := range approximation {
-		// The conversion prevents a fused multiply-add.
-		residualError[i] = float32(scale*value) - residual[i]
-	}
-
-	ratio := point.step / code.getUnit()
-	code.scale = float32(ratio * float64(scale))
-	code.squaredNorm = float32(ratio * ratio * vector.ComputeProduct(point.values, point.values))
-	errorNorm := float32(ratio * math.Sqrt(vector.ComputeProduct(residualError, residualError)))
-	anchorError := float32(ratio * ratio * vector.ComputeProduct(residualError, center))
-	code.errorNormBits = uint16((math.Float32bits(errorNorm) + 1<<16 - 1) >> 16)
-	code.anchorErrorBits = uint16((math.Float32bits(anchorError) + 1<<15) >> 16)
-}
-
-// quantizeResidual packs the level of each component of residual times multiplier, and stores 2*level - maxLevel
-// in approximation.
-func quantizeResidual(residual []float32, multiplier float32, levels []byte, approximation []float32) {
-	computeLevel := func(value float32) int32 {
-		// The conversion prevents a fused multiply-add.
-		return min(maxLevel, max(0, int32(float32(value*multiplier)+(maxLevel+1)/2)))
-	}
-	for start := 0; start < len(residual); start += blockLength {
-		block, output := (*[blockLength]float32)(residual[start:]), (*[blockLength]float32)(approximation[start:])
-		pairs := (*[blockBytes]byte)(levels[start/2:])
-		for i := range pairs {
-			low, high := computeLevel(block[i]), computeLevel(block[i+blockBytes])
-			pairs[i] = byte(low | high<<4)
-			output[i], output[i+blockBytes] = levelValues[low&maxLevel], levelValues[high&maxLevel]
-		}
+	x := point.values
+	parallelError := scale*multiplyValues(x, approximation) - multiplyValues(x, residual)
+	weight := 1 / (1 + parallelError)
+	code.weight, code.scale = float32(weight), float32(weight*scale)
+	code.errorNorm = float32(weight * math.Sqrt(max(0, squaredError-parallelError*parallelError)))
+	for i, length := range prefixLengths {
+		length = min(length, t.length)
+		code.prefixOffsets[i] = roundToHalf(
+			2*float64(code.scale)*multiplyValues(x[:length], approximation) - multiplyValues(residual[:length], residual))
 	}
 }
 
-// levelValues holds 2*level - maxLevel.
-var levelValues = [maxLevel + 1]float32{-15, -13, -11, -9, -7, -5, -3, -1, 1, 3, 5, 7, 9, 11, 13, 15}
+// HasPoint reports whether the code of slot has the hash of point, and the bounds that follow from it hold for point.
+func (t *Table) HasPoint(slot uint32, point *Point) bool {
+	f := &t.factors.Items[slot]
+	if f.hash != point.Hash || !(math.Abs(f.norm-point.norm) <= float64Margin*f.norm) {
+		return false
+	}
+	t.DecodeRotated(slot, point.approximation)
+	distance := vector.ComputePreciseDistance(vector.L2, point.values, point.approximation)
+	return distance <= float64(f.errorNorm)*(1+positionError)+positionError
+}
 
-// decodeRotated stores the approximation of x in values, in multiples of the unit that it returns.
-func (t *Table) decodeRotated(slot uint32, values []float32) (unit float64) {
+// DecodeRotated stores the approximation of x in values, which has the padded length, in multiples of GetSlotNorm.
+func (t *Table) DecodeRotated(slot uint32, values []float32) {
 	code := t.GetCode(slot)
-	if unit = code.getUnit(); unit == 0 {
-		clear(values)
-		return 0
-	}
 	expandLevels(code.levels, code.scale, values[:t.length])
-	vector.AddComponents(values, t.getAnchorComponents(code.anchorID), float32(t.anchors.factors.Items[code.anchorID].step/unit))
-	return unit
+	if code.norm > 0 {
+		t.addAnchorTo(values, code.anchorID, code.getAnchorWeight()/code.norm)
+	}
 }
 
 // DecodeSlot stores in values the point that the code of slot represents, in the space of vector.CodeTable.MapQuery.
 func (t *Table) DecodeSlot(slot uint32, values []float32) {
-	buffers := t.acquireLinkBuffers()
-	defer t.linkBuffers.Put(buffers)
-	unit := t.decodeRotated(slot, buffers.values)
-	t.rotation.ApplyInverse(buffers.values)
-	for i, value := range buffers.values[:t.dimensions] {
-		values[i] = vector.RoundDistance(unit * float64(value))
-	}
-}
-
-// ComputeSlotNorm returns the length of the point that the code of slot was computed from.
-func (t *Table) ComputeSlotNorm(slot uint32) float64 {
-	f := &t.factors.Items[slot]
-	return f.getUnit() * math.Sqrt(float64(f.squaredNorm))
+	buffer := t.acquireDecodeBuffer()
+	t.DecodeRotated(slot, *buffer)
+	t.rotation.ApplyInverse(*buffer)
+	vector.ScaleValues(values[:t.dimensions], *buffer, t.GetSlotNorm(slot))
+	t.decodeBuffers.Put(buffer)
 }

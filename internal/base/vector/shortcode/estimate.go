@@ -2,6 +2,7 @@ package shortcode
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
 )
@@ -9,52 +10,15 @@ import (
 const (
 	// BoundErrors is the errorCount of a statistical bound. 1 of 740 normally distributed errors exceeds it.
 	BoundErrors = 3
-	// roundingMargin bounds the error that float32 arithmetic adds to a product, relative to the product of the lengths.
-	roundingMargin = 2e-6
 	// float64Margin bounds the relative error of a sum of squares in float64.
 	float64Margin = 1e-14
+	// float32Epsilon bounds the relative rounding of a float32.
+	float32Epsilon = 0x1p-23
 	// maxComponentError bounds the error of one component of an int8 code, in steps.
 	maxComponentError = 0.501
-	// halfPrecision bounds the relative error of anchorErrorBits.
-	halfPrecision = 1.0 / 256
+	// typicalPositionError is the part of positionError that a statistical bound allows for as a deviation.
+	typicalPositionError = 1e-7
 )
-
-// productEstimate is the estimate of <q, x> for one code.
-type productEstimate struct {
-	product float64
-	// squaredNorm is |x|², and sourceStep is at least the step of the int8 code that the code was computed from, or 0.
-	squaredNorm, sourceStep float64
-	// squaredCodeError is the square of the largest error that e can cause.
-	squaredCodeError float64
-	// anchorCorrection and queryCorrection are the known errors that have been subtracted from product.
-	anchorCorrection, queryCorrection float64
-}
-
-// estimateProduct takes the result of the kernel. Of e and of the query's rounding error, it subtracts the parts along
-// c and along q, which are known. What remains is small if q is nearly parallel to c, and x to q.
-func (t *Table) estimateProduct(query *Query, slot uint32, levelProduct int32, p *productEstimate) {
-	f := &t.factors.Items[slot]
-	terms, unit := t.getAnchorTerms(query, f.anchorID), f.getUnit()
-	residualProduct := unit * float64(f.scale) * query.step * (2*float64(levelProduct) - maxLevel*query.componentSum)
-	errorNorm := unit * expandHalf(f.errorNormBits)
-	p.sourceStep, p.squaredNorm = 0, unit*unit*float64(f.squaredNorm)
-	if f.IsRounded() {
-		p.sourceStep = unit
-	}
-	p.squaredCodeError = errorNorm * errorNorm * terms.squaredRemainder
-	p.anchorCorrection = terms.projection * unit * unit * expandHalf(f.anchorErrorBits)
-	p.product = terms.product + residualProduct - p.anchorCorrection
-	p.queryCorrection = p.product * query.parallelError
-	p.product -= p.queryCorrection
-}
-
-// computeSquaredDistance returns |q - x|² for their product. A zero vector has the cosine distance 1.
-func (t *Table) computeSquaredDistance(query *Query, squaredNorm, product float64) float64 {
-	if t.metric == vector.Cosine {
-		return clampToPositive(2 - 2*product)
-	}
-	return clampToPositive(query.squaredNorm + squaredNorm - 2*product)
-}
 
 // clampToPositive is faster than max, which must handle NaN and signed zeros.
 func clampToPositive(value float64) float64 {
@@ -64,91 +28,228 @@ func clampToPositive(value float64) float64 {
 	return value
 }
 
-// computeDistance converts an estimate of <q, x> to the units of vector.ComputePreciseDistance.
-func (t *Table) computeDistance(query *Query, squaredNorm, product float64) float64 {
+// multiplyBatch takes up to batchSize of slots. It also computes the products with their anchors.
+func (t *Table) multiplyBatch(q *Query, slots []uint32, products *[batchSize]int32) {
+	slots = slots[:min(batchSize, len(slots))]
+	var missing [batchSize]uint32
+	missingCount, factors, epoch := uint(0), t.factors.Items, q.epoch
+	for _, slot := range slots {
+		// This loop has no branch, because half of the anchors may be missing.
+		id := factors[slot].anchorID
+		entry, tag := &q.anchors[id%anchorCacheLength], epoch+uint64(id)
+		missing[missingCount%batchSize] = uint32(id)
+		missingCount, entry.tag = missingCount+uint(convertToInt(entry.tag != tag)), tag
+	}
+	if missingCount > 0 {
+		t.cacheAnchorProducts(q, missing[:missingCount], products)
+	}
+	multiplyRows(q.rounded.components, t.levels.Items, t.length/2, slots, products[:])
+}
+
+func convertToInt(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// estimateProduct returns <q, x> for an ordinary code, from its result of multiplyRows.
+func (t *Table) estimateProduct(q *Query, f *factors, levelProduct int32) float64 {
+	return float64(f.weight)*t.getAnchorProduct(q, f.anchorID) + f.norm*float64(f.scale)*q.rounded.multiplyLevels(levelProduct)
+}
+
+// estimateFineSquare returns |q - x|² for a fine code.
+func (t *Table) estimateFineSquare(q *Query, slot uint32, f *factors) (square float64, residual *queryResidual) {
+	residual = t.getQueryResidual(q, f.anchorID)
+	slots, product := [1]uint32{slot}, [4]int32{}
+	multiplyRows(residual.rounded.components, t.levels.Items, t.length/2, slots[:], product[:])
+	residualProduct := float64(f.scale) * residual.rounded.multiplyLevels(product[0])
+	return residual.squaredNorm - f.norm*(f.norm*float64(f.weight)+2*residualProduct), residual
+}
+
+// estimateFineProduct returns <q, x> for a fine code under Dot.
+func (t *Table) estimateFineProduct(q *Query, f *factors, levelProduct int32) float64 {
+	return t.getQueryResidual(q, f.anchorID).anchorProduct + f.norm*float64(f.scale)*q.rounded.multiplyLevels(levelProduct)
+}
+
+// estimateFineScore returns the score of a fine code, and its variance times the degrees of freedom.
+func (t *Table) estimateFineScore(q *Query, slot uint32, f *factors, levelProduct int32) (score, variance float64) {
+	squaredNorm := f.norm * f.norm
+	squaredError, squaredResidual := squaredNorm*float64(f.errorNorm)*float64(f.errorNorm), -squaredNorm*float64(f.weight)
+	if t.metric == vector.Dot {
+		variance = q.norm*q.norm*squaredError + q.rounded.squaredError*squaredResidual
+		rounding := typicalPositionError * q.norm * f.norm
+		return -t.estimateFineProduct(q, f, levelProduct), variance + float64(t.length)*rounding*rounding
+	}
+	square, residual := t.estimateFineSquare(q, slot, f)
+	weight, rounding := clampToPositive(square)+squaredError, typicalPositionError*(q.norm+f.norm)
+	variance = min(weight, residual.squaredNorm)*squaredError + residual.rounded.squaredError*squaredResidual +
+		float64(t.length)*rounding*rounding*(weight+rounding*rounding)
+	return square / 2, variance
+}
+
+// EstimateDistances stores the estimate of vector.ComputePreciseDistance from q to each of slots, lowered by
+// errorCount of its standard errors. Slots must be below the table's maxSlots.
+//
+// It works with scores: -<q, x> under Dot, and otherwise |q - x|² / 2. The errors of the code and of the query have
+// random directions because of the rotation. That of an int8 source is only assumed to have one.
+func (t *Table) EstimateDistances(q *Query, slots []uint32, errorCount float64, distances []float32) {
+	var (
+		products [batchSize]int32
+		scores   [batchSize]scoreEstimate
+	)
+	inverseFreedom := 1 / float64(t.length-1)
+	for start := 0; start < len(slots); start += batchSize {
+		batch := slots[start:min(len(slots), start+batchSize)]
+		t.multiplyBatch(q, batch, &products)
+		for remaining := t.estimateOrdinaryScores(q, batch, &products, &scores); remaining != 0; remaining &= remaining - 1 {
+			i := bits.TrailingZeros64(remaining)
+			t.estimateUnusualScore(q, batch[i], products[i], &scores[i])
+		}
+		for i, s := range scores[:len(batch)] {
+			score := s.score - errorCount*math.Sqrt(s.variance*inverseFreedom) - errorCount*s.bias
+			if t.metric == vector.Cosine {
+				distances[start+i] = float32(clampToPositive(score) * (1 - float32Epsilon))
+			} else {
+				distances[start+i] = t.convertScore(score)
+			}
+		}
+	}
+}
+
+// scoreEstimate has a variance that is multiplied by the degrees of freedom, and a bias that is divided by BoundErrors.
+type scoreEstimate struct{ score, variance, bias float64 }
+
+// estimateOrdinaryScores returns a bit for each of slots that is left to estimateUnusualScore. Its loop makes no call.
+func (t *Table) estimateOrdinaryScores(
+	q *Query, slots []uint32, products *[batchSize]int32, scores *[batchSize]scoreEstimate,
+) (remaining uint64) {
+	factors, squaredQueryNorm := t.factors.Items, q.norm*q.norm
+	var inverseSquare, base, normWeight float64
+	if q.norm > 0 {
+		inverseSquare = 1 / squaredQueryNorm
+	}
 	switch t.metric {
 	case vector.Cosine:
-		return clampToPositive(1 - product)
+		base = 1
 	case vector.L2:
-		return math.Sqrt(t.computeSquaredDistance(query, squaredNorm, product))
-	default:
-		return -product
+		base, normWeight = squaredQueryNorm/2, 0.5
+	case vector.Dot:
 	}
-}
-
-// EstimateDistances stores the estimate of vector.ComputePreciseDistance from query to each of slots, lowered by
-// errorCount of its standard errors. Slots must be below the table's maxSlots.
-func (t *Table) EstimateDistances(query *Query, slots []uint32, errorCount float64, distances []float64) {
-	var (
-		products [batchSize]int32
-		p        productEstimate
-	)
 	for i, slot := range slots {
-		if i%batchSize == 0 {
-			t.multiplyBatch(query, slots[i:], &products)
+		f, s := &factors[slot], &scores[i%batchSize]
+		entry := &q.anchors[f.anchorID%anchorCacheLength]
+		if entry.tag != q.getTag(f.anchorID) || f.isFine() {
+			remaining |= 1 << (i % batchSize)
 		}
-		t.estimateProduct(query, slot, products[i%batchSize], &p)
-		if errorCount != 0 {
-			p.product += t.computeMargin(query, &p, errorCount)
+		product := float64(f.weight)*entry.product + f.norm*float64(f.scale)*q.rounded.multiplyLevels(products[i%batchSize])
+		squaredNorm, squaredError := f.norm*f.norm, float64(f.errorNorm)*float64(f.errorNorm)
+		// Both errors act on the part of x that is orthogonal to q, whose estimate may be too short by the error.
+		orthogonalSquare := math.Abs(squaredNorm-product*product*inverseSquare) + squaredNorm*squaredError
+		s.score, s.bias = base+normWeight*squaredNorm-product, 0
+		s.variance = orthogonalSquare * (squaredQueryNorm*squaredError + q.rounded.squaredError)
+		if f.sourceStep != 0 {
+			t.addSourceError(s, f, squaredQueryNorm)
 		}
-		distances[i] = t.computeDistance(query, p.squaredNorm, p.product)
 	}
+	return remaining
 }
 
-func (t *Table) multiplyBatch(query *Query, slots []uint32, products *[batchSize]int32) {
-	slots = slots[:min(batchSize, len(slots))]
-	vector.PrefetchRows(t.factors.Items, 1, slots)
-	multiplyRows(query.components[:t.length], t.levels.Items, slots, products[:])
-}
-
-// computeMargin returns by how much p.product may be too low. The errors of the code and of the query have random
-// directions because of the rotation. That of an int8 source is only assumed to have one.
-func (t *Table) computeMargin(query *Query, p *productEstimate, errorCount float64) float64 {
-	queryError := query.squaredError * clampToPositive(p.squaredNorm-p.product*p.product*query.inverseSquaredNorm)
-	componentVariance := p.sourceStep * p.sourceStep * (1.0 / 12)
-	// The error of the int8 code acts on q under Dot. Otherwise it acts on q - x, and also lengthens it.
-	squaredWeight, bias, squaredScale := query.squaredNorm, 0.0, query.squaredNorm*p.squaredNorm
+// addSourceError adds the error of the int8 code. It acts on q under Dot. Otherwise it acts on q - x, and lengthens it.
+func (t *Table) addSourceError(s *scoreEstimate, f *factors, squaredQueryNorm float64) {
+	step := f.norm * f.sourceStep.expand()
+	squaredError := step * step * t.roundingFactor
 	if t.metric != vector.Dot {
-		squaredWeight = t.computeSquaredDistance(query, p.squaredNorm, p.product)
-		bias = float64(t.dimensions) * componentVariance / 2
+		squaredQueryNorm, s.bias = 2*math.Abs(s.score), squaredError*(0.5/BoundErrors)
 	}
-	variance := (p.squaredCodeError+queryError)/float64(t.length-1) + componentVariance*squaredWeight +
-		roundingMargin*roundingMargin*squaredScale
-	if t.metric == vector.L2 {
-		// These are the precisions of |x|² in float32, and of |q|² in float64.
-		bias += roundingMargin*p.squaredNorm + float64Margin*query.squaredNorm
-	}
-	return bias + errorCount*math.Sqrt(variance)
+	s.variance += squaredError * squaredQueryNorm
 }
 
-// ComputeLowerBounds stores, for each of slots, a value that is at most vector.ComputePreciseDistance from query to
-// any embedding with that slot's code. Unlike EstimateDistances, it holds for errors of any direction.
-func (t *Table) ComputeLowerBounds(query *Query, slots []uint32, bounds []float64) {
-	var (
-		products [batchSize]int32
-		p        productEstimate
-	)
-	queryNorm, queryErrorNorm := math.Sqrt(query.squaredNorm), math.Sqrt(query.squaredError)
+// estimateUnusualScore takes a fine code, or one whose anchor another has displaced from the cache.
+func (t *Table) estimateUnusualScore(q *Query, slot uint32, levelProduct int32, s *scoreEstimate) {
+	f := &t.factors.Items[slot]
+	if f.isFine() && q.norm > 0 {
+		s.score, s.variance = t.estimateFineScore(q, slot, f, levelProduct)
+		t.addSourceError(s, f, q.norm*q.norm)
+		return
+	}
+	var scores [batchSize]scoreEstimate
+	t.getAnchorProduct(q, f.anchorID)
+	t.estimateOrdinaryScores(q, []uint32{slot}, &[batchSize]int32{levelProduct}, &scores)
+	*s = scores[0]
+}
+
+// convertScore returns a float32 whose vector.ExpandDistance is at most the distance of score.
+func (t *Table) convertScore(score float64) float32 {
+	if t.metric != vector.Dot {
+		score = clampToPositive(score)
+	}
+	if t.metric == vector.L2 {
+		score = math.Sqrt(2 * score)
+	}
+	return vector.RoundLowerBound(score)
+}
+
+// ComputeLowerBounds stores, for each of slots, a value that is at most vector.ComputePreciseDistance from q to any
+// embedding for which HasPoint holds. Unlike EstimateDistances, it holds for errors of any direction.
+func (t *Table) ComputeLowerBounds(q *Query, slots []uint32, bounds []float32) {
+	var products [batchSize]int32
 	maxErrorSteps := maxComponentError * math.Sqrt(float64(t.dimensions))
 	for i, slot := range slots {
 		if i%batchSize == 0 {
-			t.multiplyBatch(query, slots[i:], &products)
+			t.multiplyBatch(q, slots[i:], &products)
 		}
-		t.estimateProduct(query, slot, products[i%batchSize], &p)
-		norm, errorNorm := math.Sqrt(p.squaredNorm), maxErrorSteps*p.sourceStep
-		product := p.product + p.queryCorrection + math.Sqrt(p.squaredCodeError) +
-			halfPrecision*math.Abs(p.anchorCorrection) + (queryErrorNorm+roundingMargin*queryNorm)*norm
+		f := &t.factors.Items[slot]
+		// The embedding is within radius times its length of the point that the code approximates.
+		radius := maxErrorSteps*f.sourceStep.expand() + 2*positionError
+		if t.metric == vector.Cosine {
+			// It bounds a sine, and the distance needs the chord.
+			radius *= 1 + radius*radius
+		}
+		// bound is the distance under Dot, and otherwise |q - x|.
+		var bound float64
+		switch {
+		case (q.norm == 0 || f.norm == 0) && t.metric == vector.Cosine:
+			bounds[i] = 1
+			continue
+		case f.isFine() && q.norm > 0:
+			bound = t.boundFineCode(q, slot, f, products[i%batchSize])
+		default:
+			bound = t.boundOrdinaryCode(q, f, products[i%batchSize])
+		}
 		if t.metric == vector.Dot {
-			bounds[i] = -product - errorNorm*queryNorm
+			bounds[i] = vector.RoundLowerBound(bound - radius*f.norm*q.norm)
 			continue
 		}
-		distance := math.Sqrt(t.computeSquaredDistance(query, p.squaredNorm*(1-roundingMargin), product)) * (1 - roundingMargin)
-		if t.metric == vector.L2 {
-			bounds[i] = clampToPositive(distance - errorNorm)
-			continue
-		}
-		// errorNorm bounds the sine of the angle between the embedding and its int8 code.
-		chord := clampToPositive(distance - errorNorm*(1+errorNorm*errorNorm))
-		bounds[i] = chord * chord / 2
+		bound = clampToPositive(bound - radius*f.norm - positionError*q.norm)
+		bounds[i] = t.convertScore(bound * bound / 2)
 	}
+}
+
+// boundOrdinaryCode applies the triangle inequality to the chords between directions.
+func (t *Table) boundOrdinaryCode(q *Query, f *factors, levelProduct int32) float64 {
+	var chord float64
+	norms := q.norm * f.norm
+	if norms > 0 {
+		// These are the tangents of the angles by which the approximations deviate.
+		codeError, queryError := float64(f.errorNorm), math.Sqrt(q.rounded.squaredError)/q.norm
+		cosine := t.estimateProduct(q, f, levelProduct) / (norms * math.Sqrt((1+codeError*codeError)*(1+queryError*queryError)))
+		chord = math.Sqrt(clampToPositive(2 - 2*cosine - 2*positionError))
+		chord = clampToPositive(chord - codeError*(1+codeError*codeError) - queryError)
+	}
+	if t.metric == vector.Dot {
+		return norms * (chord*chord/2 - 1)
+	}
+	return math.Sqrt((q.norm-f.norm)*(q.norm-f.norm) + norms*chord*chord)
+}
+
+func (t *Table) boundFineCode(q *Query, slot uint32, f *factors, levelProduct int32) float64 {
+	errorNorm := f.norm * float64(f.errorNorm)
+	approximationNorm := math.Sqrt(errorNorm*errorNorm - f.norm*f.norm*float64(f.weight))
+	if t.metric == vector.Dot {
+		return -t.estimateFineProduct(q, f, levelProduct) - q.norm*errorNorm - math.Sqrt(q.rounded.squaredError)*approximationNorm
+	}
+	square, residual := t.estimateFineSquare(q, slot, f)
+	roundingNorm := math.Sqrt(residual.rounded.squaredError) + positionError*approximationNorm
+	return math.Sqrt(clampToPositive(square+errorNorm*errorNorm-2*roundingNorm*approximationNorm)) - errorNorm
 }

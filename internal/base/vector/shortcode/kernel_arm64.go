@@ -1,4 +1,4 @@
 package shortcode
 
 //go:noescape
-func multiplyRows(query, table []byte, slots []uint32, products []int32)
+func multiplyRows(query, table []byte, rowBytes int, slots []uint32, products []int32)

@@ -14,27 +14,28 @@
 	SMLAL2_16B(a+1, b+1, scratch) \
 	SADALP_8H(scratch, sums)
 
-// Registers: R0 query, R1 row bytes, R2 table, R3 slots, R4 remaining slots, R5 products, R6 row, R7 position in
+// Registers: R0 query, R1 bytes to read of a row, R12 row bytes, R2 table, R3 slots, R4 remaining slots, R5 products, R6 row, R7 position in
 // the query, R8 remaining bytes, R11 the next row, which is prefetched.
-TEXT ·multiplyRows(SB), NOSPLIT, $0-96
+TEXT ·multiplyRows(SB), NOSPLIT, $0-104
 	MOVD  query_base+0(FP), R0
 	MOVD  query_len+8(FP), R1
 	LSR   $1, R1
 	MOVD  table_base+24(FP), R2
-	MOVD  slots_base+48(FP), R3
-	MOVD  slots_len+56(FP), R4
-	MOVD  products_base+72(FP), R5
+	MOVD  rowBytes+48(FP), R12
+	MOVD  slots_base+56(FP), R3
+	MOVD  slots_len+64(FP), R4
+	MOVD  products_base+80(FP), R5
 	CBZ   R4, done
 	VMOVI $15, V18.B16
 
 row:
 	MOVWU.P 4(R3), R6
-	MADD    R6, R2, R1, R6
+	MADD    R6, R2, R12, R6
 	MOVD    R6, R11
 	SUBS    $1, R4
 	BEQ     3(PC)
 	MOVWU   (R3), R11
-	MADD    R11, R2, R1, R11
+	MADD    R11, R2, R12, R11
 	MOVD    R0, R7
 	MOVD    R1, R8
 	VEOR    V16.B16, V16.B16, V16.B16

@@ -2,6 +2,6 @@
 
 package shortcode
 
-func multiplyRows(query, table []byte, slots []uint32, products []int32) {
-	multiplyRowsPortable(query, table, slots, products)
+func multiplyRows(query, table []byte, rowBytes int, slots []uint32, products []int32) {
+	multiplyRowsPortable(query, table, rowBytes, slots, products)
 }

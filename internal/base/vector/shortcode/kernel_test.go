@@ -1,13 +1,14 @@
 package shortcode
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-func checkKernel(t *testing.T, kernel func(query, table []byte, slots []uint32, products []int32)) {
+func checkKernel(t *testing.T, kernel func(query, table []byte, rowBytes int, slots []uint32, products []int32)) {
 	const rowCount = 9
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, length := range []int{64, 128, 192, 768, 4096} {
@@ -26,9 +27,11 @@ func checkKernel(t *testing.T, kernel func(query, table []byte, slots []uint32, 
 					slots[i] = random.Uint32N(rowCount)
 				}
 				// The last element must stay 0.
-				expected, products := make([]int32, slotCount+1), make([]int32, slotCount+1)
-				multiplyRowsPortable(query, table, slots, expected)
-				kernel(query, table, slots, products)
+				expected, products := make([]int32, 9), make([]int32, 9)
+				prefix := query[:blockLength*(1+slotCount*(length/blockLength-1)/5)]
+				multiplyRowsPortable(prefix, table, length/2, slots, expected)
+				kernel(prefix, table, length/2, slots, products)
+				clear(products[slotCount : (slotCount+3)/4*4])
 				require.Equal(t, expected, products, "length %d, slots %v", length, slots)
 			}
 		}
@@ -45,4 +48,29 @@ func TestExpandedLevelsEqualPortable(t *testing.T) {
 	expandLevelsPortable(levels, 0.3, expected)
 	expandLevels(levels, 0.3, values)
 	require.Equal(t, expected, values)
+}
+
+func TestQuantizedResidualEqualsPortable(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	residual, expected, levels := make([]float32, 512), make([]byte, 256), make([]byte, 256)
+	for i := range residual {
+		residual[i] = float32(random.NormFloat64() * float64(1+i%3*20))
+	}
+	quantizeResidualPortable(residual, 3, expected)
+	quantizeResidual(residual, 3, levels)
+	require.Equal(t, expected, levels)
+}
+
+func TestCombinedLevelsEqualPortable(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	levels, anchor, expected, components := make([]byte, 256), make([]byte, 512), make([]byte, 512), make([]byte, 512)
+	for range 100 {
+		for i := range anchor {
+			anchor[i], levels[i/2] = byte(random.IntN(255)-127), byte(random.Uint32())
+		}
+		anchorWeight, levelWeight := int16(random.IntN(1<<15)), int16(random.IntN(9*levelWeightUnit))
+		require.Equal(t, fmt.Sprint(combineLevelsPortable(levels, anchor, expected, anchorWeight, levelWeight)),
+			fmt.Sprint(combineLevels(levels, anchor, components, anchorWeight, levelWeight)))
+		require.Equal(t, expected, components)
+	}
 }

@@ -2,77 +2,169 @@ package shortcode
 
 import (
 	"math"
+	"math/bits"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 const (
-	// sourceCacheLength covers the searches that a graph's worker interleaves, and the neighbors that it selects.
-	sourceCacheLength = 64
+	// sourceCacheLength covers the searches that a graph's worker interleaves.
+	sourceCacheLength = 8
 	// minLinkNorm keeps the link distances of Dot defined for zero vectors.
 	minLinkNorm = math.SmallestNonzeroFloat32
 )
 
-// linkSource is a decoded code, which takes as long to compute as many distances.
+// linkSource is a code as a query. Its rounded components may be a prefix.
 type linkSource struct {
-	// code identifies the entry, because a slot may be reused.
-	code  Code
-	query Query
+	Query
+	slot uint32
+	// factors identifies the code, because a slot may be reused.
+	factors factors
+	// offset is the part of a squared distance that depends only on the source.
+	offset float64
+	// hasValues says that Query.values is set, which only the distances to fine codes need.
+	hasValues bool
 }
 
-type linkBuffers struct {
-	values  []float32
-	sources [sourceCacheLength]*linkSource
+type linkSourceCache struct {
+	// keys holds the slot and the prefix length of each of sources.
+	keys      [sourceCacheLength]uint64
+	sources   [sourceCacheLength]linkSource
+	nextIndex int
 }
 
-func (t *Table) acquireLinkBuffers() *linkBuffers {
-	if buffers, ok := t.linkBuffers.Get().(*linkBuffers); ok {
-		return buffers
+// ListPrefixLengths returns the values of prefixLength in ascending order. The last is that of a whole code.
+func (t *Table) ListPrefixLengths() []int {
+	return append(slices.DeleteFunc(slices.Clone(prefixLengths[:]), func(length int) bool { return 2*length > t.length }), t.length)
+}
+
+func (t *Table) getLinkSource(cache *linkSourceCache, slot uint32, prefixLength int) *linkSource {
+	key := uint64(prefixLength)<<32 | uint64(slot)
+	index := slices.Index(cache.keys[:], key)
+	if index < 0 {
+		index, cache.nextIndex = cache.nextIndex, (cache.nextIndex+1)%sourceCacheLength
+		cache.keys[index] = key
+	} else if cache.sources[index].factors == t.factors.Items[slot] {
+		return &cache.sources[index]
 	}
-	return &linkBuffers{values: make([]float32, t.length)}
+	t.decodeLinkSource(&cache.sources[index], slot, prefixLength)
+	return &cache.sources[index]
 }
 
-func (t *Table) getLinkSource(buffers *linkBuffers, slot uint32) *linkSource {
-	entry, code := &buffers.sources[slot%sourceCacheLength], t.GetCode(slot)
-	if *entry == nil {
-		*entry = &linkSource{query: Query{components: make([]byte, t.length)}}
+func (t *Table) decodeLinkSource(s *linkSource, slot uint32, prefixLength int) {
+	s.reset(t.length)
+	s.slot, s.factors, s.hasValues = slot, t.factors.Items[slot], false
+	f, v := &s.factors, &s.rounded
+	s.norm, v.components = f.norm, v.components[:prefixLength]
+	var squareSum int32
+	if a := &t.anchors.factors.Items[f.anchorID]; a.depth <= 1 {
+		anchorStep, levelScale := f.getAnchorWeight()*a.step, f.norm*float64(f.scale)
+		v.step = anchorStep + levelScale*maxLevel/math.MaxInt8 + math.SmallestNonzeroFloat64
+		var sum int32
+		sum, squareSum = combineLevels(t.getLevels(slot), t.getAnchorComponents(f.anchorID), v.components,
+			int16(anchorStep/v.step*math.MaxInt16), int16(levelScale/v.step*levelWeightUnit))
+		v.offset = maxLevel * float64(sum)
+	} else {
+		t.decodeSourceValues(s)
+		v.step = f.norm * float64(vector.Quantize(s.values[:prefixLength], v.components)) / math.MaxInt8
+		v.offset = maxLevel * multiplyComponents(v.components, unitComponents)
+		squareSum = int32(multiplyComponents(v.components, v.components))
 	}
-	source := *entry
-	if !source.code.Equal(&code) {
-		source.code = Code{levels: append(source.code.levels[:0], code.levels...), factors: code.factors}
-		source.query.quantize(buffers.values, t.decodeRotated(slot, buffers.values))
-	}
-	return source
+	squaredNorm := f.norm * f.norm
+	squaredError := squaredNorm * float64(f.errorNorm) * float64(f.errorNorm)
+	squaredPrefix := v.step * v.step * float64(squareSum)
+	// The source's error adds its square to each distance from the decoded point.
+	s.offset = squaredPrefix - squaredError*float64(prefixLength)/float64(t.length)
 }
 
-// ComputeLinkDistances estimates the results of vector.CodeTable.ComputeLinkDistances. They are not quite symmetric.
-func (t *Table) ComputeLinkDistances(sourceSlot uint32, slots []uint32, distances []float32) {
-	buffers := t.acquireLinkBuffers()
-	defer t.linkBuffers.Put(buffers)
-	source, sourceNorm := t.getLinkSource(buffers, sourceSlot), t.ComputeSlotNorm(sourceSlot)
-	// The source's error adds its square to each squared distance.
-	errorNorm := source.code.getUnit() * expandHalf(source.code.errorNormBits)
-	offset := source.query.roundedSquaredNorm - errorNorm*errorNorm
+func (t *Table) decodeSourceValues(s *linkSource) {
+	if !s.hasValues {
+		t.DecodeRotated(s.slot, s.values)
+		s.hasValues = true
+	}
+}
+
+// EstimateLinkDistances estimates the results of vector.CodeTable.ComputeLinkDistances from prefixLength components,
+// which is an element of ListPrefixLengths. They are not quite symmetric.
+func (t *Table) EstimateLinkDistances(sourceSlot uint32, slots []uint32, prefixLength int, distances []float32) {
+	cache, ok := t.linkSources.Get().(*linkSourceCache)
+	if !ok {
+		cache = &linkSourceCache{}
+	}
+	s := t.getLinkSource(cache, sourceSlot, prefixLength)
 	var (
 		products [batchSize]int32
-		p        productEstimate
+		squares  [batchSize]float64
 	)
-	for i, slot := range slots {
-		if i%batchSize == 0 {
-			t.multiplyBatch(&source.query, slots[i:], &products)
+	for start := 0; start < len(slots); start += batchSize {
+		batch := slots[start:min(len(slots), start+batchSize)]
+		t.multiplyBatch(&s.Query, batch, &products)
+		for remaining := t.estimateOrdinaryLinks(s, batch, &products, &squares); remaining != 0; remaining &= remaining - 1 {
+			i := bits.TrailingZeros64(remaining)
+			squares[i] = t.estimateUnusualLink(s, batch[i], products[i])
 		}
-		t.estimateProduct(&source.query, slot, products[i%batchSize], &p)
-		squaredDistance := clampToPositive(offset + p.squaredNorm - 2*p.product)
-		switch {
-		case t.metric == vector.L2:
-			distances[i] = vector.RoundDistance(math.Sqrt(squaredDistance))
-		case t.metric == vector.Dot:
-			norms := (sourceNorm + minLinkNorm) * (math.Sqrt(p.squaredNorm) + minLinkNorm)
-			distances[i] = vector.RoundDistance(math.Sqrt(squaredDistance) / norms)
-		case sourceNorm == 0 || p.squaredNorm == 0:
-			distances[i] = 1
-		default:
-			distances[i] = float32(squaredDistance / 2)
+		// A negative estimate is noise, and a distance of 0 would make a graph treat distinct embeddings as copies.
+		if output := distances[start:][:len(batch)]; t.metric == vector.Cosine {
+			for i, square := range squares[:len(output)] {
+				output[i] = float32(math.Abs(square) * 0.5)
+			}
+		} else {
+			for i, slot := range batch {
+				output[i] = ConvertToLinkDistance(t.metric, math.Abs(squares[i]), s.norm, t.GetSlotNorm(slot))
+			}
 		}
 	}
+	t.linkSources.Put(cache)
+}
+
+// estimateOrdinaryLinks is like estimateOrdinaryScores, for squared Euclidean distances.
+func (t *Table) estimateOrdinaryLinks(
+	s *linkSource, slots []uint32, products *[batchSize]int32, squares *[batchSize]float64,
+) (remaining uint64) {
+	factors, prefixLength, offset := t.factors.Items, len(s.rounded.components), s.offset
+	isWhole, prefixIndex, extrapolation := prefixLength == t.length, getPrefixIndex(prefixLength), float64(t.length)/float64(prefixLength)
+	productWeight, productOffset := 4*s.rounded.step, 2*s.rounded.step*s.rounded.offset
+	for i, slot := range slots {
+		f, index := &factors[slot], uint(i)%batchSize
+		entry := &s.anchors[f.anchorID%anchorCacheLength]
+		if entry.tag != s.getTag(f.anchorID) || f.isFine() {
+			remaining |= 1 << index
+		}
+		levelTerm := float64(f.scale) * (productOffset - productWeight*float64(products[index]))
+		if isWhole {
+			squares[index] = offset - 2*float64(f.weight)*entry.product + f.norm*(f.norm+levelTerm)
+		} else {
+			squares[index] = extrapolation * (offset - 2*entry.product + f.norm*(f.norm*f.prefixOffsets[prefixIndex&1].expand()+levelTerm))
+		}
+	}
+	return remaining
+}
+
+// estimateUnusualLink is like estimateUnusualScore.
+func (t *Table) estimateUnusualLink(s *linkSource, slot uint32, levelProduct int32) float64 {
+	f := &t.factors.Items[slot]
+	if f.isFine() {
+		return t.estimateFineLink(s, slot, f)
+	}
+	var squares [batchSize]float64
+	t.getAnchorProduct(&s.Query, f.anchorID)
+	t.estimateOrdinaryLinks(s, []uint32{slot}, &[batchSize]int32{levelProduct}, &squares)
+	return squares[0]
+}
+
+func (t *Table) estimateFineLink(s *linkSource, slot uint32, f *factors) float64 {
+	t.decodeSourceValues(s)
+	square, _ := t.estimateFineSquare(&s.Query, slot, f)
+	errorNorm := s.norm * float64(s.factors.errorNorm)
+	return square - errorNorm*errorNorm
+}
+
+// ConvertToLinkDistance takes the squared Euclidean distance between two points, and their lengths, under L2 or Dot.
+func ConvertToLinkDistance(metric vector.Metric, square, normA, normB float64) float32 {
+	distance := math.Sqrt(square)
+	if metric == vector.Dot {
+		distance /= (normA + minLinkNorm) * (normB + minLinkNorm)
+	}
+	return vector.RoundDistance(distance)
 }

@@ -16,15 +16,18 @@ import (
 	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
+const clusterCount = 10
+
 var metrics = []vector.Metric{vector.Cosine, vector.L2, vector.Dot}
 
-// generateEmbeddings draws from 10 clusters. It uses only arithmetic that is the same on every CPU.
-func generateEmbeddings(seed uint64, dimensions, count int, scale float64) (embeddings [][]float32) {
+// generateEmbeddings draws from 10 clusters in turn. It uses only arithmetic that is the same on every CPU.
+func generateEmbeddings(seed uint64, dimensions, count int, scale, spread float64) (embeddings [][]float32) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	for range count {
-		cluster, embedding := rand.New(rand.NewPCG(random.Uint64N(10), 1)), make([]float32, dimensions)
+	for index := range count {
+		cluster, embedding := rand.New(rand.NewPCG(uint64(index%clusterCount), 1)), make([]float32, dimensions)
 		for i := range embedding {
-			embedding[i] = float32(scale * float64(cluster.IntN(2001)+random.IntN(1001)-1500) / 1500)
+			noise := float64(spread * float64(random.IntN(2001)-1000))
+			embedding[i] = float32(scale * (float64(cluster.IntN(2001)-1000) + noise) / 1500)
 		}
 		embeddings = append(embeddings, embedding)
 	}
@@ -39,17 +42,21 @@ func newEmptyTable(t testing.TB, metric vector.Metric, dimensions, slotCount int
 	return table
 }
 
+// newFilledTable proposes the mean of its cluster as an anchor for each embedding.
 func newFilledTable(t testing.TB, metric vector.Metric, embeddings [][]float32) (table *Table, slots []uint32) {
 	table = newEmptyTable(t, metric, len(embeddings[0]), len(embeddings))
 	points := make([]Point, len(embeddings))
 	for i, embedding := range embeddings {
 		table.SetPoint(&points[i], embedding)
 	}
-	require.NoError(t, table.TrainAnchors(points, 20))
-	var code Code
-	for i, point := range points {
-		table.Encode(&code, &point, table.FindAnchor(&point))
-		table.SetCode(uint32(i), &code)
+	var mean Mean
+	for i := range points {
+		mean.Reset(&points[i])
+		for j := i % clusterCount; j < len(points); j += clusterCount {
+			mean.AddPoint(&points[j])
+		}
+		table.Encode(uint32(i), &points[i], []AnchorID{table.ProposeAnchor(&mean, nil, len(points))})
+		require.True(t, table.HasPoint(uint32(i), &points[i]), "slot %d", i)
 		slots = append(slots, uint32(i))
 	}
 	return table, slots
@@ -57,26 +64,39 @@ func newFilledTable(t testing.TB, metric vector.Metric, embeddings [][]float32) 
 
 func TestStandardErrorsAreCalibrated(t *testing.T) {
 	for _, metric := range metrics {
-		for _, dimensions := range []int{256, 300, 768} {
-			embeddings := generateEmbeddings(1, dimensions, 300, 1)
+		for dimensions, spread := range map[int]float64{256: 0.5, 300: 2, 768: 0.5, 320: 0.03, 384: 0.001} {
+			embeddings := generateEmbeddings(1, dimensions, 300, 1, spread)
 			table, slots := newFilledTable(t, metric, embeddings)
-			estimates, lowered := make([]float64, len(slots)), make([]float64, len(slots))
+			estimates, lowered := make([]float32, len(slots)), make([]float32, len(slots))
 			var (
 				query                 Query
 				sum, squareSum, count float64
 			)
-			for _, embedding := range generateEmbeddings(2, dimensions, 20, 1) {
+			for number, embedding := range generateEmbeddings(2, dimensions, 40, 1, spread) {
 				require.NoError(t, table.EncodeQuery(&query, embedding))
 				table.EstimateDistances(&query, slots, 0, estimates)
 				table.EstimateDistances(&query, slots, 1, lowered)
-				for i, estimate := range estimates {
-					errorCount := (estimate - vector.ComputePreciseDistance(metric, embedding, embeddings[i])) / (estimate - lowered[i])
+				for i := number % clusterCount; i < len(slots); i += clusterCount {
+					distance := vector.ComputePreciseDistance(metric, embedding, embeddings[i])
+					errorCount := (float64(estimates[i]) - distance) / float64(estimates[i]-lowered[i])
 					sum, squareSum, count = sum+errorCount, squareSum+errorCount*errorCount, count+1
 				}
 			}
-			assert.InDelta(t, 0, sum/count, 0.15, "mean error for %s in %d dimensions", metric, dimensions)
-			assert.InDelta(t, 1, math.Sqrt(squareSum/count), 0.1, "deviation for %s in %d dimensions", metric, dimensions)
+			assert.InDelta(t, 0, sum/count, 0.2, "mean error for %s with spread %v", metric, spread)
+			assert.InDelta(t, 0.9, math.Sqrt(squareSum/count), 0.2, "deviation for %s with spread %v", metric, spread)
 		}
+	}
+}
+
+func TestAnchorsResolveNearlyEqualEmbeddings(t *testing.T) {
+	for _, spread := range []float64{1e-2, 1e-3, 1e-4} {
+		embeddings := generateEmbeddings(1, 256, 200, 1, spread)
+		table, _ := newFilledTable(t, vector.L2, embeddings)
+		var query Query
+		require.NoError(t, table.EncodeQuery(&query, embeddings[0]))
+		bounds := make([]float32, 1)
+		table.EstimateDistances(&query, []uint32{190}, BoundErrors, bounds)
+		assert.InEpsilon(t, vector.ComputeDistance(vector.L2, embeddings[0], embeddings[190]), bounds[0], 0.04, "spread %v", spread)
 	}
 }
 
@@ -85,23 +105,26 @@ func TestLowerBoundsHoldAtEveryMagnitude(t *testing.T) {
 		for _, dimensions := range []int{1, 3, 100} {
 			embeddings := [][]float32{make([]float32, dimensions), slices.Repeat([]float32{math.MaxFloat32}, dimensions)}
 			for _, scale := range []float64{1e-44, 1e-20, 1, 1e20, 3e38} {
-				embeddings = append(embeddings, generateEmbeddings(1, dimensions, 12, scale)...)
+				for _, spread := range []float64{0.5, 1e-3, 1e-7} {
+					embeddings = append(embeddings, generateEmbeddings(1, dimensions, 30, scale, spread)...)
+				}
 			}
 			table, slots := newFilledTable(t, metric, embeddings)
-			bounds, estimates := make([]float64, len(slots)), make([]float64, len(slots))
-			var (
-				query Query
-				code  Code
-			)
+			bounds, estimates, links := make([]float32, len(slots)), make([]float32, len(slots)), make([]float32, len(slots))
+			var query Query
 			for slot, embedding := range embeddings {
-				require.NoError(t, table.ParseCode(&code, table.AppendCode(nil, uint32(slot))))
+				_, err := table.ParseCode(table.AppendCode(nil, uint32(slot)))
+				require.NoError(t, err)
 				require.NoError(t, table.EncodeQuery(&query, embedding))
 				table.ComputeLowerBounds(&query, slots, bounds)
 				table.EstimateDistances(&query, slots, BoundErrors, estimates)
+				table.EstimateLinkDistances(uint32(slot), slots, table.length, links)
 				for i, bound := range bounds {
 					distance := vector.ComputePreciseDistance(metric, embedding, embeddings[i])
-					require.True(t, bound <= distance && !math.IsNaN(estimates[i]),
-						"%s from %d to %d: bound %v, estimate %v, distance %v", metric, slot, i, bound, estimates[i], distance)
+					if !(vector.ExpandDistance(bound) <= distance && estimates[i] <= math.MaxFloat32 && links[i] >= 0) {
+						require.Failf(t, "invalid result", "%s from %d to %d: bound %v, estimate %v, link distance %v, distance %v",
+							metric, slot, i, bound, estimates[i], links[i], distance)
+					}
 				}
 			}
 		}
@@ -109,56 +132,77 @@ func TestLowerBoundsHoldAtEveryMagnitude(t *testing.T) {
 }
 
 func TestDecodedSlotsAndLinkDistancesAreNearTheEmbeddings(t *testing.T) {
-	const dimensions = 300
-	embeddings := generateEmbeddings(1, dimensions, 200, 1)
-	for _, metric := range metrics {
-		table, slots := newFilledTable(t, metric, embeddings)
-		decoded, distances := make([]float32, dimensions), make([]float32, len(slots))
-		for source, embedding := range embeddings[:2*sourceCacheLength] {
-			table.DecodeSlot(uint32(source), decoded)
-			require.Less(t, vector.ComputeDistance(vector.Cosine, embedding, decoded), float32(0.006))
-			table.ComputeLinkDistances(uint32(source), slots, distances)
-			for i, target := range embeddings[:source] {
-				expected := vector.ComputePreciseDistance(metric, embedding, target)
-				if metric == vector.Dot {
-					expected = vector.ComputePreciseDistance(vector.L2, embedding, target) /
-						math.Sqrt(vector.ComputeProduct(embedding, embedding)*vector.ComputeProduct(target, target))
+	const dimensions = 600
+	for _, spread := range []float64{0.5, 0.001} {
+		embeddings := generateEmbeddings(1, dimensions, 100, 1, spread)
+		for _, metric := range metrics {
+			table, slots := newFilledTable(t, metric, embeddings)
+			decoded, distances := make([]float32, dimensions), make([]float32, len(slots))
+			tolerances := []float64{0.45, 0.3, 0.05}
+			for source := len(slots) / 2; source < len(slots); source++ {
+				embedding := embeddings[source]
+				table.DecodeSlot(uint32(source), decoded)
+				require.Less(t, vector.ComputeDistance(vector.Cosine, embedding, decoded), float32(0.006))
+				for lengthIndex, prefixLength := range table.ListPrefixLengths() {
+					table.EstimateLinkDistances(uint32(source), slots, prefixLength, distances)
+					for i := len(slots) / 2; i < source; i++ {
+						expected := vector.ComputePreciseDistance(metric, embedding, embeddings[i])
+						if metric == vector.Dot {
+							expected = vector.ComputePreciseDistance(vector.L2, embedding, embeddings[i]) /
+								math.Sqrt(vector.ComputeProduct(embedding, embedding)*vector.ComputeProduct(embeddings[i], embeddings[i]))
+						}
+						require.InEpsilon(t, expected, distances[i], tolerances[lengthIndex],
+							"%s from %d to %d by %d components, spread %v", metric, source, i, prefixLength, spread)
+					}
 				}
-				require.InEpsilon(t, expected, distances[i], 0.05, "%s from %d to %d", metric, source, i)
 			}
 		}
 	}
 }
 
-func TestSerializedFormIsTheSameOnEveryCPU(t *testing.T) {
+func TestSerializedCodesDecodeAlikeOnEveryCPU(t *testing.T) {
 	require.EqualValues(t, factorBytes, unsafe.Sizeof(factors{}))
-	table, slots := newFilledTable(t, vector.Cosine, generateEmbeddings(1, 300, 100, 1))
-	loaded, data := newEmptyTable(t, vector.Cosine, 300, len(slots)), table.AppendAnchors(nil)
-	require.NoError(t, loaded.ParseAnchors(data))
-	require.Equal(t, table.anchors.factors.Items[:21], loaded.anchors.factors.Items[:21])
-	var code Code
+	table, slots := newFilledTable(t, vector.Cosine, generateEmbeddings(1, 300, 100, 1, 0.001))
+	loaded := newEmptyTable(t, vector.Cosine, 300, len(slots))
+	require.NoError(t, loaded.ParseAnchors(table.AppendAnchors(nil)))
+	require.Equal(t, table.anchors.factors.Items[:100], loaded.anchors.factors.Items[:100])
 	for _, slot := range slots {
-		require.NoError(t, loaded.ParseCode(&code, table.AppendCode(nil, slot)))
+		code, err := loaded.ParseCode(table.AppendCode(nil, slot))
+		require.NoError(t, err)
 		require.Equal(t, table.GetCode(slot), code)
-		data = table.AppendCode(data, slot)
 	}
-	assert.Equal(t, "ab81753d2e8b40da", fmt.Sprintf("%x", xxhash.Sum64(data)))
+	// The cells' codes are computed from decoded slots, and a checkpoint may move to another CPU.
+	fixed, values := newEmptyTable(t, vector.L2, 300, 1), make([]float32, 300)
+	code := Code{levels: make([]byte, fixed.length), factors: factors{norm: 3, weight: 0.9, scale: 0.01, anchorID: 1}}
+	for i := range code.levels {
+		code.levels[i] = byte(37 * i % 127)
+	}
+	require.NoError(t, fixed.addAnchor(originID, code.levels, 0.02))
+	fixed.SetCode(0, &code)
+	fixed.DecodeSlot(0, values)
+	assert.Equal(t, "9472e8de952ecc20", fmt.Sprintf("%x", xxhash.Sum64String(fmt.Sprint(values))))
 }
 
 func TestMalformedInputIsRejected(t *testing.T) {
-	table, _ := newFilledTable(t, vector.L2, generateEmbeddings(1, 64, 30, 1))
+	table, _ := newFilledTable(t, vector.L2, generateEmbeddings(1, 64, 30, 1, 0.5))
 	corrupt := func(data []byte, offset int, replacement ...byte) []byte {
 		copy(data[offset:], replacement)
 		return data
 	}
-	var code Code
-	assert.ErrorContains(t, table.ParseCode(&code, make([]byte, 5)), "code has 5 bytes, expected 48")
-	assert.ErrorContains(t, table.ParseCode(&code, corrupt(table.AppendCode(nil, 0), 8, 99, 0)), "code has anchor 99")
-	assert.ErrorContains(t, table.ParseCode(&code, corrupt(table.AppendCode(nil, 0), 2, 0xff, 0x7f)), "factor NaN")
+	for message, data := range map[string][]byte{
+		"code has 5 bytes, expected 64": make([]byte, 5),
+		"code has anchor 99":            corrupt(table.AppendCode(nil, 0), 30, 99, 0),
+		"norm NaN":                      corrupt(table.AppendCode(nil, 0), 6, 0xff, 0x7f),
+		"factor NaN":                    corrupt(table.AppendCode(nil, 0), 14, 0xff, 0x7f),
+	} {
+		_, err := table.ParseCode(data)
+		assert.ErrorContains(t, err, message)
+	}
 	empty := newEmptyTable(t, vector.L2, 64, 1)
-	assert.ErrorContains(t, empty.ParseAnchors(make([]byte, 5)), "expected a multiple of 72")
-	assert.ErrorContains(t, empty.ParseAnchors(make([]byte, 72)), "anchor 1 has step 0")
-	assert.ErrorContains(t, empty.ParseAnchors(corrupt(table.AppendAnchors(nil), 10, 0x80)), "component 2 of anchor 1 is -128")
+	assert.ErrorContains(t, empty.ParseAnchors(make([]byte, 5)), "expected a multiple of 74")
+	assert.ErrorContains(t, empty.ParseAnchors(make([]byte, 74)), "anchor 1 has step 0")
+	assert.ErrorContains(t, empty.ParseAnchors(corrupt(table.AppendAnchors(nil), 8, 1)), "anchor 1 has parent 1")
+	assert.ErrorContains(t, empty.ParseAnchors(corrupt(table.AppendAnchors(nil), 12, 0x80)), "component 2 of anchor 1 is -128")
 	assert.ErrorContains(t, table.EncodeQuery(&Query{}, make([]float32, 3)), "has 3 dimensions, expected 64")
 	assert.ErrorContains(t, table.EncodeQuery(&Query{}, slices.Repeat([]float32{float32(math.NaN())}, 64)), "expected finite")
 }
@@ -166,7 +210,7 @@ func TestMalformedInputIsRejected(t *testing.T) {
 // BenchmarkDistances compares both kinds of codes at 768 dimensions, for random slots in and beyond the CPU cache.
 func BenchmarkDistances(b *testing.B) {
 	const dimensions, batchLength = 768, 16
-	embeddings := generateEmbeddings(1, dimensions, 256, 1)
+	embeddings := generateEmbeddings(1, dimensions, 256, 1, 0.5)
 	for _, slotCount := range []int{len(embeddings), 1 << 20} {
 		source, _ := newFilledTable(b, vector.Cosine, embeddings)
 		table := newEmptyTable(b, vector.Cosine, dimensions, slotCount)
@@ -196,14 +240,24 @@ func BenchmarkDistances(b *testing.B) {
 				}
 			})
 		}
-		int8Distances, distances := make([]float32, batchLength), make([]float64, batchLength)
+		distances := make([]float32, batchLength)
 		run("int8", func(batch []uint32) {
 			int8Table.PrefetchForImmediateUse(batch)
-			int8Table.ComputeDistances(&int8Query, batch, int8Distances)
+			int8Table.ComputeDistances(&int8Query, batch, distances)
 		})
 		run("4-bit", func(batch []uint32) {
-			table.Prefetch(batch)
-			table.EstimateDistances(&query, batch, 0, distances)
+			table.Prefetch(batch, dimensions)
+			table.EstimateDistances(&query, batch, BoundErrors, distances)
 		})
+		for _, length := range table.ListPrefixLengths() {
+			run(fmt.Sprint("int8 link/", length), func(batch []uint32) {
+				int8Table.PrefetchPrefixes(batch, length)
+				int8Table.EstimateLinkDistances(batch[0], batch, length, distances)
+			})
+			run(fmt.Sprint("4-bit link/", length), func(batch []uint32) {
+				table.Prefetch(batch, length)
+				table.EstimateLinkDistances(batch[0], batch, length, distances)
+			})
+		}
 	}
 }

@@ -156,6 +156,10 @@ func (p *Partition) storeSlice(rows []uint32, start int) error {
 }
 
 func (w *worker) loadPoint(row uint32, target *point) {
+	if norm, isRotated := w.config.Host.DecodeRotated(row, target.values); isRotated {
+		w.space.transformRotated(target, norm)
+		return
+	}
 	w.config.Host.DecodeEmbedding(row, target.values[:w.space.dimensions])
 	w.space.transform(target)
 }

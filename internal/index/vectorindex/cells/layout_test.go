@@ -73,3 +73,5 @@ func TestLayoutSweepJoinsBlocksAndKeepsTheirRows(t *testing.T) {
 	require.IsIncreasing(t, blocks)
 	require.Equal(t, expected, readRecords())
 }
+
+func (randomHost) DecodeRotated(uint32, []float32) (norm float64, isRotated bool) { return 0, false }

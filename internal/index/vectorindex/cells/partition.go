@@ -31,12 +31,15 @@ const (
 	splitFactor, minSplitRows = 0.46, 128
 )
 
-// Host is the index whose rows are partitioned. Several goroutines may call its first four methods at a time.
+// Host is the index whose rows are partitioned. Several goroutines may call its first five methods at a time.
 type Host interface {
 	// PrefetchEmbeddings starts loading what DecodeEmbedding reads.
 	PrefetchEmbeddings(rows []uint32)
 	// DecodeEmbedding stores the embedding of row, at unit length for the cosine metric.
 	DecodeEmbedding(row uint32, values []float32)
+	// DecodeRotated stores the embedding of row after a vector.Rotation whose unit is 1, in multiples of norm, if
+	// its code has that form. values has the padded length.
+	DecodeRotated(row uint32, values []float32) (norm float64, isRotated bool)
 	// AppendNearRows appends some rows whose embeddings are near that of row.
 	AppendNearRows(rows []uint32, row uint32) []uint32
 	// GetCodeID returns a number that the rows with the same code share.

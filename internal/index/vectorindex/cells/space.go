@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
 )
@@ -27,13 +28,16 @@ type space struct {
 	origin   []float32
 	unit     float32
 	rotation *vector.Rotation
+	// rotatedOrigin is the result of rotation for origin.
+	rotatedOrigin []float32
 }
 
 func newSpace(metric vector.Metric, origin []float32, unit float32) *space {
 	length := vector.GetPaddedLength(len(origin))
 	s := &space{metric: metric, dimensions: len(origin), origin: make([]float32, length), unit: unit}
 	copy(s.origin, origin)
-	s.rotation = vector.NewRotation(length, unit)
+	s.rotation, s.rotatedOrigin = vector.NewRotation(length, unit), slices.Clone(s.origin)
+	s.rotation.Apply(s.rotatedOrigin)
 	return s
 }
 
@@ -64,6 +68,13 @@ func (s *space) transform(p *point) {
 	clear(p.values[s.dimensions:])
 	subtractOffsets(p.values, s.origin)
 	s.rotation.Apply(p.values)
+	p.quantize()
+}
+
+// transformRotated is transform for a result of Host.DecodeRotated.
+func (s *space) transformRotated(p *point, norm float64) {
+	vector.ScaleValues(p.values, p.values, norm/float64(s.unit))
+	subtractOffsets(p.values, s.rotatedOrigin)
 	p.quantize()
 }
 

@@ -55,11 +55,16 @@ type CoarseSlots struct {
 }
 
 // IsNearCenter reports whether the query's neighbors may include coarse slots.
-func (s *Searcher) IsNearCenter() bool { return s.query.GetCenterID() != 0 }
+func (s *Searcher) IsNearCenter() bool { return s.traversal.graph.codes.GetCenterID(&s.query) != 0 }
 
 // ScanCoarseSlots continues the scan for the coarse slots of the query's center, and returns those found so far.
 func (s *Searcher) ScanCoarseSlots() CoarseSlots {
-	g, centerID := s.traversal.graph, s.query.GetCenterID()
+	g := s.traversal.graph
+	centerID := g.codes.GetCenterID(&s.query)
+	if centerID == 0 {
+		// A conversion has begun.
+		return CoarseSlots{}
+	}
 	g.coarse.mutex.Lock()
 	defer g.coarse.mutex.Unlock()
 	if g.coarse.byCenterID == nil {

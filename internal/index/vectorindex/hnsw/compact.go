@@ -5,6 +5,7 @@ const maxTruncatedSlots = 16 << 10
 
 // CopyHighestSlots inserts the codes of up to maxCount live slots from slotLimit on again, in free slots below
 // slotLimit. The caller deletes the sources before any other writer method, which also invalidates the copies' slice.
+// All codes must have one format.
 func (g *Graph) CopyHighestSlots(slotLimit, maxCount int) (sources, copies []uint32) {
 	b := &g.batch
 	b.newSlots, b.hints = b.newSlots[:0], b.hints[:0]
@@ -16,8 +17,8 @@ func (g *Graph) CopyHighestSlots(slotLimit, maxCount int) (sources, copies []uin
 		if source < slotLimit || int(slot) >= slotLimit {
 			break
 		}
-		code := g.codes.GetCode(uint32(source))
-		g.initializeSlot(slot, &code)
+		g.codes.CopySlot(uint32(source), slot)
+		g.initializeSlot(slot)
 		g.duplicates.add(slot)
 		sources, b.newSlots, b.hints = append(sources, uint32(source)), append(b.newSlots, slot), append(b.hints, nil)
 	}

@@ -104,12 +104,10 @@ func (d *duplicateIndex) getBucket(hash uint32) uint32 {
 }
 
 // find returns a slot that has code, or NoSlot.
-func (d *duplicateIndex) find(code *slotcodes.Code, hash uint32) uint32 {
+func (d *duplicateIndex) find(code *slotcodes.Code, encoder *slotcodes.Encoder) uint32 {
+	hash := code.GetHash()
 	for link := d.buckets.Get(d.getBucket(hash)); link != 0; link = d.links.Get(link - 1) {
-		if d.codes.ComputeSlotHash(link-1) != hash {
-			continue
-		}
-		if stored := d.codes.GetCode(link - 1); stored.Equal(code) {
+		if d.codes.ComputeSlotHash(link-1) == hash && encoder.HasCode(link-1, code) {
 			return link - 1
 		}
 	}

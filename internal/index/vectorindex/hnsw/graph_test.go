@@ -176,7 +176,7 @@ func TestEstimateBytesEqualsCharges(t *testing.T) {
 		f := newFixture(t, config)
 		f.slots.count.Store(slotCount - 1)
 		require.NoError(t, f.growSlots(f.slots.getCount()+1))
-		require.Equal(t, config.EstimateBytes(slotCount), config.Budget.Used())
+		require.Equal(t, config.EstimateBytes(slotCount, f.codes.GetFormat()), config.Budget.Used())
 	}
 }
 

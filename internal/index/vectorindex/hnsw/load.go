@@ -65,10 +65,9 @@ func (g *Graph) readLogs(directory itemlog.Directory) error {
 		return err
 	}
 	g.slots.count.Store(int64(slotCount))
-	codes := make([]slotcodes.Code, len(g.workers))
-	ages, err := directory.Read(&g.saved.codes, len(codes), func(workerIndex int, item itemlog.Item) error {
+	ages, err := directory.Read(&g.saved.codes, len(g.workers), func(workerIndex int, item itemlog.Item) error {
 		g.slots.codeSkips.Restore(&item)
-		return g.parseCodeItem(item.Number, item.Content, &codes[workerIndex])
+		return g.parseCodeItem(item.Number, item.Content, g.workers[workerIndex].encoder)
 	})
 	if err != nil {
 		return err
@@ -115,15 +114,15 @@ func (g *Graph) readEdges(directory itemlog.Directory) (*memory.Array[itemlog.Ag
 }
 
 // parseCodeItem sets the live bit of slot if it has a code.
-func (g *Graph) parseCodeItem(slot uint32, item []byte, scratch *slotcodes.Code) error {
+func (g *Graph) parseCodeItem(slot uint32, item []byte, encoder *slotcodes.Encoder) error {
 	if len(item) == 0 {
 		g.slots.live.remove(slot)
 		return nil
 	}
-	if err := g.codes.ParseCode(scratch, item[1:]); err != nil {
+	if isStored, err := encoder.ParseCode(slot, item[1:]); !isStored {
+		g.slots.live.remove(slot)
 		return err
 	}
-	g.codes.SetCode(slot, scratch)
 	g.slots.generations.Items[slot] = item[0]
 	g.slots.live.add(slot)
 	return nil

@@ -30,8 +30,8 @@ type Searcher struct {
 	query     slotcodes.Query
 	epoch     uint32
 	linkTable slotHashTable
-	// code is scratch memory of HasEmbedding.
-	code slotcodes.Code
+	// encoder is scratch memory of HasEmbedding.
+	encoder *slotcodes.Encoder
 }
 
 // AcquireSearcher returns a pooled searcher for query. It panics unless query
@@ -49,7 +49,7 @@ func (g *Graph) getPooledSearcher() *Searcher {
 	if s, ok := g.searchers.Get().(*Searcher); ok {
 		return s
 	}
-	return &Searcher{traversal: traversal{graph: g}}
+	return &Searcher{traversal: traversal{graph: g}, encoder: g.codes.NewEncoder()}
 }
 
 // Release ends the use of the searcher and of the slots that it returned.
@@ -163,7 +163,7 @@ func (s *Searcher) ComputeLowerBounds(slots []uint32, bounds []float32) {
 	})
 }
 
-// EstimateErrorMargin returns by how much the exact distance to slot may plausibly be below the approximate distance.
+// EstimateErrorMargin is slotcodes.Table.EstimateErrorMargin.
 func (s *Searcher) EstimateErrorMargin(slot uint32, distance float32) float32 {
 	return s.traversal.graph.codes.EstimateErrorMargin(&s.query, slot, distance)
 }

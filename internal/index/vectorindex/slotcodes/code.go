@@ -3,6 +3,7 @@ package slotcodes
 import (
 	"fmt"
 	"math"
+	"slices"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
@@ -11,50 +12,55 @@ import (
 	"github.com/lagbound/lagbound/internal/base/vector/shortcode"
 )
 
-// Code is a code in the present format of its table, with the scratch memory that computes it.
+// Code is what a slot is filled from. A converted table keeps the embedding, because its 4-bit code depends on an
+// anchor. Any other has an int8 code, whose hash so identifies an embedding in both kinds of slots.
 type Code struct {
 	int8Code  vector.Code
-	short     shortcode.Code
-	shortHash uint32
-	// scratch is allocated for 4-bit codes only, to keep a batch of int8 codes compact.
-	scratch *scratch
+	embedding []float32
+	hash      uint32
 }
 
-type scratch struct {
-	point  shortcode.Point
-	values []float32
+// Equal reports whether two results of Encode need only one slot.
+func (c *Code) Equal(other *Code) bool {
+	return c.int8Code.Equal(&other.int8Code) && slices.Equal(c.embedding, other.embedding)
 }
 
-func (t *Table) getScratch(code *Code) *scratch {
-	if code.scratch == nil {
-		code.scratch = &scratch{values: make([]float32, t.dimensions)}
-	}
-	return code.scratch
-}
+// GetHash returns a hash that is the same for equal embeddings in all tables that are converted, or in all others.
+func (c *Code) GetHash() uint32 { return c.hash }
 
-// Encoder encodes new embeddings on one goroutine.
+// ReleaseEmbedding ends the use of c until the next Encode.
+func (c *Code) ReleaseEmbedding() { c.embedding = nil }
+
+// Encoder holds the scratch memory of one goroutine that encodes embeddings.
 type Encoder struct {
-	table   *Table
-	voter   *vector.Voter
-	scratch shortcode.Point
+	table *Table
+	voter *vector.Voter
+	// point is the subject of the latest call. sample is scratch memory of ProposeAnchor.
+	point, sample shortcode.Point
+	mean          shortcode.Mean
+	candidates    []shortcode.AnchorID
+	int8Code      vector.Code
+	values        []float32
 }
 
 // NewEncoder returns an encoder without previous embeddings.
-func (t *Table) NewEncoder() *Encoder { return &Encoder{table: t, voter: t.int8Codes.NewVoter()} }
+func (t *Table) NewEncoder() *Encoder { return &Encoder{table: t} }
 
-// Encode stores the code of embedding in code, which must not come from GetCode. It returns the argument of CountVote.
+// Encode stores the code of embedding in code, which may refer to embedding until ReleaseEmbedding. It returns the
+// argument of CountVote.
 func (e *Encoder) Encode(code *Code, embedding []float32) (hasVoted bool, err error) {
 	t := e.table
-	if t.short == nil {
-		return e.voter.Encode(&code.int8Code, embedding)
+	if !t.IsConverted() {
+		if e.voter == nil {
+			e.voter = t.int8Codes.NewVoter()
+		}
+		if hasVoted, err = e.voter.Encode(&code.int8Code, embedding); err == nil {
+			code.hash = t.int8Codes.ComputeHash(&code.int8Code)
+		}
+		return hasVoted, err
 	}
-	if err := t.validateEmbedding(embedding); err != nil {
-		return false, err
-	}
-	t.short.SetPoint(&e.scratch, embedding)
-	t.short.Encode(&code.short, &e.scratch, t.short.FindAnchor(&e.scratch))
-	code.shortHash = hashEmbedding(embedding)
-	return false, nil
+	*code = Code{embedding: embedding, hash: hashEmbedding(embedding)}
+	return false, t.validateEmbedding(embedding)
 }
 
 func (t *Table) validateEmbedding(embedding []float32) error {
@@ -67,7 +73,6 @@ func (t *Table) validateEmbedding(embedding []float32) error {
 	return nil
 }
 
-// hashEmbedding does not depend on the anchors, which differ between nodes.
 func hashEmbedding(embedding []float32) uint32 {
 	return uint32(xxhash.Sum64(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(embedding))), 4*len(embedding))))
 }
@@ -77,61 +82,71 @@ func (t *Table) CountVote(embedding []float32, hasVoted bool) (isElected bool) {
 	return t.int8Codes.CountVote(embedding, hasVoted)
 }
 
-// ComputeHash returns a hash that is the same for equal embeddings on every node whose table has the same format.
-func (t *Table) ComputeHash(code *Code) uint32 {
-	if t.short != nil {
-		return code.shortHash
-	}
-	return t.int8Codes.ComputeHash(&code.int8Code)
-}
-
-// ComputeSlotHash returns the hash of the code of slot.
+// ComputeSlotHash returns the hash of the code that slot was filled from.
 func (t *Table) ComputeSlotHash(slot uint32) uint32 {
-	if t.short != nil {
-		return t.short.hashes.Items[slot]
+	if t.IsSlotShort(slot) {
+		return t.short.GetSlotHash(slot)
 	}
 	return t.int8Codes.ComputeSlotHash(slot)
 }
 
-// Equal reports whether two codes of one format are identical.
-func (c *Code) Equal(other *Code) bool {
-	return c.int8Code.Equal(&other.int8Code) && c.short.Equal(&other.short)
-}
-
-// GetCode returns the code of slot, which aliases the table's memory.
-func (t *Table) GetCode(slot uint32) Code {
-	if t.short != nil {
-		return Code{short: t.short.GetCode(slot), shortHash: t.short.hashes.Items[slot]}
+func (e *Encoder) setPoint(point *shortcode.Point, code *Code) {
+	t := e.table
+	if point.Hash = code.hash; code.embedding != nil {
+		t.short.SetPoint(point, code.embedding)
+		return
 	}
-	return Code{int8Code: t.int8Codes.GetCode(slot)}
+	e.values = slices.Grow(e.values[:0], t.dimensions)[:t.dimensions]
+	multiplier, step := t.int8Codes.DecodeCode(&code.int8Code, e.values)
+	t.short.SetRoundedPoint(point, e.values, multiplier, step)
 }
 
-// SetCode copies code into slot.
-func (t *Table) SetCode(slot uint32, code *Code) {
-	if t.short != nil {
-		t.short.storeCode(slot, code)
-	} else {
+// SetCode fills slot. A 4-bit code is relative to the origin until RefineSlot.
+func (e *Encoder) SetCode(slot uint32, code *Code) {
+	t := e.table
+	if !t.IsSlotShort(slot) {
 		t.int8Codes.SetCode(slot, &code.int8Code)
+		return
+	}
+	e.setPoint(&e.point, code)
+	t.short.Encode(slot, &e.point, nil)
+	t.raiseMaxNorm(slot)
+}
+
+// CopySlot copies a code between two slots, which have one format.
+func (t *Table) CopySlot(source, target uint32) {
+	if t.IsSlotShort(source) {
+		t.short.SetCode(target, new(t.short.GetCode(source)))
+	} else {
+		t.int8Codes.SetCode(target, new(t.int8Codes.GetCode(source)))
 	}
 }
 
-// HasEmbedding reports whether slot holds a code of embedding. It overwrites buffer.
-func (t *Table) HasEmbedding(slot uint32, embedding []float32, buffer *Code) bool {
-	if t.short == nil {
-		return t.int8Codes.HasEmbedding(slot, embedding, &buffer.int8Code)
+// HasCode reports whether slot was filled from a code that is equal to code.
+func (e *Encoder) HasCode(slot uint32, code *Code) bool {
+	t := e.table
+	if !t.IsSlotShort(slot) {
+		return code.int8Code.Equal(new(t.int8Codes.GetCode(slot)))
 	}
-	stored, hash := t.short.GetCode(slot), t.short.hashes.Items[slot]
-	if stored.IsRounded() {
-		if !t.int8Codes.FindCodeByHash(&buffer.int8Code, embedding, hash) {
-			return false
-		}
-		t.setRoundedPoint(t.short, t.getScratch(buffer), &buffer.int8Code)
-	} else {
-		if len(embedding) != t.dimensions || hashEmbedding(embedding) != hash {
-			return false
-		}
-		t.short.SetPoint(&t.getScratch(buffer).point, embedding)
+	if t.short.GetSlotHash(slot) != code.hash {
+		return false
 	}
-	t.short.Encode(&buffer.short, &buffer.scratch.point, stored.GetAnchorID())
-	return stored.Equal(&buffer.short)
+	e.setPoint(&e.point, code)
+	return t.short.HasPoint(slot, &e.point)
+}
+
+// HasEmbedding reports whether slot holds a code of embedding.
+func (e *Encoder) HasEmbedding(slot uint32, embedding []float32) bool {
+	t := e.table
+	switch {
+	case !t.IsSlotShort(slot):
+		return t.int8Codes.HasEmbedding(slot, embedding, &e.int8Code)
+	case t.validateEmbedding(embedding) != nil:
+		return false
+	case e.HasCode(slot, &Code{embedding: embedding, hash: hashEmbedding(embedding)}):
+		return true
+	default:
+		hash := t.short.GetSlotHash(slot)
+		return t.int8Codes.FindCodeByHash(&e.int8Code, embedding, hash) && e.HasCode(slot, &Code{int8Code: e.int8Code, hash: hash})
+	}
 }

@@ -1,90 +1,148 @@
 package slotcodes
 
 import (
-	"slices"
+	"fmt"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/base/vector/shortcode"
 )
 
-// Query is an embedding in the present format of its table. Its zero value is ready for use.
+// Query is an embedding in the formats of its table's codes. Its zero value is ready for use.
 type Query struct {
-	int8Query vector.Query
-	// short is nil for a table of int8 codes.
-	short     *shortcode.Query
-	distances []float64
+	embedding []float32
+	// Each format is computed on first use, because a conversion may begin during a search.
+	hasInt8, hasShort bool
+	int8Query         vector.Query
+	short             *shortcode.Query
+	partition         slotPartition
 }
 
 // EncodeQuery stores embedding in query, reusing its buffers. embedding must not change while query is in use.
 func (t *Table) EncodeQuery(query *Query, embedding []float32) error {
-	if t.short == nil {
+	query.embedding, query.hasInt8, query.hasShort = embedding, t.shortLimit.Load() == 0, false
+	if query.hasInt8 {
 		return t.int8Codes.EncodeQuery(&query.int8Query, embedding)
 	}
-	if query.short == nil {
-		*query = Query{short: &shortcode.Query{}}
-	}
-	return t.short.EncodeQuery(query.short, embedding)
+	return t.validateEmbedding(embedding)
 }
 
-// GetCenterID returns the center of int8 codes that the query is near, or 0.
-func (q *Query) GetCenterID() uint8 { return q.int8Query.GetCenterID() }
+func (t *Table) getInt8Query(query *Query) *vector.Query {
+	if !query.hasInt8 {
+		requireValidQuery(t.int8Codes.EncodeQuery(&query.int8Query, query.embedding))
+		query.hasInt8 = true
+	}
+	return &query.int8Query
+}
 
-func (q *Query) getDistances(count int) []float64 {
-	q.distances = slices.Grow(q.distances[:0], count)[:count]
-	return q.distances
+func (t *Table) getShortQuery(query *Query) *shortcode.Query {
+	if !query.hasShort {
+		if query.short == nil {
+			query.short = &shortcode.Query{}
+		}
+		requireValidQuery(t.short.EncodeQuery(query.short, query.embedding))
+		query.hasShort = true
+	}
+	return query.short
+}
+
+func requireValidQuery(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("query has changed since EncodeQuery: %v", err))
+	}
+}
+
+// GetCenterID returns the center of int8 codes that query is near. It is 0 if there is none, or a conversion has begun.
+func (t *Table) GetCenterID(query *Query) uint8 {
+	if t.shortLimit.Load() > 0 {
+		return 0
+	}
+	return query.int8Query.GetCenterID()
+}
+
+// slotPartition is the scratch memory of measureByFormat.
+type slotPartition struct {
+	slots     []uint32
+	distances []float32
+}
+
+// measureFunc stores a distance for each of slots.
+type measureFunc func(slots []uint32, distances []float32)
+
+// measureByFormat calls measureShort for the slots with 4-bit codes, and measureInt8 for the others. It passes them
+// copies, so that the arguments of its callers stay on the stack.
+func (t *Table) measureByFormat(p *slotPartition, slots []uint32, distances []float32, measureShort, measureInt8 measureFunc) {
+	limit := t.shortLimit.Load()
+	for _, isShort := range [...]bool{true, false} {
+		p.slots, p.distances = p.slots[:0], p.distances[:0]
+		for _, slot := range slots {
+			if slot < limit == isShort {
+				p.slots, p.distances = append(p.slots, slot), append(p.distances, 0)
+			}
+		}
+		switch {
+		case len(p.slots) == 0:
+			continue
+		case isShort:
+			t.short.Prefetch(p.slots, t.GetCodeLength())
+			measureShort(p.slots, p.distances)
+		default:
+			measureInt8(p.slots, p.distances)
+		}
+		remaining := p.distances
+		for i, slot := range slots {
+			if slot < limit == isShort {
+				distances[i], remaining = remaining[0], remaining[1:]
+			}
+		}
+	}
 }
 
 // ComputeDistances stores the approximate distance from query to each of slots, in the units of vector.ComputeDistance.
+// That of a 4-bit code is a statistical lower bound, so a search ranks no coarse code behind the fine ones.
 func (t *Table) ComputeDistances(query *Query, slots []uint32, distances []float32) {
-	if t.short == nil {
-		t.int8Codes.ComputeDistances(&query.int8Query, slots, distances)
-		return
+	t.estimateDistances(query, slots, shortcode.BoundErrors, distances)
+}
+
+func (t *Table) estimateDistances(query *Query, slots []uint32, errorCount float64, distances []float32) {
+	measureShort := func(slots []uint32, distances []float32) {
+		t.short.EstimateDistances(t.getShortQuery(query), slots, errorCount, distances)
 	}
-	t.short.EstimateDistances(query.short, slots, 0, query.getDistances(len(slots)))
-	for i, distance := range query.distances {
-		distances[i] = vector.RoundDistance(distance)
+	measureInt8 := func(slots []uint32, distances []float32) {
+		t.int8Codes.ComputeDistances(t.getInt8Query(query), slots, distances)
+	}
+	switch t.shortLimit.Load() {
+	case 0:
+		measureInt8(slots, distances)
+	case AllSlots:
+		measureShort(slots, distances)
+	default:
+		t.measureByFormat(&query.partition, slots, distances, measureShort, measureInt8)
 	}
 }
 
 // ComputeLowerBounds stores, for each of slots, a value that is at most the exact distance from query to any embedding
 // with that slot's code.
 func (t *Table) ComputeLowerBounds(query *Query, slots []uint32, bounds []float32) {
-	if t.short == nil {
-		t.int8Codes.ComputeLowerBounds(&query.int8Query, slots, bounds)
+	if t.shortLimit.Load() == 0 {
+		t.int8Codes.ComputeLowerBounds(t.getInt8Query(query), slots, bounds)
 		return
 	}
-	t.short.ComputeLowerBounds(query.short, slots, query.getDistances(len(slots)))
-	for i, bound := range query.distances {
-		bounds[i] = vector.RoundLowerBound(bound)
-	}
+	t.measureByFormat(&query.partition, slots, bounds, func(slots []uint32, bounds []float32) {
+		t.short.ComputeLowerBounds(t.getShortQuery(query), slots, bounds)
+	}, func(slots []uint32, bounds []float32) {
+		t.int8Codes.ComputeLowerBounds(t.getInt8Query(query), slots, bounds)
+	})
 }
 
-// EstimateErrorMargin returns by how much the exact distance may plausibly be below distance, which is a result of
-// ComputeDistances for slot.
+// EstimateErrorMargin takes a result of ComputeDistances for slot. For an int8 code, it returns by how much the exact
+// distance may plausibly be lower. For a 4-bit code, it returns by how much it is expected to be higher.
 func (t *Table) EstimateErrorMargin(query *Query, slot uint32, distance float32) float32 {
-	if t.short == nil {
-		return t.int8Codes.EstimateErrorMargin(&query.int8Query, slot, distance)
+	if !t.IsSlotShort(slot) {
+		return t.int8Codes.EstimateErrorMargin(t.getInt8Query(query), slot, distance)
 	}
-	var estimate, bound [1]float64
-	t.short.EstimateDistances(query.short, []uint32{slot}, 0, estimate[:])
-	t.short.EstimateDistances(query.short, []uint32{slot}, shortcode.BoundErrors, bound[:])
-	return vector.RoundDistance(max(0, estimate[0]-float64(vector.RoundLowerBound(bound[0]))))
-}
-
-// ComputeLinkDistances stores the distances from source to slots by which a graph chooses neighbors.
-func (t *Table) ComputeLinkDistances(source uint32, slots []uint32, distances []float32) {
-	if t.short != nil {
-		t.short.ComputeLinkDistances(source, slots, distances)
-	} else {
-		t.int8Codes.ComputeLinkDistances(source, slots, distances)
-	}
-}
-
-// EstimateLinkDistances estimates the results of ComputeLinkDistances from prefixLength components.
-func (t *Table) EstimateLinkDistances(source uint32, slots []uint32, prefixLength int, distances []float32) {
-	if t.short != nil {
-		t.short.ComputeLinkDistances(source, slots, distances)
-	} else {
-		t.int8Codes.EstimateLinkDistances(source, slots, prefixLength, distances)
-	}
+	// The upper bound gives the margin also where the lower one is clamped at 0.
+	slots, estimate, upperBound := [1]uint32{slot}, [1]float32{}, [1]float32{}
+	t.short.EstimateDistances(t.getShortQuery(query), slots[:], 0, estimate[:])
+	t.short.EstimateDistances(query.short, slots[:], -shortcode.BoundErrors, upperBound[:])
+	return vector.RoundDistance(float64(upperBound[0]) - float64(estimate[0]) + t.int8Codes.ComputeResolution(distance))
 }

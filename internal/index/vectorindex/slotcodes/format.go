@@ -4,47 +4,55 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+
+	"github.com/lagbound/lagbound/internal/base/vector/shortcode"
 )
 
-// A table of int8 codes writes exactly the formats of vector.CodeTable. One of 4-bit codes writes these:
+// A table of int8 codes writes exactly the formats of vector.CodeTable, which release 0.5.0 reads. Any other writes these:
 //
-//	code:     hash u32, then see shortcode.Table.AppendCode
-//	manifest: see vector.CodeTable.AppendCenters, then shortFormat u8, then see shortcode.Table.AppendAnchors
-//
-// It also reads int8 codes, which have another length. A checkpoint keeps those until its log is refreshed.
-const (
-	shortFormat = 1
-	hashBytes   = 4
-)
+//	code:     see shortcode.Table.AppendCode for a slot below Format.ShortLimit. Its length differs from an int8 code's.
+//	manifest: see vector.CodeTable.AppendCenters, then shortFormat u8, ShortLimit u32, see shortcode.Table.AppendAnchors
+const shortFormat = 2
 
 // AppendCode appends the serialized code of slot to buffer.
 func (t *Table) AppendCode(buffer []byte, slot uint32) []byte {
-	if t.short == nil {
-		return t.int8Codes.AppendCode(buffer, slot)
+	if t.IsSlotShort(slot) {
+		return t.short.AppendCode(buffer, slot)
 	}
-	return t.short.AppendCode(binary.LittleEndian.AppendUint32(buffer, t.short.hashes.Items[slot]), slot)
+	return t.int8Codes.AppendCode(buffer, slot)
 }
 
-// ParseCode validates the output of AppendCode, and copies it into code, which must not come from GetCode.
-func (t *Table) ParseCode(code *Code, data []byte) error {
-	if t.short != nil && len(data) == hashBytes+t.short.GetSerializedSize() {
-		code.shortHash = binary.LittleEndian.Uint32(data)
-		return t.short.ParseCode(&code.short, data[hashBytes:])
+// ParseCode validates the output of AppendCode, and stores it in slot. It skips an int8 code that a conversion has
+// superseded.
+func (e *Encoder) ParseCode(slot uint32, data []byte) (isStored bool, _ error) {
+	t := e.table
+	if !t.IsSlotShort(slot) {
+		if err := t.int8Codes.ParseCode(&e.int8Code, data); err != nil {
+			return false, err
+		}
+		t.int8Codes.SetCode(slot, &e.int8Code)
+		return true, nil
 	}
-	err := t.int8Codes.ParseCode(&code.int8Code, data)
-	if err == nil && t.short != nil {
-		t.convertCode(t.short, code, &code.int8Code)
+	if len(data) == t.int8Codes.GetSerializedSize() {
+		return false, nil
 	}
-	return err
+	code, err := t.short.ParseCode(data)
+	if err != nil {
+		return false, err
+	}
+	t.short.SetCode(slot, &code)
+	t.raiseMaxNorm(slot)
+	return true, nil
 }
 
-// AppendManifest appends the centers and the anchors. Serialized codes need those of the same or a later moment.
+// AppendManifest appends the centers and the anchors. Serialized codes need those of the same or a later moment, and
+// the same Format.ShortLimit.
 func (t *Table) AppendManifest(buffer []byte) []byte {
 	buffer = t.int8Codes.AppendCenters(buffer)
-	if t.short == nil {
-		return buffer
+	if limit := t.shortLimit.Load(); limit > 0 {
+		buffer = t.short.AppendAnchors(binary.LittleEndian.AppendUint32(append(buffer, shortFormat), limit))
 	}
-	return t.short.AppendAnchors(append(buffer, shortFormat))
+	return buffer
 }
 
 // ParseManifest reads the output of AppendManifest into a new table.
@@ -53,11 +61,22 @@ func (t *Table) ParseManifest(data []byte) (err error) {
 	if err := t.int8Codes.ReadCenters(reader); err != nil || reader.Len() == 0 {
 		return err
 	}
-	if format := reader.Next(1)[0]; format != shortFormat {
-		return fmt.Errorf("code format is %d, expected %d", format, shortFormat)
+	var header struct {
+		Format     uint8
+		ShortLimit uint32
 	}
-	if t.short, err = t.newShortTable(); err != nil {
+	if err := binary.Read(reader, binary.LittleEndian, &header); err != nil {
+		return fmt.Errorf("code format: %w", err)
+	}
+	if header.Format != shortFormat {
+		return fmt.Errorf("code format is %d, expected %d", header.Format, shortFormat)
+	}
+	if limit := header.ShortLimit; limit == 0 || limit != AllSlots && int(limit) > t.maxSlots {
+		return fmt.Errorf("%d slots have 4-bit codes, expected 1 to %d", limit, t.maxSlots)
+	}
+	if t.short, err = shortcode.NewTable(t.budget, t.metric, t.dimensions, t.maxSlots); err != nil {
 		return err
 	}
+	t.CommitConversion(header.ShortLimit)
 	return t.short.ParseAnchors(reader.Bytes())
 }
