@@ -56,7 +56,7 @@ func TestAuditsReportALowRecallAndRaiseTheEffort(t *testing.T) {
 	c, origin := newCatalog(40_000, dimensions), [][]float32{make([]float32, dimensions)}
 	embeddings, queries := c.generateAround(c.generateAround(origin, 0.8, 50), 0.6, c.rowCount), c.generateAround(origin, 1, 300)
 	for i := range embeddings {
-		if i%3 == 0 {
+		if i%2 == 0 {
 			scaleVector(embeddings[i][:dimensions/2], 300)
 		}
 	}
