@@ -15,6 +15,9 @@ import (
 // matchCost is the cost of offering one match to a query's results, in rows of a walk.
 const matchCost = 1
 
+// minOfferedRows is enough rows for their cache misses to overlap.
+const minOfferedRows = 64
+
 // positionBytes covers one unit of a query's Limit: two positions, their ranks and a key.
 const positionBytes = 240
 
@@ -112,12 +115,15 @@ func (q *query) plan(request *QueryRequest) (err error) {
 }
 
 func (q *query) offerRows(rows []uint32) {
-	for _, row := range q.order.DropRowsAfter(rows, q.results.GetLast()) {
-		if position := q.order.GetPosition(row); q.results.Accepts(position) {
-			q.results.Add(fieldindex.ClonePosition(position))
+	// Each chunk tightens the bound by which the next one drops rows before it reads their keys.
+	for chunk := range slices.Chunk(rows, max(minOfferedRows, q.results.Limit)) {
+		for _, row := range q.order.DropRowsAfter(chunk, q.results.GetLast()) {
+			if position := q.order.GetPosition(row); q.results.Accepts(position) {
+				q.results.Add(fieldindex.ClonePosition(position))
+			}
 		}
+		q.results.CompactIfFillable()
 	}
-	q.results.CompactIfFillable()
 	if last := q.results.GetLast(); last != nil && q.orderedWalk != nil {
 		q.orderedWalk.SetEnd(*last)
 	}
