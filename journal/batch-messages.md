@@ -19,3 +19,47 @@ The transport packs any calls, so searches, text, sorted queries, counts and fac
 | Which barriers may a call use? | Those sent after its message arrived. The scans of a batch start them, so the reads rarely wait. | |
 | What if a forwarded query misses the turn? | The coordinator declines it, at most twice. That costs 2 packets. | It used to start a batch of its own, with 76. |
 | What about release 0.5.0? | Nothing is batched until the upgrade is finalized. Its delayed frames are served as single calls. | Keeping both forms, for the minutes of an upgrade. |
+
+## Measurements
+
+The [method](query-forwarding.md#measurements) is that of forwarding, with 16,384 queries: 30 nodes and the driver on one idle 32-core AMD EPYC VM.
+Cells are the median and range of three alternating runs, for c303037 and then 9a65fb3b. **The target of 3x was missed.**
+
+| callers | ms outside the index | gain | socket writes | searches a second | p50 ms | p99 ms |
+|---|---|---|---|---|---|---|
+| 64, HTTP | 3.70 (3.53-3.76); 2.17 (2.13-2.19) | 1.7x | 32.4; 8.9 | 3,670; 3,510 | 16.9; 18.1 | 32.8; 28.1 |
+| 64, Go client | 2.61 (2.55-3.10); 1.43 (1.39-1.44) | 1.8x | 11.8; 5.9 | 3,820; 3,260 | 16.4; 19.6 | 28.6; 28.9 |
+| 256, HTTP | 2.51 (2.36-2.59); 1.48 (1.48-1.51) | 1.7x | 21.7; 6.3 | 5,060; 5,620 | 48.0; 45.3 | 106; 73 |
+| 256, Go client | 1.99 (1.84-2.06); 1.17 (1.12-1.17) | 1.7x | 11.6; 4.7 | 5,330; 6,240 | 45.8; 40.1 | 104; 87 |
+| 1, Go client | not profiled | | 62; 62 | 321; 329 | 3.06; 2.98 | 5.0; 4.7 |
+
+Forwarding with its smaller changes had 2.87 and 2.29 ms with 64 callers, in an earlier run. So batch messages, declined queries and
+borrowed queries together gain 1.3x and 1.6x. They were not timed separately. Messages held 12 to 26 calls.
+
+The cost is latency at a moderate load. A step now leaves only when its turn has ended, where it used to leave after every ten queries,
+and a longer latency lengthens the turn. With 64 callers the median rose by 1 to 3 ms, and half of the processors were idle.
+
+## What remains
+
+| µs per search, 256 callers of the Go client | c303037 | now | floor |
+|---|---|---|---|
+| peer messages, with their system calls and encoding | 710 | 320 | 35 |
+| coordinator | 320 | 230 | |
+| data service | 150 | 140 | |
+| scheduler and garbage collector | 280 | 165 | |
+| barriers and Raft | 195 | 120 | 5 |
+| base reads | 160 | 90 | 25 |
+| the client's call | 120 | 85 | |
+
+A third of the former time would be 660 µs, which the rows below the first already exceed. The floors assume warm caches, but the index evicts them
+between two calls. The rest of the profile is flat.
+
+| option | on paper |
+|---|---|
+| Keep the query on the node for the read | It saves 22 of 51 KB, and about 4%. |
+| Confirm a node's three barriers by the last log index of one peer | It halves the 40 packets of a batch, and saves about 5%. A read would wait for uncommitted entries. |
+| Merge all searches of a batch on one goroutine | It saves up to a third of the coordinator's row, for a second collector beside the one that handles refusals and hedges. |
+
+A wrong guess: that a busy six-core machine could rank these variants. Its stalls split the batches, whose mean size was 2.3 in one run.
+
+Commit 52f0475e had the queue of single calls that batch messages replace. Forwarding stays, because without it each of 30 coordinators gets about one query a turn.

@@ -83,7 +83,5 @@ Not measured: open-loop load, text searches, whole pages, full nodes, and separa
 
 ## What remains
 
-A packet still holds one call per search, each with its own message, context, timer and entry in two maps. The profile is flat.
-A third of the former time needs a batch to be one message with flat arrays, which one goroutine of the coordinator merges for all
-its searches. Any refusal, hedge or second round would fall back to today's path. Client calls, base reads, merging and packets would
-then leave about 0.8 ms. That is computed from the profile, and was not built.
+A packet still held one call per search. [Batch messages](batch-messages.md) replace those calls, their queue and the reads of 64 KiB,
+and start the barriers with the scans.
