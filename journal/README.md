@@ -93,6 +93,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Boosts inside each node's search](boosts.md)
 - [The same term statistics at every node](term-statistics.md)
 - [Counts and facets from a sample](sampled-counts.md)
+- [Counts, facets and pages against their rooflines](dense-counts.md)
 
 ## Overload and memory
 

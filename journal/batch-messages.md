@@ -36,8 +36,9 @@ Cells are the median and range of three alternating runs, for c303037 and then 9
 Forwarding with its smaller changes had 2.87 and 2.29 ms with 64 callers, in an earlier run. So batch messages, declined queries and
 borrowed queries together gain 1.3x and 1.6x. They were not timed separately. Messages held 12 to 26 calls.
 
-The cost is latency at a moderate load. A step now leaves only when its turn has ended, where it used to leave after every ten queries,
-and a longer latency lengthens the turn. With 64 callers the median rose by 1 to 3 ms, and half of the processors were idle.
+The cost is latency at a moderate load. The probable cause is that a step now leaves only when its turn has ended, where it used to leave after every ten queries,
+and a longer latency lengthens the turn. With 64 callers the median rose by 1 to 3 ms, and the nodes used only 13 to 18 cores.
+The rates and latencies also include the changes to the index since c303037.
 
 ## What remains
 
