@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
@@ -18,8 +17,6 @@ type rowParser struct {
 	index   *Index
 	loader  *fieldindex.RowLoader
 	batches []rowBatch // by worker
-	// mutex serializes the calls of SetRowStates.
-	mutex sync.Mutex
 }
 
 type rowBatch struct {
@@ -77,8 +74,6 @@ func (p *rowParser) storeBatch(workerIndex int) error {
 	batch := &p.batches[workerIndex]
 	err := p.loader.SetRows(workerIndex, batch.rows)
 	batch.rows = batch.rows[:0]
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	for i := range batch.states {
 		s := &batch.states[i]
 		if err == nil {

@@ -58,7 +58,12 @@ func TestFillEqualsSet(t *testing.T) {
 			array.Set(i, maxValue-expected[i])
 		}
 		filledCount := random.IntN(length)
-		array.Fill(expected[:filledCount])
+		split := filledCount / 2 / FillAlignment * FillAlignment
+		array.Fill(split, expected[split:filledCount])
+		array.Fill(0, make([]uint32, split))
+		for i, value := range expected[:split] {
+			array.InitializeElement(uint32(i), value)
+		}
 		for i, value := range expected {
 			if i >= filledCount {
 				value = maxValue - value

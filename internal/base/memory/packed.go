@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"runtime"
 	"slices"
+	"sync/atomic"
+	"unsafe"
 )
 
 // PackedArray is an Array of unsigned integers that each take only the bits of
@@ -84,9 +86,26 @@ func (a *PackedArray) Set(index, value uint32) {
 	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)&^(a.mask<<shift)|uint64(value)<<shift)
 }
 
-// Fill stores values from index 0 on. It is faster than Set, whose load waits for the previous store.
-func (a *PackedArray) Fill(values []uint32) {
-	items, pending, pendingBits := a.array.Items, uint64(0), uint(0)
+// InitializeElement is Set for an element that is 0. Its calls for different elements may overlap.
+func (a *PackedArray) InitializeElement(index, value uint32) {
+	offset := uint(index) * a.width
+	// The array is aligned, and every supported processor is little-endian.
+	words := (*[2]atomic.Uint32)(unsafe.Pointer(&a.array.Items[offset/32*4:][:8][0]))
+	shifted := uint64(value) << (offset % 32)
+	for i, half := range [...]uint32{uint32(shifted), uint32(shifted >> 32)} {
+		if half != 0 {
+			words[i].Or(half)
+		}
+	}
+}
+
+// FillAlignment elements end on a 32-bit word, whatever their width.
+const FillAlignment = 32
+
+// Fill stores values from index start on, which is a multiple of FillAlignment. Other goroutines may meanwhile read
+// or fill other elements. It is faster than Set, whose load waits for the previous store.
+func (a *PackedArray) Fill(start int, values []uint32) {
+	items, pending, pendingBits := a.array.Items[uint(start)*a.width/8:], uint64(0), uint(0)
 	for _, value := range values {
 		pending |= uint64(value) << pendingBits
 		if pendingBits += a.width; pendingBits >= 32 {

@@ -37,6 +37,7 @@ type FileOwner interface {
 type RowStateHolder interface {
 	// GetRowState runs in a writer's turn of a checkpoint, on several goroutines.
 	GetRowState(row uint32) uint64
-	// SetRowStates runs between GrowRows and FinishLoad. It may overlap ReadCheckpoint, but not itself.
+	// SetRowStates runs between GrowRows and FinishLoad. It gets each row at most once, and may overlap
+	// ReadCheckpoint and itself.
 	SetRowStates(rows []uint32, states []uint64) error
 }

@@ -3,20 +3,29 @@ package fieldindex
 import (
 	"cmp"
 	"math"
-	"math/bits"
+	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/index/bulkload"
 )
 
-const (
-	// loadedLeafCount is the number of entries that a bulk load puts in a leaf.
-	loadedLeafCount = 108
-	// maxConcurrentSorts bounds a bulk load's scratch memory at 20 bytes per row.
-	maxConcurrentSorts = 2
-)
+// loadedLeafCount is the number of entries that a bulk load puts in a leaf.
+const loadedLeafCount = 108
+
+// indexBuilder builds the ordered indexes of a loaded table, with 20 bytes of scratch memory per row.
+type indexBuilder struct {
+	workerCount int
+	// entries are those of the key index. A stable sort by a column's values gives that column's.
+	entries []uint32
+	// mutex guards sorter, and the fields below it.
+	mutex         sync.Mutex
+	sorter        *bulkload.Sorter
+	duplicateRows []uint32
+}
 
 func (t *Table) buildIndexes(workerCount int, reportDuplicate func(row uint32)) error {
 	scratch, err := memory.NewScratchArray[uint32](t.GetRowLimit())
@@ -24,23 +33,38 @@ func (t *Table) buildIndexes(workerCount int, reportDuplicate func(row uint32)) 
 		return err
 	}
 	defer scratch.Close()
-	entries, err := t.buildKeyIndex(scratch.Items[:0], workerCount, reportDuplicate)
-	if err != nil {
+	b := &indexBuilder{workerCount: workerCount, entries: scratch.Items}
+	if b.sorter, err = bulkload.NewSorter(t.GetRowLimit(), workerCount); err != nil {
 		return err
+	}
+	defer b.sorter.Close()
+	b.sortKeys(t)
+	for _, row := range b.duplicateRows {
+		t.deleteUnindexed(row)
+		reportDuplicate(row)
 	}
 	var group loadGroup
 	group.SetLimit(max(1, workerCount))
-	sorts := make(chan struct{}, maxConcurrentSorts)
+	group.startTask(func() error {
+		err := t.keyIndex.storeEntries(len(b.entries), workerCount, func(leaf []uint32, rank int) {
+			copy(leaf, b.entries[rank:])
+		})
+		if err != nil {
+			return err
+		}
+		return t.keyIndex.linkLeaves(len(b.entries))
+	})
 	for _, c := range t.columns {
 		group.startTask(func() error {
-			if c.dictionary != nil {
-				return c.dictionary.withSortedIDs(workerCount, func(ids []uint32) error {
-					return c.buildKeywordIndex(entries, ids)
-				})
+			if c.dictionary == nil {
+				return b.buildIndex(c, b.sortByInteger)
 			}
-			sorts <- struct{}{}
-			defer func() { <-sorts }()
-			return c.buildIndex(entries, workerCount)
+			return c.dictionary.withSortedIDs(workerCount, func(ids []uint32) error {
+				if c.lists != nil {
+					return c.buildListIndex(b.entries, ids)
+				}
+				return b.buildIndex(c, func(c *column) { b.sortByKeyword(c, ids) })
+			})
 		})
 	}
 	return group.Wait()
@@ -53,101 +77,132 @@ func (g *loadGroup) startTask(task func() error) {
 	g.Go(func() error { return concurrent.CatchPanic(task) })
 }
 
-// buildKeyIndex appends the index's entries, in key order, to entries.
-func (t *Table) buildKeyIndex(entries []uint32, workerCount int, reportDuplicate func(row uint32)) ([]uint32, error) {
-	scratch, err := memory.NewScratchArray[uint64](t.GetRowLimit())
-	if err != nil {
-		return nil, err
-	}
-	defer scratch.Close()
-	items, headers, rowMask := scratch.Items[:0], t.rows.array.Items, uint64(t.rowMask)
-	for row := range uint32(t.GetRowLimit()) {
-		if t.liveRows.contains(row) {
-			items = append(items, headers[row].keyHigh&^rowMask|uint64(row))
+// sortKeys sets entries and duplicateRows.
+func (b *indexBuilder) sortKeys(t *Table) {
+	headers := t.rows.array.Items
+	b.sorter.Collect(t.GetRowLimit(), func(items []bulkload.Item, start, end int) []bulkload.Item {
+		for row := uint32(start); row < uint32(end); row++ {
+			if header := &headers[row]; t.liveRows.contains(row) {
+				items = append(items, bulkload.Item{Key: uint32(header.keyHigh >> 32), Value: row | t.getFingerprint(header.keyLow)})
+			}
 		}
-	}
-	sortItems(items, rowMask, workerCount, func(a, b uint64) int {
-		return cmp.Or(cmp.Compare(headers[a].keyHigh, headers[b].keyHigh), cmp.Compare(headers[a].keyLow, headers[b].keyLow))
+		return items
 	})
-	for i, item := range items {
-		row := uint32(item & rowMask)
-		if i > 0 && item^items[i-1] <= rowMask && headers[row] == headers[entries[len(entries)-1]] {
-			t.deleteUnindexed(row)
-			reportDuplicate(row)
-		} else {
-			entries = append(entries, row)
-		}
+	b.sorter.Sort()
+	compareKeys := func(x, y bulkload.Item) int {
+		first, second := &headers[x.Value&t.rowMask], &headers[y.Value&t.rowMask]
+		return cmp.Or(cmp.Compare(first.keyHigh, second.keyHigh), cmp.Compare(first.keyLow, second.keyLow))
 	}
-	runLoadParts(len(entries), workerCount, func(_, start, end int) {
-		for i := start; i < end; i++ {
-			entries[i] |= t.getFingerprint(headers[entries[i]].keyLow)
+	b.sorter.VisitTies(func(run []bulkload.Item) {
+		slices.SortStableFunc(run, compareKeys)
+		for i := 1; i < len(run); i++ {
+			if compareKeys(run[i-1], run[i]) == 0 {
+				b.mutex.Lock()
+				b.duplicateRows = append(b.duplicateRows, run[i].Value&t.rowMask)
+				b.mutex.Unlock()
+			}
 		}
 	})
-	return entries, t.keyIndex.fillLeaves(len(entries), func(leaf []uint32, rank int) { copy(leaf, entries[rank:]) })
+	for _, row := range b.duplicateRows {
+		t.liveRows.set(row, false)
+	}
+	if sorted := b.sorter.Items; len(b.duplicateRows) > 0 {
+		b.sorter.Collect(len(sorted), func(items []bulkload.Item, start, end int) []bulkload.Item {
+			return slices.DeleteFunc(append(items, sorted[start:end]...), func(item bulkload.Item) bool {
+				return !t.liveRows.contains(item.Value & t.rowMask)
+			})
+		})
+	}
+	b.entries = b.entries[:len(b.sorter.Items)]
+	bulkload.RunParts(len(b.entries), b.workerCount, func(start, end int) { b.copySorted(b.entries[start:end], start) })
 }
 
-// buildIndex sorts the key index's entries by an Int64 column, and keeps their order within a value.
-func (c *column) buildIndex(entries []uint32, workerCount int) error {
-	scratch, err := memory.NewScratchArray[uint64](len(entries))
+func (b *indexBuilder) copySorted(entries []uint32, firstRank int) {
+	for i, item := range b.sorter.Items[firstRank:][:len(entries)] {
+		entries[i] = item.Value
+	}
+}
+
+// buildIndex takes a function that leaves the entries of c in the sorter.
+func (b *indexBuilder) buildIndex(c *column, sortEntries func(*column)) error {
+	count, err := func() (int, error) {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		sortEntries(c)
+		return len(b.sorter.Items), c.index.storeEntries(len(b.sorter.Items), b.workerCount, b.copySorted)
+	}()
 	if err != nil {
 		return err
 	}
-	defer scratch.Close()
-	items, rowMask := scratch.Items[:len(entries)], c.index.table.rowMask
-	runLoadParts(len(entries), workerCount, func(_, start, end int) {
-		for i := start; i < end; i++ {
-			items[i] = c.codes.Items[entries[i]&rowMask]
-		}
-	})
-	isPresent := func(i int) bool { return items[i] != 0 || c.get(entries[i]&rowMask).isPresent }
-	lowest, highest := uint64(math.MaxUint64), uint64(0)
-	for i, code := range items {
-		if isPresent(i) {
-			lowest, highest = min(lowest, code), max(highest, code)
-		}
-	}
-	// An item is the leading bits of a value, and an index of entries.
-	shift, indexMask, count := bits.LeadingZeros64(highest-lowest), uint64(rowMask), 0
-	for i, code := range items {
-		if isPresent(i) {
-			items[count] = (code-lowest)<<shift&^indexMask | uint64(i)
-			count++
-		}
-	}
-	var compareValues func(a, b uint64) int
-	if shift < bits.Len64(indexMask) {
-		compareValues = func(a, b uint64) int {
-			return cmp.Compare(c.codes.Items[entries[a]&rowMask], c.codes.Items[entries[b]&rowMask])
-		}
-	}
-	sortItems(items[:count], indexMask, workerCount, compareValues)
-	runLoadParts(count, workerCount, func(_, start, end int) {
-		for i := start; i < end; i++ {
-			items[i] = uint64(entries[items[i]&indexMask])
-		}
-	})
-	return c.index.fillLeaves(count, func(leaf []uint32, rank int) {
-		for i := range leaf {
-			leaf[i] = uint32(items[rank+i])
-		}
-	})
+	return c.index.linkLeaves(count)
 }
 
-func runLoadParts(length, workerCount int, task func(part, start, end int)) {
-	concurrent.RunParts(length, concurrent.CountParts(length, minParallelLength, workerCount), task)
+// sortByInteger sorts by the low halves of the values' offsets from the lowest, and then by any high halves.
+func (b *indexBuilder) sortByInteger(c *column) {
+	codes, rowMask := c.codes.Items, c.index.table.rowMask
+	lowest, highest := c.findCodeRange(b.workerCount)
+	b.sorter.Collect(len(b.entries), func(items []bulkload.Item, start, end int) []bulkload.Item {
+		for _, entry := range b.entries[start:end] {
+			if code := codes[entry&rowMask]; code != 0 || c.usesMinimumRows && c.minimumRows.contains(entry&rowMask) {
+				items = append(items, bulkload.Item{Key: uint32(code - lowest), Value: entry})
+			}
+		}
+		return items
+	})
+	b.sorter.Sort()
+	if items := b.sorter.Items; highest-lowest > math.MaxUint32 {
+		bulkload.RunParts(len(items), b.workerCount, func(start, end int) {
+			for i := start; i < end; i++ {
+				items[i].Key = uint32((codes[items[i].Value&rowMask] - lowest) >> 32)
+			}
+		})
+		b.sorter.Sort()
+	}
+}
+
+// findCodeRange returns bounds on the codes of the present values of an Int64 column.
+func (c *column) findCodeRange(workerCount int) (lowest, highest uint64) {
+	var mutex sync.Mutex
+	if !c.usesMinimumRows {
+		lowest = math.MaxUint64
+	}
+	bulkload.RunParts(c.index.table.GetRowLimit(), workerCount, func(start, end int) {
+		// The code of an absent value is 0, and wraps around.
+		belowLowest, partHighest := uint64(math.MaxUint64-1), uint64(0)
+		for _, code := range c.codes.Items[start:end] {
+			belowLowest, partHighest = min(belowLowest, code-1), max(partHighest, code)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		lowest, highest = min(lowest, belowLowest+1), max(highest, partHighest)
+	})
+	return lowest, highest
 }
 
 func countLoadedLeaves(entryCount int) int {
 	return max(1, entryCount/loadedLeafCount, (entryCount+maxRebalancedCount-1)/maxRebalancedCount)
 }
 
-// fillLeaves puts count sorted entries in an empty index. fillLeaf stores those from firstRank on.
-func (x *orderedIndex) fillLeaves(count int, fillLeaf func(leaf []uint32, firstRank int)) error {
+// storeEntries puts count sorted entries in the leaves of an empty index, in parallel.
+// fillLeaf stores those from firstRank on.
+func (x *orderedIndex) storeEntries(count, workerCount int, fillLeaf func(leaf []uint32, firstRank int)) error {
 	leafCount := countLoadedLeaves(count)
-	pageCount := (leafCount + maxMergedPageCount - 1) / maxMergedPageCount
 	if err := x.leaves.reserve(leafCount - 1); err != nil {
 		return err
 	}
+	bulkload.RunParts(leafCount, workerCount, func(firstLeaf, endLeaf int) {
+		for leafIndex := firstLeaf; leafIndex < endLeaf; leafIndex++ {
+			start, end := leafIndex*count/leafCount, (leafIndex+1)*count/leafCount
+			fillLeaf(x.leaves.get(uint32(leafIndex))[:end-start], start)
+		}
+	})
+	return nil
+}
+
+// linkLeaves builds the pages above the leaves that hold count entries, as storeEntries distributes them.
+func (x *orderedIndex) linkLeaves(count int) error {
+	leafCount := countLoadedLeaves(count)
+	pageCount := (leafCount + maxMergedPageCount - 1) / maxMergedPageCount
 	if err := x.pages.reserve(pageCount - 1); err != nil {
 		return err
 	}
@@ -160,13 +215,8 @@ func (x *orderedIndex) fillLeaves(count int, fillLeaf func(leaf []uint32, firstR
 			start, end := leafIndex*count/leafCount, (leafIndex+1)*count/leafCount
 			separator := *x.getSeparator(location{})
 			if leafIndex > 0 {
-				separator.payload = x.leaves.Allocate()
-			}
-			leafID := separator.payload
-			entries := x.leaves.get(leafID)[:end-start]
-			fillLeaf(entries, start)
-			if leafIndex > 0 {
-				separator = x.getSortKey(entries[0] & x.itemMask)
+				leafID := x.leaves.Allocate()
+				separator = x.getSortKey(x.leaves.get(leafID)[0] & x.itemMask)
 				separator.payload = leafID
 				x.dictionary.retain(separator.keywordID)
 			}
@@ -187,6 +237,5 @@ func (t *Table) deleteUnindexed(row uint32) {
 		c.store(row, storedValue{})
 		c.releaseValue(value)
 	}
-	t.liveRows.set(row, false)
 	t.rows.Release(row)
 }

@@ -6,10 +6,12 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/bulkload"
 )
 
 // withSortedIDs calls use with all IDs in the order of their keywords. They take the memory of the hash table, because
-// the keywords of lists may fill the whole budget. So use must not look up, add or free a keyword.
+// the keywords of lists may fill the whole budget. So use must not look up, add or free a keyword,
+// and may overwrite nextInBucket.
 func (d *dictionary) withSortedIDs(workerCount int, use func(ids []uint32) error) error {
 	ids := slices.DeleteFunc(d.buckets.Items[:d.bucketCount], func(id uint32) bool { return id == noKeyword })
 	for i := 0; i < len(ids); i++ {
@@ -74,13 +76,33 @@ func (d *dictionary) sortIDs(ids []uint32, workerCount int) {
 	})
 }
 
-// buildKeywordIndex is buildIndex for keywords and lists, whose sorted IDs it takes. It is a counting sort
-// into the leaves, with the reference counts as its counters, so it needs no scratch memory.
-func (c *column) buildKeywordIndex(entries, sortedIDs []uint32) error {
+// sortByKeyword runs within withSortedIDs.
+func (b *indexBuilder) sortByKeyword(c *column, sortedIDs []uint32) {
+	cells, ids, rowMask := c.dictionary.cells, c.keywordIDs.Items, c.index.table.rowMask
+	bulkload.RunParts(len(sortedIDs), b.workerCount, func(start, end int) {
+		for rank := start; rank < end; rank++ {
+			cells.get(sortedIDs[rank]).nextInBucket = uint32(rank)
+		}
+	})
+	b.sorter.Collect(len(b.entries), func(items []bulkload.Item, start, end int) []bulkload.Item {
+		for _, entry := range b.entries[start:end] {
+			if id := ids[entry&rowMask]; id != noKeyword {
+				items = append(items, bulkload.Item{Key: id, Value: entry})
+			}
+		}
+		for i := range items {
+			items[i].Key = cells.get(items[i].Key).nextInBucket
+		}
+		return items
+	})
+	b.sorter.Sort()
+}
+
+// buildListIndex takes the sorted IDs of a list column. A row may have many entries, so it is a counting sort
+// into the leaves, with the reference counts as its counters, which needs no scratch memory.
+func (c *column) buildListIndex(entries, sortedIDs []uint32) error {
 	cells, x, count := c.dictionary.cells, &c.index, 0
-	if c.lists != nil {
-		c.lists.assignBitmapsByFrequency(sortedIDs)
-	}
+	c.lists.assignBitmapsByFrequency(sortedIDs)
 	for _, id := range sortedIDs {
 		counter := &cells.get(id).referenceCount
 		*counter, count = uint32(count), count+int(*counter)
@@ -89,19 +111,15 @@ func (c *column) buildKeywordIndex(entries, sortedIDs []uint32) error {
 	if err := x.leaves.reserve(leafCount - 1); err != nil {
 		return err
 	}
-	// This is where fillLeaves puts each rank.
+	// This is where storeEntries puts each rank.
 	getEntry := func(rank int) *uint32 {
 		leafIndex := ((rank+1)*leafCount - 1) / count
 		return &x.leaves.get(uint32(leafIndex))[rank-leafIndex*count/leafCount]
 	}
 	var elements, ids []uint32
 	for batch := range slices.Chunk(entries, filterBatchSize) {
-		if c.lists != nil {
-			elements = c.lists.appendElementsOfEntries(elements[:0], batch)
-			batch = elements
-		}
-		ids = ids[:0]
-		for _, entry := range batch {
+		elements, ids = c.lists.appendElementsOfEntries(elements[:0], batch), ids[:0]
+		for _, entry := range elements {
 			id, _ := x.getKeywordID(entry)
 			ids = append(ids, *id)
 		}
@@ -109,7 +127,7 @@ func (c *column) buildKeywordIndex(entries, sortedIDs []uint32) error {
 		for i, id := range ids {
 			if id != noKeyword {
 				counter := &cells.get(id).referenceCount
-				*getEntry(int(*counter)) = batch[i]
+				*getEntry(int(*counter)) = elements[i]
 				*counter++
 			}
 		}
@@ -117,7 +135,7 @@ func (c *column) buildKeywordIndex(entries, sortedIDs []uint32) error {
 	for i := len(sortedIDs) - 1; i > 0; i-- {
 		cells.get(sortedIDs[i]).referenceCount -= cells.get(sortedIDs[i-1]).referenceCount
 	}
-	return x.fillLeaves(count, func([]uint32, int) {}) // The entries are in their leaves already.
+	return x.linkLeaves(count)
 }
 
 // appendElementsOfEntries appends the elements of the rows of up to filterBatchSize entries of the key index.

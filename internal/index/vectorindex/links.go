@@ -118,20 +118,6 @@ func (l *slotLinks) prefetchRows(rows []uint32) {
 	l.firstRows.Prefetch(slots)
 }
 
-// linkLoadedRow adds row to the list of slot, which it has already, or which is noSlot.
-// The links of earlier rows must be complete, and the row's next link unset.
-func (l *slotLinks) linkLoadedRow(row, slot uint32) {
-	l.previousRows.setTarget(row, noRow)
-	if slot == noSlot {
-		return
-	}
-	if next := l.firstRows.getTarget(slot); next != noRow {
-		l.previousRows.setTarget(next, row)
-		l.nextRows.setTarget(row, next)
-	}
-	l.firstRows.setTarget(slot, row)
-}
-
 // setSlot moves row from its slot to another. Either may be noSlot.
 func (l *slotLinks) setSlot(row, slot uint32) {
 	if oldSlot := l.getSlot(row); oldSlot != noSlot {

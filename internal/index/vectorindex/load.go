@@ -3,11 +3,11 @@ package vectorindex
 import (
 	"fmt"
 	"io"
-	"runtime"
+	"sync/atomic"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/wire"
-	"github.com/lagbound/lagbound/internal/index/fieldindex"
+	"github.com/lagbound/lagbound/internal/index/bulkload"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/cells"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
@@ -51,20 +51,23 @@ func (x *Index) SetRowStates(rows []uint32, states []uint64) error {
 		if link > uint64(x.maxSlots) {
 			return fmt.Errorf("row %d has slot %d, expected less than %d", rows[i], link-1, x.maxSlots)
 		}
-		x.links.slots.Set(rows[i], uint32(link))
-		x.links.previousRows.Set(rows[i], uint32(uint8(state)))
+		x.links.slots.InitializeElement(rows[i], uint32(link))
+		x.links.previousRows.InitializeElement(rows[i], uint32(uint8(state)))
 	}
 	return nil
 }
 
 // FinishLoad connects the rows with the graph, and loads the cells.
 func (x *Index) FinishLoad(directory itemlog.Directory) error {
-	var err error
+	var (
+		embeddingCount int
+		err            error
+	)
 	manifest := x.cellManifest
 	x.cellManifest = nil
 	concurrent.RunParallelForwardingPanic(2, func(task int) {
 		if task == 0 {
-			err = x.linkLoadedRows()
+			embeddingCount, err = x.linkLoadedRows()
 		} else {
 			cells.PrefetchLogs(directory, manifest, x.rows.GetWorkerPool().GetWorkerCount())
 		}
@@ -72,11 +75,11 @@ func (x *Index) FinishLoad(directory itemlog.Directory) error {
 	if err != nil {
 		return err
 	}
-	return x.dropCellsIfExhausted(x.restoreCells(directory, manifest))
+	return x.dropCellsIfExhausted(x.restoreCells(directory, manifest, embeddingCount))
 }
 
 // restoreCells leaves the rows that it cannot restore to fillCells.
-func (x *Index) restoreCells(directory itemlog.Directory, manifest []byte) error {
+func (x *Index) restoreCells(directory itemlog.Directory, manifest []byte, embeddingCount int) error {
 	partition, err := cells.Open(x.getCellConfig(cellHost{x}), manifest)
 	if partition == nil {
 		return err
@@ -93,45 +96,55 @@ func (x *Index) restoreCells(directory itemlog.Directory, manifest []byte) error
 	if err := partition.Restore(directory, x.GetRowState); err != nil {
 		return err
 	}
-	embeddingCount := 0
-	for row := range uint32(x.table.GetRowLimit()) {
-		if x.links.getSlot(row) != noSlot {
-			embeddingCount++
-		}
-	}
 	x.cells.isComplete = partition.GetRowCount() == embeddingCount
 	return nil
 }
 
-// prefetchLoadedSlots overlaps the cache misses of linkLoadedRows for fieldindex.MaxPrefetchCount rows.
-func (x *Index) prefetchLoadedSlots(firstRow uint32) {
-	var loaded uint32
-	for row := firstRow; row < min(firstRow+fieldindex.MaxPrefetchCount, uint32(x.table.GetRowLimit())); row++ {
-		slot := x.links.getSlot(row)
-		loaded += x.links.getFirstRow(slot) + uint32(x.graph.GetGeneration(slot))
+// linkLoadedRows attaches each row to its slot if the slot still holds the row's embedding, and deletes the
+// slots that get no row. It returns the number of attached rows.
+func (x *Index) linkLoadedRows() (linkedCount int, err error) {
+	links, workerCount := &x.links, x.rows.GetWorkerPool().GetWorkerCount()
+	chains := bulkload.Chains{
+		Heads: &links.firstRows.PackedArray, ListCount: x.graph.GetStats().SlotCount,
+		Links: &links.nextRows.PackedArray, ItemCount: x.table.GetRowLimit(),
 	}
-	runtime.KeepAlive(loaded)
+	if err := links.growSlots(chains.ListCount); err != nil {
+		return 0, err
+	}
+	if err := chains.LinkItems(workerCount, x.validateLoadedSlots); err != nil {
+		return 0, err
+	}
+	var totalCount atomic.Int64
+	bulkload.RunParts(chains.ItemCount, workerCount, func(start, end int) {
+		var count int64
+		for row := uint32(start); row < uint32(end); row++ {
+			if links.getSlot(row) != noSlot {
+				count++
+			}
+			if next := links.getNextRow(row); next != noRow {
+				links.previousRows.InitializeElement(next, row+1)
+			}
+		}
+		totalCount.Add(count)
+	})
+	x.graph.FinishLoad(func(slot uint32) bool { return links.getFirstRow(slot) != noRow })
+	return int(totalCount.Load()), nil
 }
 
-// linkLoadedRows attaches each row to its slot if the slot still holds the row's
-// embedding, and deletes the slots that get no row.
-func (x *Index) linkLoadedRows() error {
-	links := &x.links
-	if err := links.growSlots(x.graph.GetStats().SlotCount); err != nil {
-		return err
-	}
-	for row := range uint32(x.table.GetRowLimit()) {
-		if row%fieldindex.MaxPrefetchCount == 0 {
-			x.prefetchLoadedSlots(row)
-		}
+// validateLoadedSlots stores the slots of the rows from firstRow on in slots, and clears their generations.
+func (x *Index) validateLoadedSlots(firstRow int, slots []uint32) {
+	var buffer [bulkload.GroupLength]uint32
+	links, values := &x.links, buffer[:len(slots)]
+	for i := range slots {
+		row := uint32(firstRow + i)
 		slot, generation := links.getSlot(row), uint8(links.previousRows.Get(row))
 		if slot != noSlot && (!x.table.IsLive(row) || !x.graph.IsLive(slot) || x.graph.GetGeneration(slot) != generation) {
 			slot = noSlot
 			x.rows.ChangedRows.Add(row)
-			links.slots.setTarget(row, noSlot)
 		}
-		links.linkLoadedRow(row, slot)
+		slots[i], values[i] = slot, slot+1
 	}
-	x.graph.FinishLoad(func(slot uint32) bool { return links.getFirstRow(slot) != noRow })
-	return nil
+	links.slots.Fill(firstRow, values)
+	clear(values)
+	links.previousRows.Fill(firstRow, values)
 }

@@ -1,6 +1,7 @@
 package cells
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,10 +11,15 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/index/bulkload"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 )
 
-const restoredGroupLength = 32
+const (
+	restoredGroupLength = 32
+	// During a load, a row's link is its cell's number plus one, 0 for no cell, or invalidLink.
+	invalidLink = math.MaxUint32
+)
 
 func readFloat(data []byte) float32 { return math.Float32frombits(binary.LittleEndian.Uint32(data)) }
 
@@ -84,16 +90,16 @@ func (p *Partition) Restore(directory itemlog.Directory, getEmbeddingID func(row
 		case p.columns[task].HasElements: // Its summaries need the column's scratch memory.
 			p.restoreTags(task, 0, uint32(len(p.cells)))
 		default:
-			p.runCellParts(len(p.workers), func(start, end uint32) { p.restoreTags(task, start, end) })
+			p.runCellParts(func(start, end uint32) { p.restoreTags(task, start, end) })
 		}
 	})
 	return err
 }
 
-// runCellParts calls visit in parallel for up to maxPartCount ranges of cells, which share no word of a summary.
-func (p *Partition) runCellParts(maxPartCount int, visit func(start, end uint32)) {
+// runCellParts calls visit in parallel for ranges of cells, which share no word of a summary.
+func (p *Partition) runCellParts(visit func(start, end uint32)) {
 	wordCount := (len(p.cells) + cellsPerWord - 1) / cellsPerWord
-	partCount := min(wordCount, maxPartCount, len(p.workers))
+	partCount := min(wordCount, len(p.workers))
 	if partCount == 0 {
 		return
 	}
@@ -139,8 +145,6 @@ func (p *Partition) restorePositions(
 		return nil, err
 	}
 	defer scratch.Close()
-	// A link is a cell's number plus one, 0 for no cell, or invalidLink.
-	const invalidLink = math.MaxUint32
 	links := scratch.Items[:p.rowLimit]
 	ages, err := directory.Read(&p.saved.Rows, len(p.workers), func(_ int, item itemlog.Item) error {
 		links[item.Number] = 0
@@ -161,65 +165,84 @@ func (p *Partition) restorePositions(
 	if err != nil {
 		return nil, err
 	}
-	for row, link := range links {
-		if link == invalidLink {
-			links[row] = 0
-			p.changedRows.Add(uint32(row))
-		} else if link != 0 {
-			p.cells[link-1].rowCount++
-		}
-	}
-	if err = p.allocateRestoredBlocks(); err == nil {
-		err = p.assignPositions(links)
-	}
-	if err != nil {
+	if err := p.assignPositions(links); err != nil {
 		ages.Close()
 		return nil, err
 	}
 	return ages, nil
 }
 
-// assignPositions takes each row's cell plus one, or 0, and overwrites it. It fills unpacked arrays first,
+// assignPositions takes each row's link to its cell, and overwrites it. It fills unpacked arrays first,
 // because a random store into a packed one waits for its cache miss.
 func (p *Partition) assignPositions(links []uint32) error {
+	sorter, err := bulkload.NewSorter(len(links), len(p.workers))
+	if err != nil {
+		return err
+	}
+	defer sorter.Close()
+	rowsByCell := p.groupRows(sorter, links)
+	if err := p.allocateRestoredBlocks(); err != nil {
+		return err
+	}
 	scratch, err := memory.NewScratchArray[uint32](p.blocks.GetLimit() * blockRows)
 	if err != nil {
 		return err
 	}
 	defer scratch.Close()
 	rows := scratch.Items[:p.blocks.GetLimit()*blockRows]
-	// Each part reads all links, so more parts would gain little.
-	const maxPartCount = 8
-	p.runCellParts(maxPartCount, func(start, end uint32) {
-		for row, link := range links {
-			if link-1-start < end-start {
-				position, last := p.cells[link-1].extend(p.config.Host.GetCodeID(uint32(row)))
-				if position != last {
-					rows[last] = rows[position]
-				}
-				rows[position] = uint32(row)
-			}
-		}
-	})
-	p.runCellParts(len(p.workers), func(start, end uint32) {
+	p.runCellParts(func(start, end uint32) {
 		for id := start; id < end; id++ {
-			for i := range p.cells[id].rowCount {
-				position := p.cells[id].getPosition(i)
+			c, items := &p.cells[id], rowsByCell[id]
+			// A loop of its own overlaps the cache misses.
+			for i := range items {
+				items[i].Key = p.config.Host.GetCodeID(items[i].Value)
+			}
+			for _, item := range items {
+				position, last := c.extend(item.Key)
+				rows[last] = rows[position]
+				rows[position] = item.Value
+			}
+			for i := range c.rowCount {
+				position := c.getPosition(i)
 				links[rows[position]] = position + 1
 			}
 		}
 	})
-	for id := range p.cells {
-		p.rowCount += int(p.cells[id].rowCount)
+	p.rowCount = len(sorter.Items)
+	bulkload.FillPacked(&p.rows, rows, len(p.workers))
+	bulkload.FillPacked(&p.positions, links, len(p.workers))
+	return nil
+}
+
+// groupRows returns the rows of each cell as the values of sorter's items, and sets the cells' row counts.
+// It replaces invalidLink by 0.
+func (p *Partition) groupRows(sorter *bulkload.Sorter, links []uint32) (rowsByCell [][]bulkload.Item) {
+	sorter.Collect(len(links), func(items []bulkload.Item, start, end int) []bulkload.Item {
+		for row := start; row < end; row++ {
+			if link := links[row]; link == invalidLink {
+				links[row] = 0
+				p.changedRows.Add(uint32(row))
+			} else if link != 0 {
+				items = append(items, bulkload.Item{Key: link - 1, Value: uint32(row)})
+			}
+		}
+		return items
+	})
+	sorter.Sort()
+	findStart := func(id uint32) int {
+		index, _ := slices.BinarySearchFunc(sorter.Items, id, func(item bulkload.Item, id uint32) int {
+			return cmp.Compare(item.Key, id)
+		})
+		return index
 	}
-	concurrent.RunParallelForwardingPanic(2, func(task int) {
-		if task == 0 {
-			p.rows.Fill(rows)
-		} else {
-			p.positions.Fill(links)
+	rowsByCell = make([][]bulkload.Item, len(p.cells))
+	p.runCellParts(func(start, end uint32) {
+		for id := start; id < end; id++ {
+			rowsByCell[id] = sorter.Items[findStart(id):findStart(id+1)]
+			p.cells[id].rowCount = int32(len(rowsByCell[id]))
 		}
 	})
-	return nil
+	return rowsByCell
 }
 
 // allocateRestoredBlocks gives each cell the blocks for its rowCount, and resets that.
@@ -252,7 +275,7 @@ func (p *Partition) restoreCodes(directory itemlog.Directory, ages []itemlog.Age
 		}
 		return nil
 	})
-	p.runCellParts(len(p.workers), func(start, end uint32) {
+	p.runCellParts(func(start, end uint32) {
 		for id := start; id < end; id++ {
 			c := &p.cells[id]
 			for i := range c.rowCount {

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/wire"
+	"github.com/lagbound/lagbound/internal/index/bulkload"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/slotcodes"
 )
@@ -61,6 +61,7 @@ func newFilledGraph(config Config, fill func(*Graph) error) (*Graph, error) {
 // readLogs occupies the slots that have both a code and edges.
 func (g *Graph) readLogs(directory itemlog.Directory) error {
 	slotCount := g.saved.codes.GetItemCount()
+	g.duplicates.bucketCount = countBuckets(slotCount) // It is empty, so there is nothing to rehash.
 	if err := g.growArrays(max(1, slotCount)); err != nil {
 		return err
 	}
@@ -73,44 +74,20 @@ func (g *Graph) readLogs(directory itemlog.Directory) error {
 		return err
 	}
 	ages.Close()
-	// One goroutine fills the duplicate index, which takes longer than the others need for the edges.
-	hasCode := g.listLiveWords()
-	var repair *loadRepair
-	concurrent.RunParallelForwardingPanic(2, func(task int) {
-		if task == 0 {
-			g.rebuildDuplicates(hasCode)
-		} else if ages, err = g.readEdges(directory); err == nil {
-			repair = g.validateEdges(ages.Items[:slotCount])
-		}
+	ages, err = directory.Read(&g.saved.edges, len(g.workers), func(_ int, item itemlog.Item) error {
+		return g.parseEdgeItem(item.Number, item.Content)
 	})
 	if err != nil {
 		return err
 	}
 	defer ages.Close()
-	for wordIndex, word := range hasCode {
-		for slot := range iterateSlots(wordIndex, word&^g.slots.live.words[wordIndex].Load()) {
-			g.duplicates.remove(slot, g.codes.ComputeSlotHash(slot))
-		}
-	}
-	repair.relinkSlots()
-	return nil
-}
-
-// readEdges leaves live only the slots that have edges. The caller closes the result.
-func (g *Graph) readEdges(directory itemlog.Directory) (*memory.Array[itemlog.Age], error) {
-	ages, err := directory.Read(&g.saved.edges, len(g.workers), func(_ int, item itemlog.Item) error {
-		return g.parseEdgeItem(item.Number, item.Content)
-	})
-	if err != nil {
-		return nil, err
-	}
 	for i := range g.slots.getWordCount() {
 		word := g.slots.occupied.words[i].Load()
 		g.slots.live.words[i].Store(word)
 		g.saved.occupiedCount += bits.OnesCount64(word)
 	}
 	g.slots.stateCounts.Store(int64(g.saved.occupiedCount) * liveUnit)
-	return ages, nil
+	return g.restoreInvariants(ages.Items[:slotCount])
 }
 
 // parseCodeItem sets the live bit of slot if it has a code.
@@ -149,20 +126,25 @@ func (g *Graph) setLoadedEdges(slot uint32, layer int, edges []uint32) {
 	row.setUnsharedEdges(edges[:min(len(edges), row.getCapacity())])
 }
 
-// FinishLoad deletes the live slots for which isReferenced reports false.
+// FinishLoad deletes the live slots for which isReferenced reports false. Several goroutines call isReferenced.
 func (g *Graph) FinishLoad(isReferenced func(slot uint32) bool) {
 	const batchLength = 1024
-	var unreferenced []uint32
-	for wordIndex := range g.slots.getWordCount() {
-		for slot := range iterateSlots(wordIndex, g.slots.live.words[wordIndex].Load()) {
-			if !isReferenced(slot) {
-				unreferenced = append(unreferenced, slot)
+	unreferenced := make([]uint64, g.slots.getWordCount())
+	bulkload.RunParts(len(unreferenced), len(g.workers), func(start, end int) {
+		for wordIndex := start; wordIndex < end; wordIndex++ {
+			for slot := range iterateSlots(wordIndex, g.slots.live.words[wordIndex].Load()) {
+				if !isReferenced(slot) {
+					unreferenced[wordIndex] |= 1 << (slot % slotsPerWord)
+				}
 			}
 		}
-		if len(unreferenced) >= batchLength {
-			g.Delete(unreferenced...)
-			unreferenced = unreferenced[:0]
+	})
+	var batch []uint32
+	for wordIndex, word := range unreferenced {
+		if batch = slices.AppendSeq(batch, iterateSlots(wordIndex, word)); len(batch) >= batchLength {
+			g.Delete(batch...)
+			batch = batch[:0]
 		}
 	}
-	g.Delete(unreferenced...)
+	g.Delete(batch...)
 }

@@ -60,9 +60,7 @@ func (g *Graph) readSlots(reader io.Reader, version, minSlotCount int) error {
 	if err := readCodes(reader); err != nil {
 		return err
 	}
-	g.rebuildDuplicates(g.listLiveWords())
-	g.validateEdges(nil).relinkSlots()
-	return nil
+	return g.restoreInvariants(nil)
 }
 
 func (g *Graph) readCodesAndCenters(reader io.Reader) error {

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/bulkload"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 )
 
@@ -22,39 +24,47 @@ type loadRepair struct {
 	recent, damaged, hasParent bitset
 }
 
-// validateEdges drops the invalid edges, and does not use the duplicate index. It returns nil for an empty graph.
-func (g *Graph) validateEdges(ages []itemlog.Age) *loadRepair {
-	root := g.findRoot()
-	if root == NoSlot {
-		return nil
-	}
-	g.setEntries(root, NoSlot)
-	r := &loadRepair{Graph: g, ages: ages}
-	for _, set := range []*bitset{&r.recent, &r.damaged, &r.hasParent} {
-		set.words = make([]atomic.Uint64, g.slots.getWordCount())
-	}
-	r.hasParent.add(root)
-	oldestSaved := uint32(math.MaxUint32)
-	for _, age := range ages {
-		oldestSaved = min(oldestSaved, age.Saved)
-	}
-	for slot, age := range ages {
-		if age.Changed > oldestSaved {
-			r.recent.add(uint32(slot))
+// restoreInvariants fills the duplicate index, drops the invalid edges and completes the spanning tree.
+func (g *Graph) restoreInvariants(ages []itemlog.Age) (err error) {
+	r, root := &loadRepair{Graph: g, ages: ages}, NoSlot
+	concurrent.RunParallelForwardingPanic(2, func(task int) {
+		if task == 0 {
+			root, err = g.findRoot(), g.rebuildDuplicates()
+		} else {
+			r.validateEdges()
 		}
+	})
+	if err == nil && root != NoSlot {
+		g.setEntries(root, NoSlot)
+		r.hasParent.add(root)
+		r.relinkSlots()
 	}
-	for i := range r.recent.words {
-		r.recent.words[i].Or(^g.slots.occupied.words[i].Load())
-	}
-	r.visitSlots(r.validateSlots)
-	return r
+	return err
 }
 
-// relinkSlots completes the spanning tree, and brings old rows up to date. It does nothing if r is nil.
-func (r *loadRepair) relinkSlots() {
-	if r == nil {
-		return
+func (r *loadRepair) validateEdges() {
+	for _, set := range []*bitset{&r.recent, &r.damaged, &r.hasParent} {
+		set.words = make([]atomic.Uint64, r.slots.getWordCount())
 	}
+	oldestSaved := uint32(math.MaxUint32)
+	for _, age := range r.ages {
+		oldestSaved = min(oldestSaved, age.Saved)
+	}
+	bulkload.RunParts(len(r.ages), len(r.workers), func(start, end int) {
+		for slot := start; slot < end; slot++ {
+			if r.ages[slot].Changed > oldestSaved {
+				r.recent.add(uint32(slot))
+			}
+		}
+	})
+	for i := range r.recent.words {
+		r.recent.words[i].Or(^r.slots.occupied.words[i].Load())
+	}
+	r.visitSlots(r.validateSlots)
+}
+
+// relinkSlots completes the spanning tree, and brings old rows up to date.
+func (r *loadRepair) relinkSlots() {
 	r.visitSlots(func(w *worker, slots []uint32) {
 		for _, slot := range slots {
 			r.restoreInEdges(w, slot)
@@ -81,27 +91,17 @@ func (r *loadRepair) visitSlots(visit func(w *worker, slots []uint32)) {
 	})
 }
 
-// listLiveWords returns a copy of the bitset of live slots.
-func (g *Graph) listLiveWords() []uint64 {
-	words := make([]uint64, g.slots.getWordCount())
-	for i := range words {
-		words[i] = g.slots.live.words[i].Load()
-	}
-	return words
-}
-
-// rebuildDuplicates takes a result of listLiveWords.
-func (g *Graph) rebuildDuplicates(liveWords []uint64) {
-	var buffer, hashes [slotsPerWord]uint32
-	for wordIndex, word := range liveWords {
-		slots := slices.AppendSeq(buffer[:0], iterateSlots(wordIndex, word))
-		for group := range slices.Chunk(slots, lookupCount) {
-			for i, slot := range group {
-				hashes[i] = g.codes.ComputeSlotHash(slot)
+func (g *Graph) rebuildDuplicates() error {
+	d := &g.duplicates
+	chains := bulkload.Chains{Heads: &d.buckets, ListCount: d.bucketCount, Links: &d.links, ItemCount: g.slots.getCount()}
+	return chains.LinkItems(len(g.workers), func(firstSlot int, buckets []uint32) {
+		for i := range buckets {
+			buckets[i] = uint32(d.bucketCount)
+			if slot := uint32(firstSlot + i); g.slots.live.contains(slot) {
+				buckets[i] = d.getBucket(g.codes.ComputeSlotHash(slot))
 			}
-			g.duplicates.addGroup(group, hashes[:len(group)])
 		}
-	}
+	})
 }
 
 // isSavedBefore reports whether the rows of slot were saved before target got its code, or lost it.
@@ -113,17 +113,16 @@ func (r *loadRepair) isSavedBefore(slot, target uint32) bool {
 // validateSlots overlaps the cache misses of isSavedBefore for all edges of slots on layer 0.
 func (r *loadRepair) validateSlots(w *worker, slots []uint32) {
 	var buffer edgeBuffer
-	targets, wordIndexes := w.repairQueue.targets[:0], w.repairQueue.sources[:0]
+	recentTargets, count := slices.Grow(w.repairQueue.targets[:0], len(slots)*maxDegree)[:len(slots)*maxDegree], 0
 	lastSlot := uint32(r.slots.getCount() - 1)
 	for _, slot := range slots {
 		for _, target := range r.edges.getRow(slot, 0).loadTargets(&buffer) {
-			target = min(target, lastSlot)
-			targets, wordIndexes = append(targets, target), append(wordIndexes, target/slotsPerWord)
+			recentTargets[count] = min(target, lastSlot)
+			count += convertToInt(r.recent.contains(recentTargets[count]))
 		}
 	}
-	w.repairQueue = repairQueue{sources: wordIndexes, targets: targets}
-	vector.PrefetchRows(r.recent.words, 1, wordIndexes)
-	vector.PrefetchRows(r.ages, 1, slices.DeleteFunc(targets, func(target uint32) bool { return !r.recent.contains(target) }))
+	w.repairQueue.targets = recentTargets[:0]
+	vector.PrefetchRows(r.ages, 1, recentTargets[:count])
 	for _, slot := range slots {
 		for layer := range r.edges.getLevel(slot) + 1 {
 			r.validateRow(slot, layer)
