@@ -161,25 +161,24 @@ func TestMissedFieldStaysPendingAfterASecondRestart(t *testing.T) {
 	dropped.Dropped = record.NewFieldSet(1)
 	node := startNode(t, fs)
 	defer node.close()
-	node.applyInBatches(newKeywordPuts(20_000))
-	restartBuilder := func(stored *record.Schema, hasReplica bool) {
+	restartBuilder := func(stored *record.Schema) {
 		node.builder.Close()
 		node.builder = builder.New(builder.Config{
 			FS: fs, CheckpointPath: checkpointPath, Store: node.store, Logger: newErrorLogger(t),
 			Index: index.Config{Schema: stored, Budget: memory.NewBudget("index", 8<<20), Workers: 2},
 		})
-		if hasReplica {
-			node.feeds[0] = node.builder.Attach(node.state)
-		}
+		node.feeds[0] = node.builder.Attach(node.state)
 		node.builder.Start()
 	}
-	restartBuilder(&dropped, false)
+	restartBuilder(&dropped)
 	require.Eventually(t, func() bool {
 		_, err := fs.Stat(checkpointPath)
 		return err == nil
 	}, waitTimeout/2, time.Millisecond, "an idle builder has no checkpoint")
+	node.builder.Close()
+	node.applyInBatches(newKeywordPuts(20_000))
 
-	restartBuilder(machinetest.Schema, true)
+	restartBuilder(machinetest.Schema)
 	require.Eventually(t, func() bool {
 		progress := node.feeds[0].GetProgress()
 		return progress.Ready || progress.IndexFull

@@ -32,14 +32,15 @@ var errCheckpointInvalidated = errors.New("a replica was reset during the checkp
 func (r *run) saveCheckpoints() error {
 	config := r.builder.config
 	previous, failureCount := time.Now(), 0
-	for concurrent.WaitForTick(r.ctx, config.CheckpointInterval/checksPerInterval) {
+	checkInterval := config.CheckpointInterval / checksPerInterval
+	for concurrent.WaitForTick(r.ctx, checkInterval) {
 		r.turn.Lock()
 		busyTime, isCatchingUp, before := r.busyTime, r.scheduler.IsCatchingUp(), r.fieldStatus.Load()
 		r.turn.Unlock()
 		elapsed := time.Since(previous)
 		isRefreshDue := elapsed >= config.CheckpointInterval && r.needsRefresh()
-		hasUnsavedSchema := r.lacksCheckpoint.Load() || before.Unsaved != 0 || before.HasUnsavedComponents()
-		if !hasUnsavedSchema && !isRefreshDue &&
+		isFirstDue := elapsed >= checkInterval && r.lacksCheckpoint.Load()
+		if before.Unsaved == 0 && !before.HasUnsavedComponents() && !isRefreshDue && !isFirstDue &&
 			!scheduler.IsCheckpointDue(config.CheckpointInterval, elapsed, busyTime, isCatchingUp) {
 			continue
 		}
