@@ -2,6 +2,7 @@ package fieldindex
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -153,4 +154,38 @@ func TestBulkLoadSortsManyKeywords(t *testing.T) {
 		table.Delete(row.Row)
 	}
 	require.Equal(t, 1, table.cells.GetUsedCount())
+}
+
+func TestBulkLoadSortsIntegersAndKeysThatTie(t *testing.T) {
+	const rowCount, duplicateCount = 20_000, 50
+	random := rand.New(rand.NewPCG(1, 1))
+	for name, drawValue := range map[string]func() int64{
+		"equal":       func() int64 { return 7 },
+		"around zero": func() int64 { return random.Int64N(2000) - 1000 },
+		"every width": func() int64 { return int64(random.Uint64()) >> random.IntN(64) },
+		"extremes":    func() int64 { return []int64{math.MinInt64, 0, math.MaxInt64}[random.IntN(3)] },
+	} {
+		table := newTestTable(t, rowCount)
+		var rows []LoadedRow
+		for row := range rowCount {
+			if row%1000 == 500 {
+				continue
+			}
+			loaded := LoadedRow{Row: uint32(row), Key: getKey(row % (rowCount - duplicateCount))}
+			copy(loaded.Key[1:4], "tie") // The first sort leaves 256 runs.
+			if row%5 != 0 {
+				loaded.Fields = loaded.Fields.Append(0, record.NewInt64(drawValue())).Append(1, record.NewKeyword(fmt.Sprint(row/2)))
+			}
+			rows = append(rows, loaded)
+		}
+		loader := table.NewRowLoader(1)
+		require.NoError(t, loader.Grow(rowCount))
+		require.NoError(t, loader.SetRows(0, rows))
+		var duplicates []uint32
+		require.NoError(t, loader.BuildIndexes(4, func(row uint32) { duplicates = append(duplicates, row) }))
+		require.Len(t, duplicates, duplicateCount, name)
+		require.EqualValues(t, rowCount-duplicateCount, slices.Min(duplicates), name)
+		require.Equal(t, len(rows)-duplicateCount, table.GetRowCount(), name)
+		requireValidStructure(t, table)
+	}
 }
