@@ -67,6 +67,7 @@ func (x *Index) readCheckpoint(directory itemlog.Directory, encoded []byte) erro
 }
 
 // loadRowsAndMembers calls readMember for one member after the other, beside readRows, and connects the results.
+// A member without row states follows the rows, so that it is loaded while the others' larger files are read.
 func (x *Index) loadRowsAndMembers(
 	directory itemlog.Directory, readRows func(*rowParser) error, readMember func(*member) error,
 ) error {
@@ -76,7 +77,9 @@ func (x *Index) loadRowsAndMembers(
 	concurrent.RunParallelForwardingPanic(2, func(task int) {
 		if task == 0 {
 			for i, m := range members {
-				errs[i] = readMember(m)
+				if m.hasRowStates() {
+					errs[i] = readMember(m)
+				}
 			}
 			return
 		}
@@ -85,13 +88,20 @@ func (x *Index) loadRowsAndMembers(
 			// A key that was deleted and created again may occur twice. The replay corrects whichever row is kept.
 			rowsErr = parser.loader.BuildIndexes(x.config.Workers, x.rows.ChangedRows.Add)
 		}
+		for i, m := range members {
+			if rowsErr == nil && !m.hasRowStates() {
+				if errs[i] = readMember(m); errs[i] == nil {
+					errs[i] = m.FinishLoad(directory)
+				}
+			}
+		}
 	})
 	if rowsErr != nil {
 		return rowsErr
 	}
 	for i, m := range members {
 		err := errs[i]
-		if err == nil {
+		if err == nil && m.hasRowStates() {
 			err = m.FinishLoad(directory)
 		}
 		if err != nil && m.ID == DefaultEmbeddingID {
@@ -103,4 +113,9 @@ func (x *Index) loadRowsAndMembers(
 	}
 	_, err := x.closeDroppedMembers()
 	return err
+}
+
+func (m *member) hasRowStates() bool {
+	_, isHolder := m.Component.(component.RowStateHolder)
+	return isHolder
 }

@@ -113,6 +113,7 @@ type Component interface {
 	ReadCheckpoint(directory itemlog.Directory, section []byte) error
 	// FinishLoad follows ReadCheckpoint once the rows are loaded. Until the replay has passed the checkpoint's end,
 	// a row that changed since its start may have no value or any of its key's values, but never another key's.
+	// Unless the component is a RowStateHolder, it may overlap the ReadCheckpoint of others.
 	FinishLoad(directory itemlog.Directory) error
 
 	// Close releases all memory. No read is running.

@@ -111,19 +111,11 @@ func (g *Graph) parseEdgeItem(slot uint32, item []byte) error {
 		return nil
 	}
 	g.slots.occupied.add(slot)
-	var buffer edgeBuffer
 	decoder := wire.NewDecoder(item)
 	for layer := range g.edges.getLevel(slot) + 1 {
-		g.setLoadedEdges(slot, layer, readPackedEdges(&decoder, &buffer))
+		readPackedEdges(&decoder, g.edges.getRow(slot, layer), slot, uint32(g.config.MaxSlots))
 	}
 	return decoder.Finish()
-}
-
-// setLoadedEdges overwrites edges. A graph with a larger MaxSlots may have had more of them, and to more slots.
-func (g *Graph) setLoadedEdges(slot uint32, layer int, edges []uint32) {
-	row, maxSlots := g.edges.getRow(slot, layer), g.config.MaxSlots
-	edges = slices.DeleteFunc(edges, func(edge uint32) bool { return int(edge&^treeFlag) >= maxSlots })
-	row.setUnsharedEdges(edges[:min(len(edges), row.getCapacity())])
 }
 
 // FinishLoad deletes the live slots for which isReferenced reports false. Several goroutines call isReferenced.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
@@ -221,4 +222,11 @@ func (g *Graph) parseRows(slot uint32, data []byte) []byte {
 		data = data[1+4*edgeCount:]
 	}
 	return data
+}
+
+// setLoadedEdges overwrites edges. A graph with a larger MaxSlots may have had more of them, and to more slots.
+func (g *Graph) setLoadedEdges(slot uint32, layer int, edges []uint32) {
+	row, maxSlots := g.edges.getRow(slot, layer), g.config.MaxSlots
+	edges = slices.DeleteFunc(edges, func(edge uint32) bool { return int(edge&^treeFlag) >= maxSlots })
+	row.setEdges(edges[:min(len(edges), row.getCapacity())])
 }

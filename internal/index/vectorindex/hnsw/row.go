@@ -106,9 +106,9 @@ func (r edgeRow) setEdges(edges []uint32) {
 	}
 }
 
-// setUnsharedEdges is setEdges for an unlocked row that no other goroutine uses. It needs no atomic stores.
-func (r edgeRow) setUnsharedEdges(edges []uint32) {
-	encodeEdges(unsafe.Slice((*uint64)(unsafe.Pointer(&r[0])), len(r)), edges)
+// setUnsharedFields overwrites an unlocked row that no other goroutine uses. It needs no atomic stores.
+func (r edgeRow) setUnsharedFields(fields *[maxDegree]uint64, treeCount int) {
+	packFields(unsafe.Slice((*uint64)(unsafe.Pointer(&r[0])), len(r)), fields, treeCount)
 }
 
 // encodeEdges overwrites the words of a narrow or a wide row.
@@ -122,6 +122,10 @@ func encodeEdges(words []uint64, edges []uint32) {
 			treeCount++
 		}
 	}
+	packFields(words, &fields, treeCount)
+}
+
+func packFields(words []uint64, fields *[maxDegree]uint64, treeCount int) {
 	for i := range words {
 		word := uint64(treeCount) >> i << 63
 		if len(words) == narrowWordCount {
