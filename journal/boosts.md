@@ -24,7 +24,8 @@ Otherwise the bound of every segment is the highest factor, here 3, and BM25 sco
 
 Each segment now caches a *level* for each document and boosted input: one bit for a filter, and four for a column, whose levels are narrow where the factor is highest.
 A level has a range of values, so its bound holds for any origin. The search tests the levels of its candidates, in the order of the postings, before it reads a row.
-If the minimum score requires a small level, that level's documents are looked up in the postings instead, which costs the same however frequent the word is.
+For a frequent word, the documents of the small, high levels are first looked up in the postings, which costs the same however frequent the word is.
+The other documents then have a low bound, and so need a text score that few postings reach. Our first rule let a level lead only if every result needed it, which was rare.
 
 | question | answer |
 |---|---|
