@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// suspectInterval is the time between probes of a suspect node.
-	suspectInterval = 500 * time.Millisecond
+	// suspectInterval is the time between probes of a suspect node, but a router sends at most one
+	// in each suspectProbeSpacing on average. If all nodes suspect each other, the probes of all pairs
+	// would otherwise sustain the overload that caused it. See journal/many-processes.md.
+	suspectInterval, suspectProbeSpacing = 500 * time.Millisecond, 25 * time.Millisecond
 	// probeTimeout is how long a live node may take to send its report.
 	probeTimeout = time.Second
 	// reportInterval is the least time between background requests for one node's report.
@@ -86,7 +88,9 @@ func (r *Router) markSuspect(node transport.NodeID) {
 	}
 	r.healthVersion.Add(1)
 	r.probes.Start(func(ctx context.Context) {
-		for concurrent.Sleep(ctx, suspectInterval) {
+		r.suspectCount.Add(1)
+		defer r.suspectCount.Add(-1)
+		for concurrent.Sleep(ctx, max(suspectInterval, time.Duration(r.suspectCount.Load())*suspectProbeSpacing)) {
 			if r.GetTable().State.FindNode(node) == nil || (r.fetchReport(ctx, node) && !health.isDegraded()) {
 				break
 			}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -97,4 +98,23 @@ func TestSlowCallsPollOnlyWhileTheLeaderIsSilent(t *testing.T) {
 			require.EqualValues(t, test.expectedRequests, peers.callCount.Load(), test.name)
 		})
 	}
+}
+
+func TestProbesOfManySuspectsHaveABoundedRate(t *testing.T) {
+	const nodeCount, duration = 200, time.Minute
+	synctest.Test(t, func(t *testing.T) {
+		state := newRingState(nodeCount)
+		for node := range transport.NodeID(nodeCount) {
+			state.Nodes = append(state.Nodes, metadata.Node{ID: node + 1})
+		}
+		router, peers := newTestRouter(t, state), &delayedPeers{delay: time.Hour}
+		router.transport = peers
+		for _, node := range state.Nodes[1:] {
+			router.markSuspect(node.ID)
+		}
+		time.Sleep(duration)
+		maxProbeCount := int64(duration / suspectProbeSpacing)
+		require.LessOrEqual(t, peers.callCount.Load(), maxProbeCount)
+		require.Greater(t, peers.callCount.Load(), maxProbeCount/2)
+	})
 }
