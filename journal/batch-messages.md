@@ -64,3 +64,26 @@ between two calls. The rest of the profile is flat.
 A wrong guess: that a busy six-core machine could rank these variants. Its stalls split the batches, whose mean size was 2.3 in one run.
 
 Commit 52f0475e had the queue of single calls that batch messages replace. Forwarding stays, because without it each of 30 coordinators gets about one query a turn.
+
+## Three nodes
+
+Three nodes send no batch, because each has all shards. The target there was a whole search of the mix in 2.5x less CPU time at 1,000,000 x 768.
+**That size was not measured, and at 80,000 x 768 there is no gain.** Cells are the median and range of three alternating runs, with 32 closed-loop callers
+on six cores of a busy machine. The new build includes 4-bit codes, and c303037 had the `faults` tag.
+
+| ms of CPU per search | c303037 | new | c303037, outside the index | new |
+|---|---|---|---|---|
+| gRPC | 0.85 (0.84-1.00) | 1.08 (0.97-1.09) | 0.44 (0.43-0.51) | 0.55 (0.49-0.58) |
+| HTTP | 0.99 (0.98-1.17) | 1.03 (0.93-1.12) | 0.57 (0.53-0.64) | 0.61 (0.50-0.61) |
+
+A search now makes 29 `read` calls instead of 25, probably because 4-bit codes have more candidates validated.
+The time outside the index alone exceeds 40% of c303037's total at this size, so the target needs an index that is a much larger share.
+
+Before 4-bit codes, a search over HTTP had about 100 µs each in decoding JSON, base reads, barriers and the coordinator.
+
+| term | outcome |
+|---|---|
+| Decoding JSON | The tokenizer validated the numbers, and the parser validated them again. The source now withholds an embedding's text, and shows the tokenizer `[]`. In three alternating runs, 768 numbers take 25-28 µs instead of 61-75, or 48-58 instead of 72-91 with 17 digits. |
+| Base reads | Not changed. Two `pread` calls for each record, its fields and its embedding, are two thirds of them. |
+| Barriers | Not changed. At 1,000 searches a second and node, a round of 1 ms serves about one. |
+| Allocation | Not changed further. It is about 10% of the time outside the index, and spread over many small sites. |
