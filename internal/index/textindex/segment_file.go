@@ -18,7 +18,7 @@ import (
 //	for each list: its term
 //
 // The name and each term have a uvarint length.
-var segmentFormat = safefile.Format{Name: "text-segment", Version: 1}
+var segmentFormat = safefile.Format{Name: "text-segment", Version: 2}
 
 // segmentFile has the keys of all documents that were live at version of its segment.
 type segmentFile struct {

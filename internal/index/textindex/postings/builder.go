@@ -25,8 +25,8 @@ func (s Shape) getMaxLayout() layout {
 type Builder struct {
 	region *region
 	layout layout
-	lists  []byte
-	// entries is behind the largest possible lists, until Finish moves it behind the actual ones.
+	// lists is behind the largest possible directory, until Finish moves it behind the actual one.
+	lists   []byte
 	entries []Entry
 }
 
@@ -45,7 +45,7 @@ func newBuilder(pool *Pool, shape Shape, mayUseSpare bool) (*Builder, error) {
 	return &Builder{
 		region:  region,
 		layout:  layout{documentCount: shape.DocumentCount},
-		lists:   data[maxLayout.getListsOffset():maxLayout.getEntriesOffset()],
+		lists:   data[maxLayout.getListsOffset():maxLayout.getEndOffset()],
 		entries: viewAs[Entry](data, maxLayout.getEntriesOffset(), maxLayout.listCount),
 	}, nil
 }
@@ -78,7 +78,7 @@ func findMaxImpact(impacts []uint8) (maxImpact uint8) {
 // Finish releases the unused memory, and returns a segment in which no document is live.
 func (b *Builder) Finish() *Segment {
 	segment := newSegment(b.region, b.layout)
-	copy(segment.entries, b.entries[:b.layout.listCount])
+	copy(segment.lists, b.lists)
 	segment.entries[b.layout.listCount] = Entry{key: endKey}
 	// A bucket holds the index of its first entry, which is the sum of the sizes of the buckets before it.
 	clear(segment.buckets)

@@ -9,13 +9,17 @@ import (
 	"github.com/lagbound/lagbound/internal/base/safefile"
 )
 
+func (s *Segment) getImmutableBytes() []byte {
+	return s.region.array.Items[s.layout.getEntriesOffset():s.layout.getEndOffset()]
+}
+
 // WriteLists writes the immutable parts of the segment as they are in memory, after three counts. It may overlap SetRow.
 func (s *Segment) WriteLists(writer io.Writer) error {
 	header := [3]uint32{uint32(s.layout.documentCount), uint32(s.layout.listBytes), uint32(s.layout.listCount)}
 	if err := binary.Write(writer, binary.NativeEndian, header); err != nil {
 		return err
 	}
-	_, err := writer.Write(s.lists)
+	_, err := writer.Write(s.getImmutableBytes())
 	return err
 }
 
@@ -34,7 +38,7 @@ func ReadSegment(pool *Pool, reader io.Reader) (*Segment, error) {
 		return nil, err
 	}
 	segment := newSegment(region, stored)
-	if _, err := io.ReadFull(reader, segment.lists); err != nil {
+	if _, err := io.ReadFull(reader, segment.getImmutableBytes()); err != nil {
 		segment.Close()
 		return nil, err
 	}

@@ -2,7 +2,9 @@
 //
 // A segment numbers up to 65,535 documents from 0, and is one mapping with these parts:
 //
-//	live bitmap | row of each document | lists | directory entries | directory buckets | padding
+//	live bitmap | row of each document | directory entries | directory buckets | lists | padding
+//
+// Every search reads the directory, so it is at the start. The end of a mapping is too short for a huge page.
 //
 // Only the first two change after it is built. The directory is sorted by a hash of the term ID.
 package postings
@@ -56,10 +58,10 @@ type layout struct{ documentCount, listBytes, listCount int }
 func countBitmapWords(documentCount int) int { return (documentCount + 511) / 512 * 8 }
 
 func (l layout) getRowsOffset() int    { return 8 * countBitmapWords(l.documentCount) }
-func (l layout) getListsOffset() int   { return l.getRowsOffset() + 4*l.documentCount }
-func (l layout) getEntriesOffset() int { return (l.getListsOffset() + l.listBytes + 7) &^ 7 }
+func (l layout) getEntriesOffset() int { return (l.getRowsOffset() + 4*l.documentCount + 7) &^ 7 }
 func (l layout) getBucketsOffset() int { return l.getEntriesOffset() + entryBytes*(l.listCount+1) }
-func (l layout) getEndOffset() int     { return l.getBucketsOffset() + 4<<l.getBucketBits() }
+func (l layout) getListsOffset() int   { return l.getBucketsOffset() + 4<<l.getBucketBits() }
+func (l layout) getEndOffset() int     { return l.getListsOffset() + l.listBytes }
 
 // getBucketBits gives a bucket 4 to 8 entries.
 func (l layout) getBucketBits() int { return max(1, bits.Len(uint(l.listCount))-3) }
@@ -74,13 +76,12 @@ type Segment struct {
 	buckets     []uint32
 	bucketShift uint32
 	entries     []Entry
-	// lists extends over the directory, and so holds all immutable parts.
-	lists     []byte
-	rows      []uint32
-	live      Bitmap
-	liveCount int
-	layout    layout
-	region    *region
+	lists       []byte
+	rows        []uint32
+	live        Bitmap
+	liveCount   int
+	layout      layout
+	region      *region
 }
 
 // newSegment returns a view of region in which no document is live.
