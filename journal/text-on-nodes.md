@@ -89,7 +89,10 @@ These are the mean µs of a top 20 among 4,000,000 listings, with all variants i
 | And its whole lists | 262 | 320 |
 
 A query that directly follows itself takes 35% to 48% less, so we expected much from prefetching. It only moved the wait into the prefetch instructions, and was not kept.
-The profile is flat: no kernel has more than 15%.
+
+At 20,000,000 listings, a fifth of the time was in those instructions. A segment takes about 5.7 MB, and only its whole multiples of 2 MB are huge pages. The directory was at its end,
+so each of a search's thousand lookups missed the TLB twice. It is now at the start. With both positions interleaved in one process, the means fell from 1,220 to 1,072 µs
+for all terms, and from 1,299 to 1,144 for any. Rounding every segment up to huge pages gained 9% to 24% in separate, noisy runs, but would cost about 20 bytes a listing.
 
 Analysis stemmed and hashed every token. A batch now caches the term of each word, and under a backlog a worker builds a segment from up to 384 listings instead of 128.
 In two alternating runs of the index alone, a create took 24.3 and 21.7 µs before, 22.1 and 21.0 with the cache, and 18.0 and 16.9 with both.
