@@ -163,7 +163,7 @@ func (t *Table) encodeResidual(code *Code, point *Point, squaredResidual float64
 
 // HasPoint reports whether the code of slot has the hash of point, and the bounds that follow from it hold for point.
 func (t *Table) HasPoint(slot uint32, point *Point) bool {
-	f := &t.factors.Items[slot]
+	f := t.getFactors(slot)
 	if f.hash != point.Hash || !(math.Abs(f.norm-point.norm) <= float64Margin*f.norm) {
 		return false
 	}

@@ -32,10 +32,10 @@ func clampToPositive(value float64) float64 {
 func (t *Table) multiplyBatch(q *Query, slots []uint32, products *[batchSize]int32) {
 	slots = slots[:min(batchSize, len(slots))]
 	var missing [batchSize]uint32
-	missingCount, factors, epoch := uint(0), t.factors.Items, q.epoch
+	missingCount, epoch := uint(0), q.epoch
 	for _, slot := range slots {
 		// This loop has no branch, because half of the anchors may be missing.
-		id := factors[slot].anchorID
+		id := t.getFactors(slot).anchorID
 		entry, tag := &q.anchors[id%anchorCacheLength], epoch+uint64(id)
 		missing[missingCount%batchSize] = uint32(id)
 		missingCount, entry.tag = missingCount+uint(convertToInt(entry.tag != tag)), tag
@@ -43,7 +43,7 @@ func (t *Table) multiplyBatch(q *Query, slots []uint32, products *[batchSize]int
 	if missingCount > 0 {
 		t.cacheAnchorProducts(q, missing[:missingCount], products)
 	}
-	multiplyRows(q.rounded.components, t.levels.Items, t.length/2, slots, products[:])
+	multiplyRows(q.rounded.components, t.rows.Items[factorBytes:], t.rowBytes, slots, products[:])
 }
 
 func convertToInt(condition bool) int {
@@ -62,7 +62,7 @@ func (t *Table) estimateProduct(q *Query, f *factors, levelProduct int32) float6
 func (t *Table) estimateFineSquare(q *Query, slot uint32, f *factors) (square float64, residual *queryResidual) {
 	residual = t.getQueryResidual(q, f.anchorID)
 	slots, product := [1]uint32{slot}, [4]int32{}
-	multiplyRows(residual.rounded.components, t.levels.Items, t.length/2, slots[:], product[:])
+	multiplyRows(residual.rounded.components, t.rows.Items[factorBytes:], t.rowBytes, slots[:], product[:])
 	residualProduct := float64(f.scale) * residual.rounded.multiplyLevels(product[0])
 	return residual.squaredNorm - f.norm*(f.norm*float64(f.weight)+2*residualProduct), residual
 }
@@ -124,7 +124,7 @@ type scoreEstimate struct{ score, variance, bias float64 }
 func (t *Table) estimateOrdinaryScores(
 	q *Query, slots []uint32, products *[batchSize]int32, scores *[batchSize]scoreEstimate,
 ) (remaining uint64) {
-	factors, squaredQueryNorm := t.factors.Items, q.norm*q.norm
+	squaredQueryNorm := q.norm * q.norm
 	var inverseSquare, base, normWeight float64
 	if q.norm > 0 {
 		inverseSquare = 1 / squaredQueryNorm
@@ -137,7 +137,7 @@ func (t *Table) estimateOrdinaryScores(
 	case vector.Dot:
 	}
 	for i, slot := range slots {
-		f, s := &factors[slot], &scores[i%batchSize]
+		f, s := t.getFactors(slot), &scores[i%batchSize]
 		entry := &q.anchors[f.anchorID%anchorCacheLength]
 		if entry.tag != q.getTag(f.anchorID) || f.isFine() {
 			remaining |= 1 << (i % batchSize)
@@ -167,7 +167,7 @@ func (t *Table) addSourceError(s *scoreEstimate, f *factors, squaredQueryNorm fl
 
 // estimateUnusualScore takes a fine code, or one whose anchor another has displaced from the cache.
 func (t *Table) estimateUnusualScore(q *Query, slot uint32, levelProduct int32, s *scoreEstimate) {
-	f := &t.factors.Items[slot]
+	f := t.getFactors(slot)
 	if f.isFine() && q.norm > 0 {
 		s.score, s.variance = t.estimateFineScore(q, slot, f, levelProduct)
 		t.addSourceError(s, f, q.norm*q.norm)
@@ -199,7 +199,7 @@ func (t *Table) ComputeLowerBounds(q *Query, slots []uint32, bounds []float32) {
 		if i%batchSize == 0 {
 			t.multiplyBatch(q, slots[i:], &products)
 		}
-		f := &t.factors.Items[slot]
+		f := t.getFactors(slot)
 		// The embedding is within radius times its length of the point that the code approximates.
 		radius := maxErrorSteps*f.sourceStep.expand() + 2*positionError
 		if t.metric == vector.Cosine {

@@ -73,6 +73,26 @@ TEXT ·multiplyRowsAVX2(SB), NOSPLIT, $0-104
 	LEAQ  -4(BX)(R9*4), R15
 
 rows:
+	// It prefetches the next four whole rows. The caller has prefetched prefixes.
+	LEAQ 32(R8), CX
+	CMPQ CX, R12
+	JNE  locate
+	LOCATE_ROW(16, R10)
+	LOCATE_ROW(20, R11)
+	LOCATE_ROW(24, R13)
+	LOCATE_ROW(28, R14)
+	XORQ CX, CX
+
+prefetch:
+	PREFETCHT0 (R10)(CX*1)
+	PREFETCHT0 (R11)(CX*1)
+	PREFETCHT0 (R13)(CX*1)
+	PREFETCHT0 (R14)(CX*1)
+	ADDQ       $64, CX
+	CMPQ       CX, R12
+	JB         prefetch
+
+locate:
 	LOCATE_ROW(0, R10)
 	LOCATE_ROW(4, R11)
 	LOCATE_ROW(8, R13)

@@ -45,7 +45,7 @@ func (t *Table) getLinkSource(cache *linkSourceCache, slot uint32, prefixLength 
 	if index < 0 {
 		index, cache.nextIndex = cache.nextIndex, (cache.nextIndex+1)%sourceCacheLength
 		cache.keys[index] = key
-	} else if cache.sources[index].factors == t.factors.Items[slot] {
+	} else if cache.sources[index].factors == *t.getFactors(slot) {
 		return &cache.sources[index]
 	}
 	t.decodeLinkSource(&cache.sources[index], slot, prefixLength)
@@ -54,7 +54,7 @@ func (t *Table) getLinkSource(cache *linkSourceCache, slot uint32, prefixLength 
 
 func (t *Table) decodeLinkSource(s *linkSource, slot uint32, prefixLength int) {
 	s.reset(t.length)
-	s.slot, s.factors, s.hasValues = slot, t.factors.Items[slot], false
+	s.slot, s.factors, s.hasValues = slot, *t.getFactors(slot), false
 	f, v := &s.factors, &s.rounded
 	s.norm, v.components = f.norm, v.components[:prefixLength]
 	var squareSum int32
@@ -122,11 +122,11 @@ func (t *Table) EstimateLinkDistances(sourceSlot uint32, slots []uint32, prefixL
 func (t *Table) estimateOrdinaryLinks(
 	s *linkSource, slots []uint32, products *[batchSize]int32, squares *[batchSize]float64,
 ) (remaining uint64) {
-	factors, prefixLength, offset := t.factors.Items, len(s.rounded.components), s.offset
+	prefixLength, offset := len(s.rounded.components), s.offset
 	isWhole, prefixIndex, extrapolation := prefixLength == t.length, getPrefixIndex(prefixLength), float64(t.length)/float64(prefixLength)
 	productWeight, productOffset := 4*s.rounded.step, 2*s.rounded.step*s.rounded.offset
 	for i, slot := range slots {
-		f, index := &factors[slot], uint(i)%batchSize
+		f, index := t.getFactors(slot), uint(i)%batchSize
 		entry := &s.anchors[f.anchorID%anchorCacheLength]
 		if entry.tag != s.getTag(f.anchorID) || f.isFine() {
 			remaining |= 1 << index
@@ -143,7 +143,7 @@ func (t *Table) estimateOrdinaryLinks(
 
 // estimateUnusualLink is like estimateUnusualScore.
 func (t *Table) estimateUnusualLink(s *linkSource, slot uint32, levelProduct int32) float64 {
-	f := &t.factors.Items[slot]
+	f := t.getFactors(slot)
 	if f.isFine() {
 		return t.estimateFineLink(s, slot, f)
 	}

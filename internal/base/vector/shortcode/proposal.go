@@ -37,7 +37,7 @@ func (m *Mean) AddPoint(point *Point) {
 // AddSlot adds to m the point that the code of slot represents.
 func (t *Table) AddSlot(m *Mean, slot uint32) {
 	t.DecodeRotated(slot, m.scratch)
-	m.addValues(m.scratch, t.GetSlotNorm(slot), float64(t.factors.Items[slot].errorNorm))
+	m.addValues(m.scratch, t.GetSlotNorm(slot), float64(t.getFactors(slot).errorNorm))
 }
 
 // addValues takes a point and its error in multiples of norm.

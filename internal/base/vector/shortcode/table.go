@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"unsafe"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/vector"
@@ -24,11 +25,12 @@ type Table struct {
 	// roundingFactor times a squared step is the squared error of an int8 code.
 	roundingFactor float64
 	rotation       *vector.Rotation
-	levels         *memory.Array[byte]
-	factors        *memory.Array[factors]
-	anchors        anchorTable
-	linkSources    sync.Pool // of *linkSourceCache
-	decodeBuffers  sync.Pool // of *[]float32
+	// A row has the factors of a code, and then its levels. So a prefix takes one access to memory.
+	rows          *memory.Array[byte]
+	rowBytes      int
+	anchors       anchorTable
+	linkSources   sync.Pool // of *linkSourceCache
+	decodeBuffers sync.Pool // of *[]float32
 }
 
 // GetSlotBytes returns the memory of one code.
@@ -38,7 +40,7 @@ func GetSlotBytes(dimensions int) int { return vector.GetPaddedLength(dimensions
 func EstimateTableBytes(dimensions, slotCount, anchorCount int) int64 {
 	length := vector.GetPaddedLength(dimensions)
 	anchorCount = max(anchorCount, computeAnchorLimit(slotCount))
-	return memory.EstimateArrayBytes(int64(slotCount)*int64(length/2)) + memory.EstimateArrayBytes(int64(slotCount)*factorBytes) +
+	return memory.EstimateArrayBytes(int64(slotCount)*int64(GetSlotBytes(dimensions))) +
 		memory.EstimateArrayBytes(int64(anchorCount*length)) + memory.EstimateArrayBytes(int64(anchorCount*anchorBytes))
 }
 
@@ -49,12 +51,11 @@ func NewTable(budget *memory.Budget, metric vector.Metric, dimensions, maxSlots 
 	}
 	length := vector.GetPaddedLength(dimensions)
 	t := &Table{metric: metric, dimensions: dimensions, length: length, rotation: vector.NewRotation(length, 1)}
-	t.roundingFactor = float64(dimensions) / 12
-	var errs [4]error
-	t.levels, errs[0] = memory.NewArray[byte](budget, maxSlots*length/2)
-	t.factors, errs[1] = memory.NewArray[factors](budget, maxSlots)
-	t.anchors.components, errs[2] = memory.NewArray[byte](budget, maxAnchors*length)
-	t.anchors.factors, errs[3] = memory.NewArray[anchor](budget, maxAnchors)
+	t.roundingFactor, t.rowBytes = float64(dimensions)/12, GetSlotBytes(dimensions)
+	var errs [3]error
+	t.rows, errs[0] = memory.NewArray[byte](budget, maxSlots*t.rowBytes)
+	t.anchors.components, errs[1] = memory.NewArray[byte](budget, maxAnchors*length)
+	t.anchors.factors, errs[2] = memory.NewArray[anchor](budget, maxAnchors)
 	err := errors.Join(errs[:]...)
 	if err == nil {
 		err = t.addAnchor(originID, make([]byte, length), 0)
@@ -67,61 +68,57 @@ func NewTable(budget *memory.Budget, metric vector.Metric, dimensions, maxSlots 
 }
 
 // Grow makes the first slotCount slots accessible, or returns memory.ErrExhausted.
-func (t *Table) Grow(slotCount int) error {
-	return errors.Join(t.levels.Grow(slotCount*t.length/2), t.factors.Grow(slotCount))
-}
+func (t *Table) Grow(slotCount int) error { return t.rows.Grow(slotCount * t.rowBytes) }
 
 // Shrink releases the memory of the slots from slotCount on.
-func (t *Table) Shrink(slotCount int) {
-	t.levels.Shrink(slotCount * t.length / 2)
-	t.factors.Shrink(slotCount)
-}
+func (t *Table) Shrink(slotCount int) { t.rows.Shrink(slotCount * t.rowBytes) }
 
 // Close releases the table's memory.
 func (t *Table) Close() {
-	t.levels.Close()
-	t.factors.Close()
+	t.rows.Close()
 	t.anchors.components.Close()
 	t.anchors.factors.Close()
 }
 
+func (t *Table) getFactors(slot uint32) *factors {
+	return (*factors)(unsafe.Pointer(&t.rows.Items[int(slot)*t.rowBytes]))
+}
+
 func (t *Table) getLevels(slot uint32) []byte {
-	return t.levels.Items[int(slot)*t.length/2:][:t.length/2]
+	return t.rows.Items[int(slot)*t.rowBytes+factorBytes:][:t.length/2]
 }
 
 // GetCode returns the code of slot, which aliases the table's memory.
 func (t *Table) GetCode(slot uint32) Code {
-	return Code{levels: t.getLevels(slot), factors: t.factors.Items[slot]}
+	return Code{levels: t.getLevels(slot), factors: *t.getFactors(slot)}
 }
 
 // SetCode copies code into slot.
 func (t *Table) SetCode(slot uint32, code *Code) {
 	copy(t.getLevels(slot), code.levels)
-	t.factors.Items[slot] = code.factors
+	*t.getFactors(slot) = code.factors
 }
 
 // GetSlotHash returns the Point.Hash that the code of slot was computed with.
-func (t *Table) GetSlotHash(slot uint32) uint32 { return t.factors.Items[slot].hash }
+func (t *Table) GetSlotHash(slot uint32) uint32 { return t.getFactors(slot).hash }
 
 // GetSlotNorm returns the length of the point that the code of slot was computed from.
-func (t *Table) GetSlotNorm(slot uint32) float64 { return t.factors.Items[slot].norm }
+func (t *Table) GetSlotNorm(slot uint32) float64 { return t.getFactors(slot).norm }
 
 // GetSlotAnchor returns the anchor that the code of slot is relative to.
-func (t *Table) GetSlotAnchor(slot uint32) AnchorID { return t.factors.Items[slot].anchorID }
+func (t *Table) GetSlotAnchor(slot uint32) AnchorID { return t.getFactors(slot).anchorID }
 
 // IsSlotDense reports whether the point of slot is so near its anchor that a code relative to the origin could hardly
 // tell it from its neighbors.
 func (t *Table) IsSlotDense(slot uint32) bool {
 	const maxDenseError = 0.022
-	f := &t.factors.Items[slot]
+	f := t.getFactors(slot)
 	return f.norm > 0 && f.errorNorm < maxDenseError
 }
 
 // Prefetch starts loading what the distances from prefixLength components of slots read. 0 selects only the values
 // that the methods above return.
 func (t *Table) Prefetch(slots []uint32, prefixLength int) {
-	vector.PrefetchRows(t.factors.Items, 1, slots)
-	if prefixLength > 0 {
-		vector.PrefetchRowPrefixes(t.levels.Items, t.length/2, prefixLength/2, slots)
-	}
+	// A row starts at a multiple of 32 bytes, so its last byte may be in a further cache line.
+	vector.PrefetchRowPrefixes(t.rows.Items, t.rowBytes, factorBytes+prefixLength/2+factorBytes*convertToInt(prefixLength > 0), slots)
 }
