@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/process"
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/index/vectorindex"
@@ -46,7 +45,7 @@ func BenchmarkCodeFormats(b *testing.B) {
 	var pair formatPair
 	for i, gate := range [2]*version.Gate{{}, nil} {
 		config := f.config
-		config.Budget, config.VersionGate = memory.NewBudget(formatNames[i], config.Budget.Limit()), gate
+		config.Budget, config.VersionGate = newHalfFullBudget(b, config.Budget.Limit()/2), gate
 		pair.indexes[i] = newIndex(b, config)
 	}
 	changes := make([]Change, batchSize)
@@ -63,7 +62,7 @@ func BenchmarkCodeFormats(b *testing.B) {
 	}
 	pair.reportTimes(b, "insert", rowCount/4)
 	for i, x := range pair.indexes {
-		b.ReportMetric(float64(x.config.Budget.Used())/float64(rowCount), formatNames[i]+"-bytes/record")
+		b.ReportMetric(float64(x.config.Budget.Used()-x.config.Budget.Limit()/2)/float64(rowCount), formatNames[i]+"-bytes/record")
 	}
 	random, requests := rand.New(rand.NewPCG(*classSeed, 2)), make([]SearchRequest, searchesPerTurn)
 	for range searchCount / searchesPerTurn {

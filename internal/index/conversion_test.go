@@ -101,6 +101,22 @@ func TestFullIndexConvertsBesideSearchesOnceTheGateOpens(t *testing.T) {
 	requireValidStructure(t, x)
 }
 
+func TestIndexConvertsOnlyOnceItNeedsTheMemory(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	x := newIndex(t, newConfig(t, conversionDimensions, 24<<20))
+	expectedCapacity := x.GetStats().RecordCapacity
+	for start := 0; start+500 < expectedCapacity-500; start += 500 {
+		insertClustered(t, x, start, start+500, 0)
+		require.InDelta(t, expectedCapacity, x.GetStats().RecordCapacity, 500, "after %d records", start)
+		if start < expectedCapacity/4 {
+			require.Zero(t, getShortCodeShare(t, x))
+		}
+	}
+	require.EqualValues(t, 1, getShortCodeShare(t, x))
+	require.False(t, x.GetStats().LacksCells)
+}
+
 func countVectors(t *testing.T, x *Index) int {
 	count, err := x.CountVectors(record.EmbeddingPart)
 	require.NoError(t, err)
@@ -131,7 +147,7 @@ func TestExtraCandidatesContinueTheResultsWithoutAGap(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
 	config := newConfig(t, conversionDimensions, 64<<20)
-	config.Schema.Metric, config.ScanBudget = vector.Cosine, memory.NewBudget("scan memory", 64<<20)
+	config.Schema.Metric, config.Budget = vector.Cosine, newHalfFullBudget(t, 64<<20)
 	x := newIndex(t, config)
 	insertClustered(t, x, 0, 2*vectorindex.MinShortEmbeddings, 0)
 	extraCount := 0

@@ -323,3 +323,10 @@ func (x *Index) compareRecord(key record.Key, version uint64, fields record.Fiel
 	err := x.CompareRecords([]Change{stored}, results[:])
 	return results[0], err
 }
+
+// newHalfFullBudget has freeBytes left, and makes an index convert its codes as soon as it can.
+func newHalfFullBudget(t testing.TB, freeBytes int64) *memory.Budget {
+	budget := memory.NewBudget("index", 2*freeBytes)
+	require.NoError(t, budget.TryReserve(freeBytes))
+	return budget
+}

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/index/vectorindex"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
 	"github.com/lagbound/lagbound/test/testtier"
@@ -63,7 +62,7 @@ func TestAuditsReportALowRecallAndRaiseTheEffort(t *testing.T) {
 	for _, query := range queries {
 		clear(query[:dimensions/2])
 	}
-	x := newGatedRecallFixture(t, vector.Dot, embeddings, &version.Gate{}).index
+	x := newRecallFixture(t, vector.Dot, embeddings).index
 	stats := auditSearches(t, x, queries[:200])
 	t.Log(stats)
 	require.Less(t, stats.Recall, 0.99)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/cli/workload"
 	"github.com/lagbound/lagbound/internal/index/vectorindex"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
@@ -23,12 +22,8 @@ type recallFixture struct {
 }
 
 func newRecallFixture(t *testing.T, metric vector.Metric, embeddings [][]float32) *recallFixture {
-	return newGatedRecallFixture(t, metric, embeddings, nil)
-}
-
-func newGatedRecallFixture(t *testing.T, metric vector.Metric, embeddings [][]float32, gate *version.Gate) *recallFixture {
-	config := newConfig(t, len(embeddings[0]), 64<<20)
-	config.Schema.Metric, config.Workers, config.VersionGate = metric, 1, gate
+	config := newConfig(t, len(embeddings[0]), 128<<20)
+	config.Schema.Metric, config.Workers = metric, 1
 	f := &recallFixture{t: t, index: newIndex(t, config), embeddings: map[record.Key][]float32{}}
 	changes := make([]Change, len(embeddings))
 	for i, values := range embeddings {

@@ -25,6 +25,7 @@ import (
 	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/vectorindex"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/slotcodes"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
@@ -220,10 +221,19 @@ func TestMatrix(t *testing.T) {
 				}
 				t.Parallel()
 				rows, classes := set.generate(t, rand.New(rand.NewPCG(1, 2)), rowCount)
-				x := newIndex(t, memory.NewBudget("index", 1<<30), set.metric, len(rows[0].embedding))
-				insertRows(t, x, rows, 0, len(rows))
-				for _, class := range classes {
-					checkCase(t, name+","+class.name, measureClass(t, x, class))
+				budgets := map[string]*memory.Budget{name: memory.NewBudget("index", 1<<30)}
+				if len(rows[0].embedding) >= slotcodes.MinShortDimensions && sizeIndex == 0 {
+					budgets[name+",4-bit"] = newHalfFullBudget(t)
+				}
+				for name, budget := range budgets {
+					x := newIndex(t, budget, set.metric, len(rows[0].embedding))
+					insertRows(t, x, rows, 0, len(rows))
+					if strings.HasSuffix(name, "4-bit") && !hasShortCodes(t, x) {
+						continue
+					}
+					for _, class := range classes {
+						checkCase(t, name+","+class.name, measureClass(t, x, class))
+					}
 				}
 			})
 		}

@@ -20,6 +20,13 @@ import (
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
+// newHalfFullBudget makes an index convert its codes as soon as it can.
+func newHalfFullBudget(t testing.TB) *memory.Budget {
+	budget := memory.NewBudget("index", 1<<30)
+	require.NoError(t, budget.TryReserve(budget.Limit()/2))
+	return budget
+}
+
 func hasShortCodes(t testing.TB, x *index.Index) (hasBounds bool) {
 	require.NoError(t, x.UseVectors(index.DefaultEmbeddingID, func(v *vectorindex.Index) error {
 		hasBounds = v.HasBoundDistances()
@@ -130,7 +137,7 @@ func runWithShortCodes(t *testing.T, test func(t *testing.T, metric vector.Metri
 func TestShortCodesAfterUpgrade(t *testing.T) {
 	runWithShortCodes(t, func(t *testing.T, metric vector.Metric, rows []row, classes []searchClass) {
 		var gate version.Gate
-		x := newGatedIndex(t, memory.NewBudget("index", 1<<30), metric, len(rows[0].embedding), &gate)
+		x := newGatedIndex(t, newHalfFullBudget(t), metric, len(rows[0].embedding), &gate)
 		insertRows(t, x, rows, 0, len(rows))
 		require.False(t, hasShortCodes(t, x))
 		gate.Raise(version.Current)
@@ -147,7 +154,7 @@ func TestShortCodesAfterDrift(t *testing.T) {
 		source, err := workload.NewSyntheticDataset("clustered", 1, len(rows[0].embedding))
 		require.NoError(t, err)
 		listings, _ := generateListings(source, rand.New(rand.NewPCG(1, 2)), vectorindex.MinShortEmbeddings*5/4)
-		x := newIndex(t, memory.NewBudget("index", 1<<30), metric, len(rows[0].embedding))
+		x := newIndex(t, newHalfFullBudget(t), metric, len(rows[0].embedding))
 		insertRows(t, x, listings, 0, len(listings))
 		require.True(t, hasShortCodes(t, x))
 		insertRows(t, x, rows, 0, len(rows))

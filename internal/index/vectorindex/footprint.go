@@ -61,15 +61,16 @@ func (l *layout) estimateCellBytes(rowCount int, partition *cells.Partition, col
 	return config.EstimateBytes(rowCount, cellLimit, columns)
 }
 
-// newFootprint describes an index with the given layout, format and partition, and the tag columns of x.
-func (x *Index) newFootprint(l *layout, format slotcodes.Format, partition *cells.Partition) capacity.Footprint {
+// newFootprint describes an index with the given layout and partition, and the tag columns of x. Up to heldCount slots
+// have format, and further ones follow the expected conversion, if there is one.
+func (x *Index) newFootprint(l *layout, partition *cells.Partition, format slotcodes.Format, heldCount int) capacity.Footprint {
 	graphConfig, fixedBytes := l.getGraphConfig(), x.cells.moves.GetChargedBytes()
 	expectsShortCodes := format.ShortLimit != slotcodes.AllSlots && x.expectsShortCodes()
 	estimateGraphBytes := func(slotCount int) int64 {
 		if !expectsShortCodes {
 			return graphConfig.EstimateBytes(slotCount, format)
 		}
-		return max(graphConfig.EstimateBytes(min(slotCount, maxUndecidedSlots), format),
+		return max(graphConfig.EstimateBytes(min(slotCount, max(heldCount, maxUndecidedSlots)), format),
 			graphConfig.EstimateBytes(slotCount, slotcodes.Format{ShortLimit: slotcodes.AllSlots}))
 	}
 	return capacity.Footprint{
@@ -86,7 +87,8 @@ func (x *Index) newFootprint(l *layout, format slotcodes.Format, partition *cell
 
 // GetFootprint implements component.Component.
 func (x *Index) GetFootprint() capacity.Footprint {
-	footprint, graph := x.newFootprint(&x.layout, x.graph.GetCodes().GetFormat(), x.cells.partition), x.graph.GetStats()
+	graph := x.graph.GetStats()
+	footprint := x.newFootprint(&x.layout, x.cells.partition, x.graph.GetCodes().GetFormat(), graph.SlotCount)
 	footprint.EntryLimit = graph.SlotCount
 	footprint.Cache.IsDropped = x.cells.partition == nil && graph.LiveCount >= MinCellEmbeddings
 	return footprint
@@ -98,7 +100,7 @@ func (x *Index) EstimateFootprint(peer component.Peer) capacity.Footprint {
 	if x.graph.GetCodes().IsConverted() {
 		format.ShortLimit = slotcodes.AllSlots
 	}
-	return x.newFootprint(new(x.newLayout(peer.Budget, peer.MaxRows)), format, nil)
+	return x.newFootprint(new(x.newLayout(peer.Budget, peer.MaxRows)), nil, format, 0)
 }
 
 func (x *Index) getSpareSlotCount() int {
