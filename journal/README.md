@@ -121,6 +121,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Forwarding queries to the batching coordinator](query-forwarding.md)
 - [One message per node and step of a batch](batch-messages.md)
 - [Runs on 60 and 200 machines](large-runs.md)
+- [60 and 200 nodes as processes of one machine](many-processes.md)
 
 ## Interfaces
 
