@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/capacity"
+	"github.com/lagbound/lagbound/internal/index/itemlog/itemlogtest"
 	"github.com/lagbound/lagbound/internal/index/vectorindex"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/cells"
 	"github.com/lagbound/lagbound/test/testtier"
@@ -265,4 +266,30 @@ func TestBatchThatDeletesEveryEmbeddingCreatesNoCells(t *testing.T) {
 	dropCells(t, x)
 	require.NoError(t, x.Apply(deletes))
 	require.Nil(t, inspect(x).Partition)
+}
+
+func TestCheckpointFailsIfItsCellsAreDroppedBeforeItReadsThem(t *testing.T) {
+	config := newConfig(t, 16, 64<<20)
+	x, c, directory := newIndex(t, config), newCatalog(100, 16), itemlogtest.NewDirectory()
+	var listings []Change
+	for number := range vectorindex.MinCellEmbeddings + 100 {
+		listings = append(listings, c.generateListing(number, true))
+	}
+	require.NoError(t, x.Apply(listings))
+	fillCells(t, x)
+	saveCheckpoint(t, x, directory, func() {})
+	// The garbage of these deletes makes the next checkpoint refresh other rows of the cells.
+	for _, listing := range listings[:50] {
+		require.NoError(t, x.Apply([]Change{{Key: listing.Key, Deleted: true}}))
+	}
+
+	checkpoint := x.BeginCheckpoint()
+	dropCells(t, x)
+	_, err := checkpoint.WriteLogs(directory, itemlogtest.RunBeforeTurns(func() {}))
+	require.ErrorContains(t, err, "the cells were dropped")
+
+	loaded := loadCheckpoint(t, config, saveCheckpoint(t, x, directory, func() {}))
+	fillCells(t, loaded)
+	require.Equal(t, len(listings)-50, inspect(loaded).Partition.GetRowCount())
+	requireValidStructure(t, loaded)
 }

@@ -1,8 +1,6 @@
 package vectorindex
 
 import (
-	"errors"
-
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
@@ -10,16 +8,13 @@ import (
 	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
-var errCellsDropped = errors.New("the cells were dropped during the checkpoint, for lack of memory")
-
 // checkpoint implements component.Checkpoint. Its section is the cells' length-prefixed manifest, which may be empty,
 // and then the graph's manifest. The links are saved as the states of the rows.
 type checkpoint struct {
 	index *Index
 	graph *hnsw.Checkpoint
-	// partition and its checkpoint are nil if the index had no cells.
-	partition *cells.Partition
-	cells     *cells.Checkpoint
+	// cells is nil if the index had none.
+	cells *cells.Checkpoint
 }
 
 // BeginCheckpoint implements component.Component.
@@ -27,7 +22,7 @@ func (x *Index) BeginCheckpoint() component.Checkpoint {
 	c := &checkpoint{index: x, graph: x.graph.BeginCheckpoint()}
 	x.conversion.readingCheckpoint.Store(c)
 	if x.cells.partition != nil {
-		c.partition, c.cells = x.cells.partition, x.cells.partition.BeginCheckpoint(x.GetRowState)
+		c.cells = x.cells.partition.BeginCheckpoint(x.GetRowState)
 	}
 	return c
 }
@@ -50,16 +45,7 @@ func (c *checkpoint) writeCells(writer itemlog.Writer) (manifest []byte, err err
 	if c.cells == nil {
 		return nil, nil
 	}
-	takeTurn := writer.TakeTurn
-	writer.TakeTurn = func(work func() error) error {
-		return takeTurn(func() error {
-			if c.index.cells.partition != c.partition {
-				return errCellsDropped
-			}
-			return work()
-		})
-	}
-	return c.cells.WriteLogs(&writer)
+	return c.cells.WriteLogs(writer)
 }
 
 func (c *checkpoint) Commit() {

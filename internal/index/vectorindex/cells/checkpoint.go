@@ -2,6 +2,7 @@ package cells
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 
 	"github.com/cespare/xxhash/v2"
@@ -25,6 +26,8 @@ const (
 	rowHeaderBytes   = 16
 	logRefreshFactor = 1
 )
+
+var errClosed = errors.New("the cells were dropped during the checkpoint, for lack of memory")
 
 // Logs describes the last committed checkpoint of a partition.
 type Logs struct {
@@ -61,9 +64,17 @@ func (p *Partition) BeginCheckpoint(getEmbeddingID func(row uint32) uint64) *Che
 	}}
 }
 
-// WriteLogs returns the manifest for Open. The writer's turns must fail once the partition is closed.
-func (c *Checkpoint) WriteLogs(writer *itemlog.Writer) ([]byte, error) {
-	p := c.partition
+// WriteLogs returns the manifest for Open. It fails if the partition is closed before its last read.
+func (c *Checkpoint) WriteLogs(outer itemlog.Writer) ([]byte, error) {
+	p, writer := c.partition, new(outer)
+	writer.Guard = func(read func()) error {
+		p.closeMutex.Lock()
+		defer p.closeMutex.Unlock()
+		if p.isClosed {
+			return errClosed
+		}
+		return outer.ReadGuarded(read)
+	}
 	if err := writer.Write(&p.saved.Rows, c.rows); err != nil {
 		return nil, err
 	}

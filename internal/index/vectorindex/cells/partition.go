@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/memory"
@@ -113,6 +114,9 @@ type Partition struct {
 	// changedRows holds the rows whose cells or codes differ from those in saved.
 	changedRows itemlog.ChangeSet
 	saved       *Logs
+	// closeMutex guards isClosed. A checkpoint holds it during each read, because some are outside the writer's turns.
+	closeMutex sync.Mutex
+	isClosed   bool
 
 	// queue holds the cells that Maintain must examine.
 	queue []uint32
@@ -182,6 +186,9 @@ func (p *Partition) Close() {
 	if p == nil {
 		return
 	}
+	p.closeMutex.Lock()
+	defer p.closeMutex.Unlock()
+	p.isClosed = true
 	p.centroidComponents.Close()
 	p.centroidRecords.close()
 	p.positions.Close()
