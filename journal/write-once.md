@@ -79,7 +79,58 @@ Each change by itself, in the three alternating runs of `churn`:
 
 Together they save about 3% of the CPU time. The totals, 240-288 us per change before and 233-261 us after, overlap.
 
-The target of 4.5 kB in the steady state is missed. The Raft log takes 1.6 of the 5.8 kB, so the rest has to come from the cleaner and the index checkpoint.
+Of those 5.8 kB in the steady state, the Raft log took 1.6, so the rest had to come from the cleaner and the index checkpoint.
+
+### A full disk
+
+One node on a tmpfs of 300 or 600 MiB was filled with 768-dimension records until it refused them, with 84-93 shared files. In most runs another program then took
+the last byte. After a kill and a purge of 40%, a third as many new records fitted within 4-65 s, and every embedding was read back. The 300 MiB held 65,800 records, against 56,000 in 0.5.0.
+One of five runs was refused with `index_recovering` for 30 s after the purge, at a load average above 100. Its log was not kept. A repeat showed that state for 8 s, from index lag.
+Of simulation seeds 1-200, one failed, in the confirmation of a restarted voter, which does not involve blobs.
+
+## The cleaner's share of garbage
+
+Uniform deletes make blobs memoryless, so no choice of segments helps, and only space lowers the copies. By calculation, a new blob causes 1.8 copies at 24% garbage, 0.7 at 50% and 0.25 at 100%.
+
+| option | verdict |
+|---|---|
+| 70% for all blobs, as for records | It adds 45 KB to a 100 KB blob, and leaves `float16` with twice the copies. |
+| A share that follows the free space | The shortage rule already keeps garbage below the free space. |
+| **1,536 bytes per record, from 24% to 100%** | 56% for float32 and 100% for float16 at 768 dimensions, without knowing the element type. |
+
+With this change alone, one run each wrote 4,430 bytes per change at 600,000 records, and 2,980 with `float16` at 800,000. It costs about 900 bytes of disk per float32 record, so the earlier goal of 1.8 times the live data is given up on a disk with room.
+
+## Skipped refreshes of codes
+
+The index's checkpoint was then the largest term. Its [cursor](incremental-checkpoints.md) rewrote two codes per freed one, because it also refreshed those that had just been written.
+
+| option, at 1.5 copies on disk | rewrites per new code | verdict |
+|---|---|---|
+| The plain cursor | 2 | |
+| One bit that skips one cycle | 1.56, by calculation | |
+| Reading the oldest segment back, and comparing generations | 0.72, by calculation | It reads all that it writes, and a dropped item could uncover an older version. |
+| **A count that skips seven cycles of a cursor five times as fast** | 0.53-0.74, measured | The format is unchanged, and a load derives the counts from the segments. |
+
+That took the index from 1,530-1,600 to 1,100-1,170 bytes per change. Counts change only at the commit, since those of a failed checkpoint would be too high. Release 0.5.0 would add a copy
+in each of the eight cycles, so skips wait for finalization. A byte per slot failed the tests of the capacity at 64 dimensions, where it saves little, so counts start at 256.
+Three planted mistakes each fail the property test, and a load without the counts wrote over 3.6 times as much.
+
+[Performance](../docs/performance.md#disk-writes-and-disk-use) has the final account: 4.13-4.19 kB, and 2.56-2.61 with `float16`, which misses its target of 2.2. Nearly half of that is the index.
+4-bit codes would save about 330 bytes by calculation, and skips for rows and cells 65. Neither was measured.
+
+## Clients
+
+| path | cause | change |
+|---|---|---|
+| `import` of JSON Lines and CSV, the worst gap | The tokenizer and `strconv` scanned each number, on one goroutine. | One pass with the HTTP API's parser: 2.6 and 1.8 times the rate. |
+| Python and HTTP | Decimal numbers took a quarter of the node's CPU time per create. | Embeddings in base64: 1.5 times the rate of `put_many`. |
+| `float16` in requests | Rounding by a cached schema would lose precision silently if the embedding were added again as float32. | A client packs only values that are exact in float16. The gain in gRPC was not measured. |
+
+Converting eight digits at a time was expected to halve the parser's time. A first version took 20 us per embedding against the plain loop's 16. The second equals that loop on
+float32 text, and is 15-20% faster on the 17 digits of a float64. Each number's start depends on the previous one's end, which probably limits both.
+
+A last profile of `churn` on three replicas without reads had the index at 61%, apply at 10%, the Raft log at 3.9%, the cleaner at 3.1%, the builder's reads at 2.1%, decoding at 1.4% and the coordinator at 1.2%.
+No copy or checksum exceeded 0.4%, so the ideas under [Not built](#not-built) stayed unbuilt.
 
 ## Costs and limits
 
@@ -89,8 +140,8 @@ The target of 4.5 kB in the steady state is missed. The Raft log takes 1.6 of th
 - A node's reported disk use counts a file twice while both logs have it.
 - Deleting a record frees no space while the Raft log still has its entry's segment.
 - A restore that overwrites files in place writes through both names. Checksums detect a wrong result.
-- No test fills a real file system while blobs are shared. The simulation's `ENOSPC` does, but it does not check that cleaning frees space.
-- `float16`, `marketplace`, single writes and 64 dimensions were not measured on a cluster.
+- No regular test fills a real file system while blobs are shared. The simulation has `ENOSPC`, but it does not check that cleaning frees space.
+- `marketplace`, single writes and 64 dimensions were not measured on a cluster.
 
 ## Not built
 
