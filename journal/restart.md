@@ -94,7 +94,7 @@ With 1,480,000 records and an overload of `churn`, the restarted node took 16.5 
 
 ## The load at 768 dimensions
 
-The target is a load that is 3x faster than that of `c303037`, or within 1.5x of reading its files. **It is missed.**
+The target is a load that is 3x faster than that of `c303037`, or within 1.5x of reading its files.
 `BenchmarkLoad` measures it. The checkpoints here follow only creates, so they have one version of each item, which is the cheap case.
 
 A profile of 2,000,000 rows had 3.2 µs of CPU time a row. Copying the codes into fresh pages took 24%, the rows' fields 14%, validating the edges 13%, storing them 9%,
@@ -112,11 +112,39 @@ The warm gain is within the variation. The phases of the cold load showed why it
 The ordered indexes (0.8-0.9 s), the links (0.3 s) and the cells (0.8 s, or 0.5 s warm) then followed one after the other. The duplicate index took 0.55 s on one goroutine.
 So the rows now get the disk first, the duplicate index is filled beside the edges, and the cells' log is prefetched during the links.
 
-That second step has not been measured on an idle machine.
-
 Wrong guess: that the rows' workers lose time to a lock convoy beside the codes' workers. A `runtime.Gosched` after each frame gained nothing on 8 busy cores (1.54-1.96 s against 1.54-1.89 s), and was removed.
 
-What remains is serial: the ordered indexes, the links and the cells. Saving the ordered indexes and the links in the checkpoint would remove most of it, but changes the format.
+## Parallel steps instead of an image
+
+The plan was an image of the arrays, with the logs as its tail. It was not built. Four fifths of the bytes are codes, whose items are already copied nearly as they are.
+An image would be a second format with its own writes, and the tail would still need every step that it saves. The steps were made parallel instead, so older checkpoints gain too.
+
+| step | before | now |
+|---|---|---|
+| Ordered indexes | An in-place radix sort whose first level was serial, and a serial counting sort for keywords | One stable, parallel radix sort of the key index's entries by value, in the same 20 bytes a row. Lists keep the counting sort. |
+| Row links, duplicate index | One goroutine each | Atomic swaps into an unpacked array of list heads |
+| The cells' positions | Eight parts that each read all rows | The same radix sort, by cell |
+| Edges | Decoded, filtered and encoded | One loop |
+| Text | After every embedding | Beside the embeddings' reads |
+
+Seconds for `index.Load` of 20,000,000 x 768 with int8 codes and four fields, on an idle 32-core AMD EPYC, in alternating runs of the same files.
+"Churned" adds 1,000,000 deletes and as many creates over four checkpoints. "Cold" files were evicted from the page cache.
+
+| | `c303037` | before these changes | now | `cat`, 32 files at a time |
+|---|---|---|---|---|
+| after creates (18.7 GiB), cold | 10.3, 8.8, 8.8 | | 6.7, 5.7, 5.7 | 4.9, 4.2, 4.1 |
+| churned (19.6 GiB), cold | 11.1, 9.6, 9.3 | 7.9 | 7.1, 6.6, 6.5 | 4.7, 4.3, 4.4 |
+| after creates, warm | 8.1, 6.6, 6.9 | | 3.8, 3.1, 3.1 | |
+| churned, warm | 8.5, 7.2, 6.9 | 5.9, 5.6, 5.3 | 4.1, 3.8, 3.6 | |
+
+A cold load takes 1.35-1.37 times the read after creates, which meets the target, and 1.48-1.53 times after churn, which is at its limit.
+**The 3x is missed:** the gain is 1.4-1.6x cold, and 1.9-2.2x warm. The changes were not measured one by one.
+
+A warm load takes 74-101 CPU seconds, or 2.3-3.2 s on all cores, so only less work can reach 3x. Validating the edges is the largest part, with 16 s.
+In a cold, churned load the disk idled for 1.0 s during that validation and the relinking, before the cells' log was read. Prefetching that log there is the next step.
+
+Not measured: a whole node's restart at this size, which adds the store's serial load of its directory (beside the index's) and the replay;
+a checkpoint with text; and one with 4-bit codes, whose smaller files leave less time to hide the other steps.
 
 ## Not built
 
