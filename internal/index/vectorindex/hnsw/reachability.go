@@ -76,7 +76,9 @@ func (g *Graph) CountUnreachable(yield func()) int {
 	}
 	unreachableCount := 0
 	for i := range g.slots.getWordCount() {
-		unreachableCount += bits.OnesCount64(g.slots.live.words[i].Load() &^ r.reached.words[i].Load())
+		if isWordLinked(i) {
+			unreachableCount += bits.OnesCount64(g.slots.live.words[i].Load() &^ r.reached.words[i].Load())
+		}
 	}
 	return unreachableCount
 }
