@@ -5,14 +5,11 @@ import (
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
 )
 
 const (
 	// hintedInsertsPerSearch inserts with a hint count as one without, because hints may stop at any time.
 	hintedInsertsPerSearch = 3
-	// A sampled graph still searches for each embedding, with a narrow beam.
-	maxSampledRateFactor = 4
 	// minGraphSampleCount inserts or searches replace the initial rate of graph work.
 	minGraphSampleCount = 2048
 	// A search with sampleSearchWidth takes about as long as an insert of 768 dimensions, and longer than smaller ones.
@@ -24,7 +21,7 @@ func (x *Index) LimitWorkRates(rates admission.WorkRates) admission.WorkRates {
 	// The cost of an insert rises with the share of tombstones, up to about twice.
 	stats := x.graph.GetStats()
 	tombstoneShare := float64(stats.TombstoneCount) / float64(max(1, stats.TombstoneCount+stats.LiveCount))
-	return rates.LimitGraphRate(x.distanceSampler.meter.GetRate() * min(hnsw.LinkDivisor, maxSampledRateFactor) / (1 + tombstoneShare))
+	return rates.LimitGraphRate(x.distanceSampler.meter.GetRate() / (1 + tombstoneShare))
 }
 
 // recordGraphWork meters the batch's embeddings, of which newCount were not yet in the graph.

@@ -86,9 +86,7 @@ func (r *loadRepair) visitSlots(visit func(w *worker, slots []uint32)) {
 	r.runForEach(taskCount, wordCount/minWordsPerWorker, func(w *worker, task int) {
 		buffer := make([]uint32, 0, slotsPerWord)
 		for wordIndex := task * minWordsPerWorker; wordIndex < min(wordCount, (task+1)*minWordsPerWorker); wordIndex++ {
-			if isWordLinked(wordIndex) {
-				visit(w, slices.AppendSeq(buffer, iterateSlots(wordIndex, r.slots.occupied.words[wordIndex].Load())))
-			}
+			visit(w, slices.AppendSeq(buffer, iterateSlots(wordIndex, r.slots.occupied.words[wordIndex].Load())))
 		}
 	})
 }

@@ -76,9 +76,7 @@ func (g *Graph) CountUnreachable(yield func()) int {
 	}
 	unreachableCount := 0
 	for i := range g.slots.getWordCount() {
-		if isWordLinked(i) {
-			unreachableCount += bits.OnesCount64(g.slots.live.words[i].Load() &^ r.reached.words[i].Load())
-		}
+		unreachableCount += bits.OnesCount64(g.slots.live.words[i].Load() &^ r.reached.words[i].Load())
 	}
 	return unreachableCount
 }

@@ -144,7 +144,7 @@ func (g *Graph) runPhase(
 		ShouldStop: func() bool { return hasProgressed.Load() && (time.Until(deadline) <= 0 || shouldStop()) },
 	}, func(w *worker, start, end int) {
 		for wordIndex := s.nextWord + start; wordIndex < s.nextWord+end; wordIndex++ {
-			if slots.words[wordIndex].Load() != 0 && isWordLinked(wordIndex) {
+			if slots.words[wordIndex].Load() != 0 {
 				processWord(w, wordIndex)
 				hasProgressed.Store(true)
 			}

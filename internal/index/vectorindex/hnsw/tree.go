@@ -143,7 +143,7 @@ func (g *Graph) findRoot() uint32 {
 	root, rootLevel := NoSlot, -1
 	for wordIndex := range g.slots.getWordCount() {
 		for slot := range iterateSlots(wordIndex, g.slots.getUnretiredWord(wordIndex)) {
-			if level := g.edges.getLevel(slot); level > rootLevel && isLinked(slot) {
+			if level := g.edges.getLevel(slot); level > rootLevel {
 				root, rootLevel = slot, level
 			}
 		}
