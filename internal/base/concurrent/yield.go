@@ -19,6 +19,9 @@ const (
 	// Work that is not due waits relaxedWaitFactor times as long as it runs. Once requests need more than their share,
 	// each slice queues more of them than the last, until all last maxYieldCredit. See journal/burst-latency.md.
 	relaxedWaitFactor = 5
+	// It still runs for as long as it has waited, up to minRelaxedSlice. With shorter slices, the requests that queue
+	// meanwhile are too few to share their system calls.
+	minRelaxedSlice = 1500 * time.Microsecond
 )
 
 // Yielder gives CPU-bound background work a lower priority than other goroutines,
@@ -59,9 +62,12 @@ func (y *Yielder) YieldUntil(dueAt time.Time) {
 		runtime.Gosched()
 	}
 	y.resumedAt = time.Now()
-	waited := y.resumedAt.Sub(start)
-	if start.Before(dueAt) {
-		waited /= relaxedWaitFactor
+	y.chargeWait(y.resumedAt.Sub(start), !start.Before(dueAt))
+}
+
+func (y *Yielder) chargeWait(waited time.Duration, isDue bool) {
+	if !isDue {
+		waited = max(waited/relaxedWaitFactor, min(waited, y.credit+minRelaxedSlice))
 	}
 	y.credit = max(y.credit-waited, -maxYieldCredit)
 }

@@ -51,22 +51,21 @@ func TestYielderInDebtEarnsCreditByWorking(t *testing.T) {
 	}
 }
 
-func TestWorkThatIsNotDueIsChargedOnlyAPartOfItsWait(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	for dueAt, divisor := range map[time.Time]time.Duration{{}: 1, time.Now().Add(time.Hour): relaxedWaitFactor} {
-		const requestTime = 4 * time.Millisecond
-		yielder, done := Yielder{credit: maxYieldCredit}, make(chan struct{})
-		schedulerLoad.sampledAt = time.Time{}
-		go func() {
-			defer close(done)
-			for start, elapsed := time.Now(), time.Duration(0); elapsed < requestTime; {
-				elapsed = time.Since(start)
-			}
-		}()
-		start := time.Now()
-		yielder.YieldUntil(dueAt)
-		require.LessOrEqual(t, maxYieldCredit-yielder.credit, time.Since(start)/divisor)
-		<-done
+func TestWorkThatIsNotDueIsChargedOnlyAPartOfALongWait(t *testing.T) {
+	const credit = yieldInterval
+	for _, test := range []struct {
+		isDue                 bool
+		waited, expectedSlice time.Duration
+	}{
+		{true, 4 * time.Millisecond, 4*time.Millisecond - credit},
+		{false, time.Millisecond, time.Millisecond - credit},
+		{false, 4 * time.Millisecond, minRelaxedSlice},
+		{false, 20 * time.Millisecond, 20*time.Millisecond/relaxedWaitFactor - credit},
+		{false, time.Second, maxYieldCredit},
+	} {
+		yielder := Yielder{credit: credit}
+		yielder.chargeWait(test.waited, test.isDue)
+		require.Equal(t, test.expectedSlice, -yielder.credit, "%+v", test)
 	}
 }
 
