@@ -33,9 +33,8 @@ type batch struct {
 	deletes, direct, prepared []component.Write
 	updates                   []component.Update
 
-	// overlap loses its AfterPrepare when that is called, and isFollowed is then its result.
-	overlap    Overlap
-	isFollowed bool
+	// overlap loses its AfterPrepare when that is called.
+	overlap Overlap
 
 	plannedWrites []fieldindex.PlannedWrite
 	// changedFieldCount counts the fields of existing rows that the running writeRows has changed.
@@ -48,12 +47,16 @@ type batch struct {
 // old or its new state, and the same changes may be applied again.
 func (x *Index) Apply(changes []Change) error { return x.ApplyOverlapped(changes, Overlap{}) }
 
-// Overlap is the work that may run while the workers would only wait for the last rows of a large batch.
+// Overlap is the work that may run beside the end of a batch, when the workers would only wait for its last rows.
 type Overlap struct {
-	// AfterPrepare, if not nil, is called once all embeddings are linked, and may call VisitHints. isOverlapped says
-	// that rows are written meanwhile. If it reports that another batch follows at once, the components leave their
-	// maintenance to the start of that batch. After an error it may not have been called.
-	AfterPrepare func(isOverlapped bool) (isFollowed bool)
+	// NearEnd, if not nil, is called on a goroutine of its own while the last chunks of a large batch are prepared.
+	// It reports whether another batch follows at once.
+	NearEnd func() (isFollowed bool)
+	// IsFollowed says so in advance. The components then leave their maintenance to the start of that batch.
+	IsFollowed bool
+	// AfterPrepare, if not nil, is called once all embeddings are linked, and may call VisitHints.
+	// After an error it may not have been called.
+	AfterPrepare func()
 	// MayReclaim allows the sweep, as in Reclaim.
 	MayReclaim bool
 }
@@ -82,10 +85,10 @@ func (x *Index) ApplyOverlapped(changes []Change, overlap Overlap) error {
 		err = errors.Join(err, x.writeDirectRows())
 	}
 	if err == nil {
-		b.finishPreparing(false)
+		b.finishPreparing()
 	}
 	for _, m := range x.listMembers() {
-		m.batch.IsFollowed = b.isFollowed && err == nil
+		m.batch.IsFollowed = b.overlap.IsFollowed && err == nil
 	}
 	for _, update := range b.updates {
 		err = errors.Join(err, update.Finish())
@@ -104,7 +107,7 @@ func (x *Index) resetBatch() {
 	if !isRetained {
 		*b = batch{}
 	}
-	b.overlap, b.isFollowed = Overlap{}, false
+	b.overlap = Overlap{}
 	clear(b.numbersByKey)
 	clear(b.updates)
 	clear(b.plannedWrites[:cap(b.plannedWrites)])

@@ -14,9 +14,8 @@ import (
 // applyAndAttachHints applies changes, and then gives the first hintedCount of them the hints of x.
 func applyAndAttachHints(t testing.TB, x *Index, changes []Change, hintedCount int) {
 	hints := make([]hnsw.Hint, hintedCount)
-	require.NoError(t, x.ApplyOverlapped(changes, Overlap{AfterPrepare: func(bool) bool {
+	require.NoError(t, x.ApplyOverlapped(changes, Overlap{AfterPrepare: func() {
 		x.VisitHints(0, hintedCount, func(changeIndex int, hint hnsw.Hint) { hints[changeIndex] = slices.Clone(hint) })
-		return false
 	}}))
 	for i, hint := range hints {
 		changes[i].Hint = hint
@@ -45,18 +44,19 @@ func TestVisitHintsVisitsTheLastEmbeddingOfEachKey(t *testing.T) {
 	}
 }
 
-func TestAfterPrepareIsCalledOnceForEachBatch(t *testing.T) {
+func TestOverlapIsCalledOnceForEachBatch(t *testing.T) {
 	config := newConfig(t, 8, 32<<20)
 	config.Workers = 4
 	x, m := newIndex(t, config), newModel(4, config.Schema, 12000)
 	for _, length := range []int{1, 4000, 50, 4000, 4000, 1} {
-		var calls []bool
-		overlap := Overlap{AfterPrepare: func(isOverlapped bool) bool {
-			calls = append(calls, isOverlapped)
+		var afterPrepareCount, nearEndCount int
+		overlap := Overlap{AfterPrepare: func() { afterPrepareCount++ }, NearEnd: func() bool {
+			nearEndCount++
 			return true
 		}}
 		require.NoError(t, x.ApplyOverlapped(m.generateChanges(length, 10), overlap))
-		require.Equal(t, []bool{length > minChunkLength}, calls)
+		require.Equal(t, 1, afterPrepareCount)
+		require.Equal(t, min(1, length/minChunkLength), nearEndCount)
 		// The cells are valid although their maintenance is pending.
 		requireValidStructure(t, x)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index"
 )
 
 const (
@@ -70,7 +71,7 @@ func (r *run) repairSlices(pass *reconciliation) (result comparison, err error) 
 
 // applySlice applies the run's batch, which holds the differences up to the key last.
 func (r *run) applySlice(pass *reconciliation, last record.Key) error {
-	if err := r.applyChanges(r.batch.changes, nil); errors.Is(err, memory.ErrExhausted) {
+	if err := r.applyChanges(r.batch.changes, index.Overlap{}); errors.Is(err, memory.ErrExhausted) {
 		pass.exhaustion = err
 	} else if err != nil {
 		return err

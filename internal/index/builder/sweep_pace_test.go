@@ -45,7 +45,7 @@ func TestInsertsOfARecoveryAdvanceTheSweep(t *testing.T) {
 	r, puts, deletes := newRunWithFullIndex(t)
 	require.NoError(t, r.index.Apply(deletes[:len(deletes)/2]))
 	// A reconciliation applies its slice in this way, at the end of a turn.
-	require.NoError(t, r.applyChanges(puts[:100], nil))
+	require.NoError(t, r.applyChanges(puts[:100], index.Overlap{}))
 	// A checkpoint pauses the compaction, which would follow the sweep and leave new tombstones.
 	defer r.index.BeginCheckpoint().Abort()
 	start := time.Now()
