@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -132,15 +133,24 @@ func (m *Manager) checkMemory(ctx context.Context, state *metadata.State, field 
 	})
 }
 
-// askNodes returns the first refusal of a new index, which ask gets from each node. One that does not answer is
-// left to its own backfill, which stops before memory runs out.
+// listNodesWithReplicas also returns the nodes that are about to get one.
+func listNodesWithReplicas(state *metadata.State) []metadata.Node {
+	return slices.DeleteFunc(state.ListNonVacantNodes(), func(node metadata.Node) bool {
+		return !slices.ContainsFunc(state.Shards, func(shard metadata.Shard) bool {
+			return slices.Contains(shard.Members, node.ID) || slices.Contains(shard.Target, node.ID)
+		})
+	})
+}
+
+// askNodes returns the first refusal of a new index, which ask gets from each node with replicas. One that does not
+// answer is left to its own backfill, which stops before memory runs out.
 func (m *Manager) askNodes(
 	ctx context.Context, state *metadata.State,
 	ask func(context.Context, metadata.Node, peerpb.BackfillClient) (refusal, err error),
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, estimateTimeout)
 	defer cancel()
-	nodes := state.ListNonVacantNodes()
+	nodes := listNodesWithReplicas(state)
 	refusals, errs := make([]error, len(nodes)), make([]error, len(nodes))
 	concurrent.RunParallel(len(nodes), func(i int) {
 		refusals[i], errs[i] = ask(ctx, nodes[i], peerpb.NewBackfillClient(m.router.GetConnection(nodes[i].ID)))

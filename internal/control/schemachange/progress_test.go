@@ -32,3 +32,11 @@ func TestFieldNeedsTheCheckpointsOfAMajorityOfEachShard(t *testing.T) {
 		require.Equal(t, test.expected, test.collected.findCompleteFields(state), name)
 	}
 }
+
+func TestReplacedNodesAreNotAskedForTheirFreeMemory(t *testing.T) {
+	state := &metadata.State{Shards: []metadata.Shard{{Members: []transport.NodeID{4, 5, 6}, Target: []transport.NodeID{5, 6, 7}}}}
+	for id := range transport.NodeID(8) {
+		state.Nodes = append(state.Nodes, metadata.Node{ID: id + 1})
+	}
+	require.Equal(t, []transport.NodeID{4, 5, 6, 7}, metadata.ListNodeIDs(listNodesWithReplicas(state)))
+}
