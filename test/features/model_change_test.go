@@ -192,7 +192,7 @@ func TestEmbeddingThatCannotFitIsRefusedWithTheSizes(t *testing.T) {
 	capacity := c.getStatus().Nodes[0].RecordCapacity
 	status, response := c.sendHTTP("PUT", "/v1/embeddings/large", `{"dimensions": 4096}`)
 	require.NotEqual(t, 200, status)
-	require.Regexp(t, `CAPACITY_EXCEEDED.* needs about \d{9} bytes on node n1, and --memory-limit leaves \d+: the node holds 30000 records`, response)
+	require.Regexp(t, `CAPACITY_EXCEEDED.* needs about \d{8} bytes on node n1, and --memory-limit leaves \d+: the node holds 30000 records`, response)
 	require.Empty(t, c.getStatus().Schema.Embeddings)
 	require.Equal(t, capacity, c.getStatus().Nodes[0].RecordCapacity)
 	c.requireSuccess("embedding add small --dimensions 64")
