@@ -84,3 +84,12 @@ func TestBulkDeletesYieldToWaitingReadsOnAnyReplica(t *testing.T) {
 		require.Equal(t, test.expected, controller.Decide(testStart, LeaderState{}, bulkDelete).Delay, name)
 	}
 }
+
+func TestBurstGetsAtLeastThePrecedingRateIfReadsWaitForAnotherCause(t *testing.T) {
+	s := newContendedSimulation(1_000)
+	require.InDelta(t, 70_000, s.offer(70_000, time.Minute, false), 1)
+	s.offer(210_000, 20*time.Second, false)
+	rate := s.offer(210_000, 20*time.Second, false)
+	require.GreaterOrEqual(t, rate, 70_000.0)
+	require.Less(t, rate, 80_000.0)
+}
