@@ -62,6 +62,8 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Neighbor hints](neighbor-hints.md)
 - [Graph repair and slot reuse](graph-repair.md)
 - [A cheaper sweep, and where a loading builder waits](repair-cost.md)
+- [The end of a batch, and the cost of a change](builder-overlap.md)
+- [A graph of one embedding in 16](sampled-graph.md)
 - [Sweeps of few tombstones](local-sweeps.md)
 - [Index density](index-density.md)
 - [Returning the memory of deleted records](index-compaction.md)

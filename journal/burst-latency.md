@@ -52,7 +52,37 @@ The six nodes of the first section, on a machine whose host withheld some CPU ti
 | 1/16 | 30, 42, 42 ms | 101, 92, 75 | 124, 113, 87 | 20,360; 22,947; 26,480 | 0.6 s in each |
 
 The target is missed: the ratio is 2.1 to 4.1, against 4.8 to 7.1. The gain costs a fifth of the goodput while the processors are saturated, so a burst that barely fitted is now refused in part.
-I did not find out why. Shorter slices probably mean smaller batches at every stage. At 4x the order was reversed, in one run: 20,674 changes/s against 17,537.
+[The next section](#the-lost-goodput) has the cause. At 4x the order was reversed, in one run: 20,674 changes/s against 17,537.
 Beside 8,000 searches/s, which saturate these nodes, 13,200 changes/s had no refusal with 1/2, 2% with 1/6, and over half with 1/16.
 
 A sixth stays, because it keeps the search p99 below 150 ms and the writes that are admitted fast. A smaller share gains nothing more.
+
+## The lost goodput
+
+Three nodes on one core each of a busy machine were offered 30,000 to 36,000 changes/s of `marketplace` at 768 dimensions, with the default reads. In a profile, the builder cost
+the same with both shares: 47 and 49 µs per change. The rest went from 77 to 113 µs, of which a third is the reads' fixed cost over fewer changes.
+
+Slices of 10 ms had been the node's only batching. With slices of 0.3 ms, each frame and response got its own system call: socket writes went from 2.7% to 5.4% of the time,
+the receipt of Raft frames from 2.1% to 4.3%, and reports from 1.6% to 3.1%. Refusals then amplify the loss, because each is decoded, forwarded and repeated.
+At 20,000 changes/s, which fitted, both shares cost the same: 135 and 139 µs.
+
+Thousands of changes/s, and search p99 in ms, at 30,000 offered. The variants alternated, in two series:
+
+| variant | first series | second series |
+|---|---|---|
+| A share of 1/2 | 28.5, 22.8, 22.1; 105-131 | 27.7, 27.5, 22.0; 122-208 |
+| A share of 1/6 | 17.9, 20.0, 19.0; 54-75 | |
+| and reports at a pace that follows the batches | 17.3, 21.3, 19.5; 47-66 | 17.2, 18.8, 20.6; 60-108 |
+| that, and shedding at 1.2 times the accepted writes instead of 1.5 | 15.8, 19.2, 21.2; 48-75 | |
+| **that pace, and slices as long as the wait, up to 1.5 ms** | | 19.7, 23.2, 21.2; 63-72 |
+| the same, up to 3 ms | | 21.1, 23.3, 21.4; 73-87 |
+
+Slices of 1.5 ms gain 13% at the same search p99, which is over a third of the loss. The rest is the price of short waits. The pace of reports is within the noise here,
+and stays because it can only save work. The lower shedding factor was not kept.
+
+A node of 7,000,000 records, whose searches took most of its 8 cores, showed a second cause. In a 3x burst its goodput fell from 6,000 to between 1,100 and 4,200 changes/s.
+Its reads waited for processors, so the [read delay limit](read-delay.md) fell to its floor, which is half of a drain rate that the builder's small share had lowered.
+The limit now stays above the rate that preceded the overload. In a simulated shard that takes 70,000 of weight a second, a burst gets 76,000 instead of 50,000.
+
+The builder still takes half of the time only from a lag of a fifth of the bound, which the window of graph inserts seldom allows. Taking it whenever a write waits
+would bring back the first row's search latency, so that was not built.

@@ -26,7 +26,7 @@ A hint is only a starting point, so no answer depends on it.
 | The slot has upper layers (one in 16, different on each node) | A full search. |
 | Over a third of the neighbors are missing, or over a third are recent | A full search. |
 | The nodes hold different key ranges | The nearest neighbors in one graph are not those in another, so the hint is only an entry point: see below. |
-| A leader's batches average under 16 embeddings | It stops sending, and tells its followers. |
+| A leader's batches average under 4 embeddings ([formerly 16](builder-overlap.md)) | It stops sending, and tells its followers. |
 
 Complete hints have since lost their search, and slots with upper layers use hints too: see write-throughput.md.
 

@@ -114,4 +114,4 @@ Wrong guess: that shorter chunks would help. They cut the wait after the last `P
 
 Deferring `Maintain` is the most promising next step. The row writer is idle during a batch's first `Prepare`, and splitting cells then cut its wait at the end
 from 1.8-2.1 s to 0.8-0.9 s. It was a trial of a few lines, and is not in the history. A real version must also drain the queue when no batch follows, and must
-keep splitting between the small batches of a small partition.
+keep splitting between the small batches of a small partition. [builder-overlap.md](builder-overlap.md) has that version.
