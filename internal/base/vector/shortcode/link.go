@@ -24,7 +24,8 @@ type linkSource struct {
 	// offset is the part of a squared distance that depends only on the source.
 	offset float64
 	// hasValues says that Query.values is set, which only the distances to fine codes need.
-	hasValues bool
+	hasValues       bool
+	fineTargetCount int
 }
 
 type linkSourceCache struct {
@@ -54,7 +55,7 @@ func (t *Table) getLinkSource(cache *linkSourceCache, slot uint32, prefixLength 
 
 func (t *Table) decodeLinkSource(s *linkSource, slot uint32, prefixLength int) {
 	s.reset(t.length)
-	s.slot, s.factors, s.hasValues = slot, *t.getFactors(slot), false
+	s.slot, s.factors, s.hasValues, s.fineTargetCount = slot, *t.getFactors(slot), false, 0
 	f, v := &s.factors, &s.rounded
 	s.norm, v.components = f.norm, v.components[:prefixLength]
 	var squareSum int32
@@ -155,9 +156,22 @@ func (t *Table) estimateUnusualLink(s *linkSource, slot uint32, levelProduct int
 
 func (t *Table) estimateFineLink(s *linkSource, slot uint32, f *factors) float64 {
 	t.decodeSourceValues(s)
-	square, _ := t.estimateFineSquare(&s.Query, slot, f)
-	errorNorm := s.norm * float64(s.factors.errorNorm)
-	return square - errorNorm*errorNorm
+	sourceError, targetError := s.norm*float64(s.factors.errorNorm), f.norm*float64(f.errorNorm)
+	// A residual costs as much as decoding several targets, so only the source of a search gains from many.
+	const minSearchTargets = 64
+	if s.fineTargetCount++; f.anchorID == s.factors.anchorID || s.fineTargetCount > minSearchTargets {
+		square, _ := t.estimateFineSquare(&s.Query, slot, f)
+		return square - sourceError*sourceError
+	}
+	t.DecodeRotated(slot, s.scratch)
+	if s.norm == 0 {
+		return f.norm * f.norm
+	}
+	if f.norm != s.norm {
+		vector.ScaleValues(s.scratch, s.scratch, f.norm/s.norm)
+	}
+	distance := s.norm * vector.ComputePreciseDistance(vector.L2, s.values, s.scratch)
+	return distance*distance - sourceError*sourceError - targetError*targetError
 }
 
 // ConvertToLinkDistance takes the squared Euclidean distance between two points, and their lengths, under L2 or Dot.

@@ -9,7 +9,7 @@ import (
 )
 
 // A query keeps its products with anchorCacheLength anchors, and its residuals from residualCacheLength.
-const anchorCacheLength, residualCacheLength = 256, 4
+const anchorCacheLength, residualCacheLength = 256, 32
 
 // roundedVector approximates a vector by step times int8 components.
 type roundedVector struct {

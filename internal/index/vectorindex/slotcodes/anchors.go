@@ -14,10 +14,15 @@ type Surroundings struct {
 
 // RefineSlot follows SetCode for a 4-bit code, and encodes it again relative to a near anchor. It reports whether the
 // result resolves a group that the first code did not.
-func (e *Encoder) RefineSlot(slot uint32, code *Code, surroundings Surroundings) (isDense bool) {
+func (e *Encoder) RefineSlot(slot uint32, code *Code, surroundings Surroundings) (hasBecomeDense bool) {
+	short := e.table.short
+	wasDense := short.IsSlotDense(slot)
 	e.setPoint(&e.point, code)
 	e.encodePoint(slot, surroundings)
-	return e.table.short.IsSlotDense(slot)
+	if e.denseAnchors = e.denseAnchors[:0]; short.IsSlotDense(slot) {
+		e.denseAnchors = append(e.denseAnchors, short.GetSlotAnchor(slot))
+	}
+	return len(e.denseAnchors) > 0 && !wasDense
 }
 
 func (e *Encoder) encodePoint(slot uint32, surroundings Surroundings) {

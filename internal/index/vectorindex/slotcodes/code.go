@@ -39,8 +39,10 @@ type Encoder struct {
 	point, sample shortcode.Point
 	mean          shortcode.Mean
 	candidates    []shortcode.AnchorID
-	int8Code      vector.Code
-	values        []float32
+	// denseAnchors is empty, or has the anchor of the last result of RefineSlot, which was dense.
+	denseAnchors []shortcode.AnchorID
+	int8Code     vector.Code
+	values       []float32
 }
 
 // NewEncoder returns an encoder without previous embeddings.
@@ -101,7 +103,7 @@ func (e *Encoder) setPoint(point *shortcode.Point, code *Code) {
 	t.short.SetRoundedPoint(point, e.values, multiplier, step)
 }
 
-// SetCode fills slot. A 4-bit code is relative to the origin until RefineSlot.
+// SetCode fills slot. Until RefineSlot, a 4-bit code is relative to the origin, or to the anchor of a recent dense code.
 func (e *Encoder) SetCode(slot uint32, code *Code) {
 	t := e.table
 	if !t.IsSlotShort(slot) {
@@ -109,7 +111,7 @@ func (e *Encoder) SetCode(slot uint32, code *Code) {
 		return
 	}
 	e.setPoint(&e.point, code)
-	t.short.Encode(slot, &e.point, nil)
+	t.short.Encode(slot, &e.point, e.denseAnchors)
 	t.raiseMaxNorm(slot)
 }
 
