@@ -61,12 +61,6 @@ func combineLevels(levels, anchor, components []byte, anchorWeight, levelWeight 
 //go:noescape
 func combineLevelsAVX2(levels, anchor, components []byte, anchorWeight, levelWeight int16) (sum, squareSum int32)
 
-// These are the constants of the AVX2 kernels: 16 * (2*level - maxLevel), and the order of packed groups of 4 bytes.
-var (
-	scaledLevelValues = [maxLevel + 1]int16{-240, -208, -176, -144, -112, -80, -48, -16, 16, 48, 80, 112, 144, 176, 208, 240}
-	packedOrder       = [8]uint32{0, 4, 1, 5, 2, 6, 3, 7}
-)
-
 // multiplyValues is vector.ComputeProduct with the range and the precision of float32, for whole blocks.
 func multiplyValues(a, b []float32) float64 {
 	if hasAVX2 {

@@ -1,5 +1,19 @@
 #include "textflag.h"
 
+// scaledLevelValues holds 16 * (2*level - maxLevel) in 16 bits.
+DATA scaledLevelValues<>+0(SB)/8, $0xff70ff50ff30ff10
+DATA scaledLevelValues<>+8(SB)/8, $0xfff0ffd0ffb0ff90
+DATA scaledLevelValues<>+16(SB)/8, $0x0070005000300010
+DATA scaledLevelValues<>+24(SB)/8, $0x00f000d000b00090
+GLOBL scaledLevelValues<>(SB), RODATA|NOPTR, $32
+
+// packedOrder reverses the order in which two packs leave groups of 4 bytes.
+DATA packedOrder<>+0(SB)/8, $0x0000000400000000
+DATA packedOrder<>+8(SB)/8, $0x0000000500000001
+DATA packedOrder<>+16(SB)/8, $0x0000000600000002
+DATA packedOrder<>+24(SB)/8, $0x0000000700000003
+GLOBL packedOrder<>(SB), RODATA|NOPTR, $32
+
 // Registers: SI query, R8 bytes to read of a row, R12 row bytes, DX table, BX slots, R9 remaining slots, DI products, R10 row, R11 the next row,
 // which is prefetched, CX offset in the row.
 #define LOAD_ARGUMENTS \
@@ -219,7 +233,7 @@ TEXT ·quantizeResidualAVX2(SB), NOSPLIT, $0-56
 	VBROADCASTSS multiplier+24(FP), Y4
 	BROADCAST($0x41000000, X5, Y5)
 	BROADCAST($0x0f0f0f0f, X6, Y6)
-	VMOVDQU      ·packedOrder(SB), Y7
+	VMOVDQU      packedOrder<>(SB), Y7
 
 block:
 	QUANTIZE_32(0, Y8)
@@ -268,7 +282,7 @@ TEXT ·combineLevelsAVX2(SB), NOSPLIT, $0-88
 	MOVWLZX      levelWeight+74(FP), AX
 	VMOVD        AX, X5
 	VPBROADCASTW X5, Y5
-	VPMULHRSW    ·scaledLevelValues(SB), Y5, Y5
+	VPMULHRSW    scaledLevelValues<>(SB), Y5, Y5
 	VPACKSSWB    Y5, Y5, Y5
 	VPERMQ       $0x88, Y5, Y5
 	BROADCAST($0x0f0f0f0f, X6, Y6)

@@ -118,3 +118,17 @@ func TestAnchorsFollowANewDenseGroup(t *testing.T) {
 		require.InEpsilon(t, f.computeDistance(center, slot), bounds[i], 0.05)
 	}
 }
+
+func TestDenseGroupsDoNotSuitShortCodes(t *testing.T) {
+	for _, metric := range allMetrics {
+		f := newFixture(t, newConfig(metric, 256))
+		f.insertGenerated(300)
+		require.True(t, f.SuitsShortCodes())
+		center, group := f.generateEmbeddings(1)[0], make([][]float32, 100)
+		for i := range group {
+			group[i] = f.addNoise(center, 0.13)
+		}
+		require.Zero(t, f.codes.CountExtendedCodes(f.insertEmbeddings(group)))
+		require.False(t, f.SuitsShortCodes())
+	}
+}

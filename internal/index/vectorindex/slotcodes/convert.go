@@ -1,20 +1,9 @@
 package slotcodes
 
-import (
-	"github.com/lagbound/lagbound/internal/base/vector/shortcode"
-)
+import "github.com/lagbound/lagbound/internal/base/vector/shortcode"
 
-const (
-	// MinShortDimensions is the length from which 4-bit codes save about 100 bytes a slot.
-	MinShortDimensions = 256
-	// Extended codes keep a few dominant components apart, which a rotation spreads over all others.
-	maxExtendedPercent = 10
-)
-
-// SuitsShortCodes reports whether 4-bit codes would resolve most embeddings like those of sample, which has int8 codes.
-func (t *Table) SuitsShortCodes(sample []uint32) bool {
-	return 100*t.int8Codes.CountExtendedCodes(sample) <= maxExtendedPercent*len(sample)
-}
+// MinShortDimensions is the length from which 4-bit codes save about 100 bytes a slot.
+const MinShortDimensions = 256
 
 // PrepareConversion lets ConvertSlot take the slots from Format.ShortLimit up to end, or returns memory.ErrExhausted.
 func (t *Table) PrepareConversion(end int) (err error) {
