@@ -39,3 +39,15 @@ Unlike a small `ef`, a low effort weakens no rule for rare queries. It does not 
 ## What it cannot do
 
 More effort does not recover a row that its 1-bit bound has excluded. In `TestAuditsReportALowRecallAndRaiseTheEffort`, the cells reach their highest effort, at a recall of 0.977.
+
+## On a running node
+
+One node held 118,000 clustered listings of 768 dimensions, and got 2,000 searches of the mix and 50 writes a second from `lagbound bench`. Its metrics showed:
+
+| seconds | 20 | 80 | 100 | 160 | 200 |
+|---|---|---|---|---|---|
+| effort of the graph | 1 | 0.7 | 0.7 | 0.5 | 0.5 |
+| effort of the cells | 1 | 1 | 0.5 | 0.5 | 0.5 |
+| recall | 0.998 | 0.997 | 0.996 | 0.997 | 0.997 |
+
+A run of 60 s at 1,500 searches a second ended before the first change.

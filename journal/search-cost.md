@@ -100,3 +100,43 @@ These ran on Intel Xeon processors with AVX-512, with 0.5.0's index of 3,000,000
 
 It also showed what may work next. Rotated 4-bit codes around immutable anchors take 726 bytes a record instead of 1,102, for 1.3 times the base reads.
 Centroids that all nodes share, ranked once, promise 1.6 to 3.5 times fewer codes.
+
+## Centroids that all nodes share
+
+The 60,000 vectors of Fashion-MNIST and of LSA were hashed to 20 partitions. Each either had its own 158 centroids from k-means, or all used the same ones, ranked once.
+The table has the work of all partitions at a recall@10 of 0.98, with the fewest cells that reach it, for 80 to 300 unfiltered queries. The cost is computed
+from the planner's constants, and in parentheses without each node's product with a visited centroid.
+
+| queries | own: rows, cells, µs | 160 shared | 710 shared | 3,200 shared |
+|---|---|---|---|---|
+| Fashion-MNIST | 2,439, 80, 92 | 2,985, 120, 121 (58) | 1,169, 195, 175 (73) | 711, 333, 296 (126) |
+| the same, shifted | 4,279, 160, 171 | 4,165, 220, 212 (98) | 3,176, 645, 569 (234) | 1,642, 838, 731 (307) |
+| LSA | 34,823, 1,720, 1,154 | 42,702, 2,280, 1,501 (919) | 34,732, 7,396, 4,375 (2,495) | 20,484, 10,489, 6,073 (3,498) |
+| LSA, short queries | 36,427, 1,800, 1,207 | 46,112, 2,480, 1,631 (998) | 41,020, 8,638, 5,111 (2,915) | 28,495, 14,340, 8,302 (4,775) |
+
+**They were not built.** Finer cells save up to two thirds of the rows on the images, and save nothing on the text until they are 20 times finer. Each node then visits 2.4 to 8 times the cells.
+Coarse shared ones win 1.2x to 1.7x only if a visit needs no work on the centroid, which the heads' estimator does need. These sets are small, so their cells have 1 to 19 rows
+on a node, where the target's would have 70. That overstates the cost of visits, and no larger real set was at hand.
+
+## A probe before a scan
+
+A filter that rejects the query's neighborhood wastes the traversal, apart from its gap ratio and its cells. If the filter's selectivity predicts a scan, the first beam now has 12 slots instead of 35 to 44.
+It widens only if a quarter of them match. Among 2,000,000 clustered rows, in turn within one process:
+
+| class | ms before, after |
+|---|---|
+| category 9%, other | 0.67, 0.59 |
+| 90 other categories, 33% | 1.16, 1.01 |
+| price 1% | 0.97, 0.80 |
+| same 9% and price 10% | 0.90, 0.76 |
+| large seller | 0.73, 0.61 |
+| category 1%, same | 0.28, 0.33 |
+| the mix, with a limit of 5 | 0.48, 0.49 |
+
+Recall was unchanged. Without the condition of a quarter, unfiltered searches of small indexes went to the cells, and read up to 70% more.
+
+## Small nodes
+
+At 64 dimensions, a node of 512 MiB holds 1,360,000 records where 0.5.0 held 1,510,000, because its capacity now includes the cells. That is 29 bytes a record, of which
+the codes, tags and two maps of the cells are 26, so the estimate has nothing to give back. 4-bit codes save nothing at that length, since their factors take 32 bytes.
+At 768 dimensions and 128 MiB they raise the capacity to 31,100, from 25,300 in 0.5.0.

@@ -41,3 +41,12 @@ On five nodes, the coordinator then stopped among the ties, and W23's near dupli
 **What remains.** Nearly equal copies have distinct codes, and a search examines them all. Their order depends on isotropic noise, which neither the graph
 nor the cells can index. Only a tolerance on the distance would be as fast as a plain search, and it is the wrong answer of [W50](W50-distant-query-loses-recall.md).
 An exact search still reads every copy.
+
+[4-bit codes](../anchored-codes.md) give such a group an anchor of its own, which resolves it. That did not make a search cheaper. With 200,000 copies among 400,000 x 768, the index took these CPU ms:
+
+| noise | int8: elsewhere, near the copies | 4 bits |
+|---|---|---|
+| 0.1 | 0.20, 12 | 0.22, 17 |
+| 0.002 | 0.22, 126 | 0.27, 123 |
+
+The target of three times a plain search is below the roofline: the 1-bit heads of 200,000 rows alone take 1.2 ms, at 6 ns each.

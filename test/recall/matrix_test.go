@@ -114,12 +114,12 @@ func newGatedIndex(t testing.TB, budget *memory.Budget, metric vector.Metric, di
 	return x
 }
 
-// insertRows inserts the rows from start to end, and completes the cells.
-func insertRows(t testing.TB, x *index.Index, rows []row, start, end int) {
-	changes := make([]index.Change, end-start)
-	for i, r := range rows[start:end] {
+// insertRows inserts or replaces the first rows, and completes the cells.
+func insertRows(t testing.TB, x *index.Index, rows []row) {
+	changes := make([]index.Change, len(rows))
+	for i, r := range rows {
 		changes[i] = index.Change{
-			Key: record.NewKey(fmt.Sprint(start + i)), EmbeddingChanged: true, Embedding: record.Embedding{}.AppendValues(r.embedding),
+			Key: record.NewKey(fmt.Sprint(i)), EmbeddingChanged: true, Embedding: record.Embedding{}.AppendValues(r.embedding),
 			Fields: record.Fields{}.Append(categoryField, record.NewKeyword(r.fields.Category)).
 				Append(priceField, record.NewInt64(r.fields.Price)).Append(sellerField, record.NewKeyword(r.fields.Seller)),
 		}
@@ -227,7 +227,7 @@ func TestMatrix(t *testing.T) {
 				}
 				for name, budget := range budgets {
 					x := newIndex(t, budget, set.metric, len(rows[0].embedding))
-					insertRows(t, x, rows, 0, len(rows))
+					insertRows(t, x, rows)
 					if strings.HasSuffix(name, "4-bit") && !hasShortCodes(t, x) {
 						continue
 					}

@@ -138,7 +138,7 @@ func TestShortCodesAfterUpgrade(t *testing.T) {
 	runWithShortCodes(t, func(t *testing.T, metric vector.Metric, rows []row, classes []searchClass) {
 		var gate version.Gate
 		x := newGatedIndex(t, newHalfFullBudget(t), metric, len(rows[0].embedding), &gate)
-		insertRows(t, x, rows, 0, len(rows))
+		insertRows(t, x, rows)
 		require.False(t, hasShortCodes(t, x))
 		gate.Raise(version.Current)
 		if runBackgroundTasks(t, x); !hasShortCodes(t, x) {
@@ -155,9 +155,9 @@ func TestShortCodesAfterDrift(t *testing.T) {
 		require.NoError(t, err)
 		listings, _ := generateListings(source, rand.New(rand.NewPCG(1, 2)), vectorindex.MinShortEmbeddings*5/4)
 		x := newIndex(t, newHalfFullBudget(t), metric, len(rows[0].embedding))
-		insertRows(t, x, listings, 0, len(listings))
+		insertRows(t, x, listings)
 		require.True(t, hasShortCodes(t, x))
-		insertRows(t, x, rows, 0, len(rows))
+		insertRows(t, x, rows)
 		for !x.Reclaim(1 << 40) {
 			continue
 		}

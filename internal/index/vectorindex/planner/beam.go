@@ -51,6 +51,8 @@ func MayMissLongerEmbeddings(lengthGain, beamRange float64) bool { return length
 type Beam struct {
 	// Width is the requested length. A beam is shorter only if it holds the whole graph.
 	Width, Length int
+	// IsProbe is that of the Step.
+	IsProbe bool
 	// IsRestart is that of the Step. If it is set, the previous beam lacked MissedShare of the nearest slots.
 	IsRestart   bool
 	MissedShare float64
@@ -98,6 +100,9 @@ func (s *Search) PlanAfterTraversal(beam Beam) Step {
 	// In a gap, the results may be in a cluster without incoming edges, which a second traversal would miss too.
 	if s.IsInGap(&beam) {
 		return s.PlanWithoutGraph()
+	}
+	if beam.IsProbe {
+		return s.planAfterProbe((float64(beam.MatchCount) + 0.5) / float64(beam.Length))
 	}
 	count := float64(beam.ResultEnd)
 	if beam.MatchCount < s.Limit {

@@ -23,6 +23,9 @@ const wideningFactor = 2
 // and that none of its later neighbors links to.
 const collectionPreference = 2
 
+// A probe has the width that IsInGap needs. It precedes only the narrow beams whose upper layers it searches as widely.
+const probeWidth, maxProbedLimit = GapRank + 2, 16
+
 // Method is a way to find candidates.
 type Method uint8
 
@@ -46,6 +49,8 @@ type Step struct {
 	BeamWidth int
 	// IsRestart starts a traversal at the top layer, instead of widening the last beam.
 	IsRestart bool
+	// IsProbe marks a beam that only shows whether the neighborhood matches, and where a scan of cells starts.
+	IsProbe bool
 }
 
 // Search describes one search of one index.
@@ -140,7 +145,21 @@ func (s *Search) PlanFirstStep() Step {
 	if collection := s.estimateCollection(); collection <= min(cost, 4*s.estimateTraversal(width)) {
 		return Step{Method: Collect}
 	}
+	if s.Limit <= maxProbedLimit && width > 2*probeWidth && s.Ef <= DefaultEf &&
+		s.planAfterProbe(s.getSelectivity()).Method == ScanCells {
+		return Step{Method: Traverse, BeamWidth: probeWidth, IsProbe: true}
+	}
 	return Step{Method: Traverse, BeamWidth: int(width)}
+}
+
+// planAfterProbe takes the share of the query's neighbors that match.
+func (s *Search) planAfterProbe(matchShare float64) Step {
+	const maxScannedShare = 0.25
+	step := s.chooseStep(s.computeWidth(float64(s.Limit)/matchShare, referenceDimension), 0, referenceDimension)
+	if step.Method == Traverse || matchShare > maxScannedShare {
+		return Step{Method: Traverse, BeamWidth: int(s.computeWidth(float64(s.Limit), referenceDimension))}
+	}
+	return step
 }
 
 // PlanWithoutGraph follows a traversal that failed.

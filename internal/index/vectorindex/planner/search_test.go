@@ -25,7 +25,10 @@ func newBeam(dimension float64) Beam {
 
 func TestFirstStep(t *testing.T) {
 	require.Equal(t, Step{Method: Collect}, newSearch(500).PlanFirstStep())
-	for _, matchCount := range []int{200_000, 2_000_000, 20_000_000} {
+	for _, matchCount := range []int{100_000, 200_000} {
+		require.Equal(t, Step{Method: Traverse, BeamWidth: probeWidth, IsProbe: true}, newSearch(matchCount).PlanFirstStep())
+	}
+	for _, matchCount := range []int{2_000_000, 20_000_000} {
 		require.Equal(t, Step{Method: Traverse, BeamWidth: 44}, newSearch(matchCount).PlanFirstStep())
 	}
 	s := newSearch(20_000_000)
@@ -35,6 +38,14 @@ func TestFirstStep(t *testing.T) {
 	require.Equal(t, ScanCells, s.PlanFirstStep().Method)
 	s.Ef, s.NonzeroCount = 0, 5
 	require.Equal(t, Collect, s.PlanFirstStep().Method)
+}
+
+func TestProbeWidensOnlyIfTheNeighborhoodMatches(t *testing.T) {
+	beam := newBeam(14)
+	beam.Width, beam.Length, beam.IsProbe, beam.MatchCount, beam.ResultEnd = probeWidth, probeWidth, true, 0, 0
+	require.Equal(t, Step{Method: ScanCells}, newSearch(200_000).PlanAfterTraversal(beam))
+	beam.MatchCount = probeWidth / 2
+	require.Equal(t, Step{Method: Traverse, BeamWidth: 44}, newSearch(200_000).PlanAfterTraversal(beam))
 }
 
 func TestStepAfterTraversal(t *testing.T) {
