@@ -43,6 +43,11 @@ func (x *Index) GetStatsLeaving(withheldBytes int64) Stats {
 	return x.readStats(func(model *capacity.Model) capacity.Limits { return model.ComputeLimits(withheldBytes) })
 }
 
+// GetStatsWithoutLimits is GetStats with zero Limits, which take most of its time.
+func (x *Index) GetStatsWithoutLimits() Stats {
+	return x.readStats(func(*capacity.Model) capacity.Limits { return capacity.Limits{} })
+}
+
 // GetRestoreStats is GetStats with the higher limits of an index that loads a backup.
 func (x *Index) GetRestoreStats() Stats { return x.readStats((*capacity.Model).ComputeRestoreLimits) }
 

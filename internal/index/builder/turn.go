@@ -68,7 +68,8 @@ func (b *Builder) getDueTime(now time.Time) time.Time {
 }
 
 func (r *run) getSweepStats() scheduler.SweepStats {
-	stats, insertWork := r.index.GetStats(), admission.ComputeGraphWork(r.builder.GetSchema().GetMaxDimensions())
+	stats := r.index.GetStatsWithoutLimits()
+	insertWork := admission.ComputeGraphWork(r.builder.GetSchema().GetMaxDimensions())
 	return scheduler.SweepStats{
 		RowCount: stats.RowCount, TombstoneCount: stats.TombstoneCount,
 		SpareSlotCount: stats.SpareSlotCount, SweepInProgress: stats.SweepInProgress,
