@@ -99,3 +99,9 @@ In two alternating runs of the index alone, a create took 24.3 and 21.7 µs befo
 
 Before that, a create took 36% in the text index, 17% in the other indexes, 14% in apply and 12% in JSON. [Performance](../docs/performance.md#text-search-against-opensearch) has the
 comparison with OpenSearch.
+
+That comparison ran three pairs at once on a machine that slowed down halfway, as a bulk load beside them grew. Two pairs had Lagbound first, so medians over the pairs showed 3x in 16 of 17 classes.
+Runs of the same period show it in 12, and those are the published ratios. The load was to give the cost of a page at 20,000,000 listings, but had not reached 10,000,000 after 10 minutes. We do not know why.
+
+The classes that miss are the cheapest. A search without a match takes 206 µs, of which the index has 6%. For one word, the index has about a fifth, and the rest is
+20 reads of records and their texts, two writes to the socket, encoding and allocation, none above 15%. A create would need to fall from 52 to 21 µs, and the text index is only a third of it.

@@ -12,6 +12,9 @@ import (
 // statisticsDelay is the time after a write within which the node builds its term statistics.
 const statisticsDelay = 30 * time.Second
 
+const facetOptions = `,"count":true,"facets":{"category":{"limit":10},"seller":{"limit":10},
+	"price":{"boundaries":[500,2000,10000,50000]}}`
+
 type lagbound struct{}
 
 func (lagbound) createIndex() {
@@ -63,7 +66,12 @@ func (lagbound) buildRequest(q query) (path, body string) {
 	case "sort":
 		return "/v1/query", `{"limit":10,"order_by":{"field":"price"},"filter":{"$text":` + text + "}}"
 	case "facets":
-		options = `,"count":true,"facets":{"category":{"limit":10},"seller":{"limit":10},"price":{"boundaries":[500,2000,10000,50000]}}`
+		options = facetOptions
+	case "page":
+		// The seller s3 has 2% of the listings.
+		options = facetOptions + fmt.Sprintf(`,"sample_size":1000,"filter":{"price":{"gte":1000}},"boosts":[
+			{"filter":{"seller":"s3"},"weight":0.5},
+			{"decay":{"field":"created_at","origin":%d000,"half_life":86400000},"weight":1}]`, nowSeconds)
 	}
 	return "/v1/search", `{"k":10,"text":` + text + options + "}"
 }

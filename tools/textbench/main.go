@@ -39,6 +39,9 @@ var queryClasses = []string{
 	"1 and facets", "2 and facets", "2 or facets",
 }
 
+// pageClasses are whole results pages, which only Lagbound gets, and only if -classes selects them.
+var pageClasses = []string{"1 and page", "2 and page"}
+
 // change has the operation "put", "patch" or "delete", and its fields in JSON.
 type change struct{ operation, id, fields string }
 
@@ -183,6 +186,9 @@ func main() {
 	d := driver{map[string]system{"lagbound": lagbound{}, "opensearch": openSearch{}}[*systemName], loadCorpus(*corpusPath)}
 	if d.system == nil {
 		log.Fatalf("-system is %q, expected lagbound or opensearch", *systemName)
+	}
+	if *systemName == "lagbound" && *classPattern != "" {
+		queryClasses = append(queryClasses, pageClasses...)
 	}
 	for phase := range strings.SplitSeq(*phases, ",") {
 		switch phase {
