@@ -18,6 +18,8 @@ which has copied from the first. A member whose last update failed refuses the o
 The transfer is in chunks of 128 KiB, because 59 whole copies at once would take 135 MB of the producer's memory.
 
 Each node saves its copy. Without that, the first searches after a restart had equal weights for all terms, and no corrections.
+A new or emptied node had the same fault until its first poll, or during a whole build if it was the first member. It now first copies them from any
+candidate, and its text requests wait for that attempt, for at most 3 s.
 
 ## When
 

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -62,13 +63,13 @@ type textSession struct {
 }
 
 // openText sets s.text, until closeText is called. The schema must have a text index.
-func (s *session) openText() (closeText func(), _ error) {
+func (s *session) openText(ctx context.Context) (closeText func(), _ error) {
 	analysis, err := s.textResources.getAnalysis(s.schema)
 	if err != nil {
 		return nil, apierror.New(apierror.Unavailable, "this node cannot analyze text: %v", err)
 	}
 	batch := analysis.batches.Get().(*bm25.Batch)
-	s.text = &textSession{textAnalysis: analysis, statistics: s.textResources.statistics.GetStatistics(), batch: batch}
+	s.text = &textSession{textAnalysis: analysis, statistics: s.textResources.statistics.WaitForStatistics(ctx), batch: batch}
 	return func() { s.text = nil; analysis.batches.Put(batch) }, nil
 }
 

@@ -1,8 +1,10 @@
 package features_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/index/textindex/termstats"
+	"github.com/lagbound/lagbound/test/clustertest"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
@@ -66,6 +69,32 @@ func TestTextScoresAreEqualAtEveryNodeAndAfterRestarts(t *testing.T) {
 	require.NoError(t, c.WaitUntilReady(t.Context()))
 	for range c.GetNodes() {
 		require.Equal(t, expected.Records, c.search(body).Records)
+	}
+}
+
+func TestEmptiedNodeHasTheStatisticsFromItsFirstAnswerOn(t *testing.T) {
+	t.Parallel()
+	c := startSearchCluster(t, 3, 3)
+	var operations []object
+	for i := range 300 {
+		operations = append(operations, newPut(fmt.Sprint("m", i), object{"title": fmt.Sprint("wool coat w", i%100)}))
+	}
+	c.writeOperations(operations...)
+	c.waitForStatistics("loaded")
+	expected := c.waitForEqualResults(object{"text": "wool w7"})
+	require.Len(t, expected.Records, 3)
+
+	for _, node := range c.GetNodes() {
+		node.Kill()
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		require.NoError(t, node.Start())
+		var first pageResponse
+		require.Eventually(t, func() bool {
+			status, text, err := clustertest.SendHTTP(t.Context(), c.Cluster, "POST", node.GetURL("/v1/search"), "", `{"text": "wool w7"}`)
+			return err == nil && status == 200 && json.Unmarshal([]byte(text), &first) == nil
+		}, time.Minute, time.Millisecond)
+		require.Equal(t, expected.Records, first.Records, node.Name)
+		c.waitUntilRepaired()
 	}
 }
 

@@ -1,5 +1,5 @@
 // Package textstats gives every node the same term statistics of the whole cluster. The first member that can reach
-// all shards builds them, and the others copy them. No request waits for that. See journal/term-statistics.md.
+// all shards builds them, and the others copy them. No request waits for a build. See journal/term-statistics.md.
 package textstats
 
 import (
@@ -61,13 +61,15 @@ type Manager struct {
 	current atomic.Pointer[termstats.Statistics]
 	// state is an updateState.
 	state atomic.Int32
+	// started is closed once the node has statistics, or has tried to copy its first.
+	started chan struct{}
 	// producer belongs to the goroutine of runUpdates.
 	producer producer
 }
 
 // NewManager loads the stored statistics, and returns a manager that must be closed.
 func NewManager(config Config) *Manager {
-	m := &Manager{config: config, tasks: concurrent.NewGroup(), producer: producer{config: config}}
+	m := &Manager{config: config, tasks: concurrent.NewGroup(), producer: producer{config: config}, started: make(chan struct{})}
 	m.loadFile()
 	m.tasks.Start(m.runUpdates)
 	return m
@@ -87,6 +89,18 @@ func (m *Manager) GetStatistics() *termstats.Statistics {
 	return termstats.GetEmpty()
 }
 
+// WaitForStatistics is GetStatistics. On a node that has started without a copy, it waits for the attempt to get one.
+func (m *Manager) WaitForStatistics(ctx context.Context) *termstats.Statistics {
+	if m.current.Load() == nil {
+		select {
+		case <-m.started:
+		case <-ctx.Done():
+		case <-time.After(callTimeout):
+		}
+	}
+	return m.GetStatistics()
+}
+
 // replaceStatistics takes over the charge for next, which may be nil.
 func (m *Manager) replaceStatistics(next *termstats.Statistics) {
 	releaseStatistics(m.config.Budget, m.current.Swap(next))
@@ -98,11 +112,32 @@ func releaseStatistics(budget *memory.Budget, statistics *termstats.Statistics) 
 	}
 }
 
+// copyFirstStatistics asks every candidate in turn, because the first may be this node, or may wait for its own build.
+func (m *Manager) copyFirstStatistics(ctx context.Context, state *metadata.State) {
+	defer close(m.started)
+	for _, node := range listProducerCandidates(state.Nodes) {
+		if state.Schema.Text.Index == nil || m.current.Load() != nil {
+			return
+		}
+		if node.ID != m.config.Self {
+			// After a failure, the regular updates try again.
+			if fetched, _ := m.fetchStatistics(ctx, node.ID); fetched != nil {
+				m.storeStatistics(fetched)
+			}
+		}
+	}
+}
+
 func (m *Manager) runUpdates(ctx context.Context) {
+	isStarted := false
 	for concurrent.WaitForTick(ctx, pollInterval) {
 		table := m.config.Router.GetTable()
 		if table == nil {
 			continue
+		}
+		if !isStarted {
+			m.copyFirstStatistics(ctx, table.State)
+			isStarted = true
 		}
 		if table.State.Schema.Text.Index == nil {
 			m.storeStatistics(nil)
