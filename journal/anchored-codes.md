@@ -65,7 +65,8 @@ to some int8 searches. Two conformance cases fell to a recall of 0.80 and 0.875.
 
     go test -tags integration,long ./test/recall -run ShortCodes -v
 
-The tests convert each set of the matrix as an upgrade does, and also put it in place of the listings of a converted index. They compare with the true neighbors.
+The tests convert each set of the matrix as an upgrade does, and also put it in place of the listings of a converted index. They compare with the true neighbors,
+with and without filters. The lowest recall@10 of their 501 cases is 0.983.
 
 | data | reads for 10 results: plain / shifted | reads of an exact search |
 |---|---|---|
@@ -77,7 +78,7 @@ The tests convert each set of the matrix as an upgrade does, and also put it in 
 | queries that weigh components in which the embeddings hardly differ | all | all |
 
 After a drift to dense groups, the first members of each group have coarse codes, and recall was 0.73 to 0.96. A search whose beam begins with such codes now measures every match,
-if an eighth of the index is dense. That is slow, and gives 0.99 or more.
+if an eighth of the index is dense. That is slow, and gives 0.987 or more.
 
 On a running node with 118,000 clustered records, before and after its conversion, 150 searches each. A cold search follows `POSIX_FADV_DONTNEED` on all files.
 

@@ -130,3 +130,31 @@ cache, 30 µs per network frame and 100 µs per sync.
 | graph search: about 900 distances | 17 µs | 17-22 µs |
 | a lone log entry, over three nodes: four frames, three syncs (0.1.0) | 500 µs | 750-1,400 µs |
 | a whole search under load: graph, 11 reads, two frames | 100 µs | 279 µs |
+
+## Against faiss, Lucene and pgvector (B)
+
+2,000,000 x 768 clustered listings, and 100 plain queries per class on one thread. Cells are the median CPU time in ms of three alternating
+passes. Lagbound has its default settings. Each library has, per class, the cheapest setting that was found to reach a recall@10 of 0.95, and a dash
+means that none did within 25 ms. The ratio is to the fastest library, with the worst pairing in parentheses.
+
+| class | Lagbound (recall) | faiss IVF | faiss HNSW | Lucene | pgvector | ratio |
+|---|---|---|---|---|---|---|
+| unfiltered | 0.29 (0.995) | 2.90 | 4.01 | - | - | 10.2x (7.1x) |
+| category 9%, same | 0.24 (0.989) | 5.20 | 1.27 | 1.93 | 9.97 | 5.3x (3.0x) |
+| category 9%, other | 0.81 (1.000) | 1.80 | 12.01 | - | - | 2.2x (1.4x) |
+| category 1%, same | 0.20 (0.993) | 1.48 | 13.52 | 3.40 | 4.05 | 7.6x (6.2x) |
+| category 1%, other | 1.10 (1.000) | 2.41 | - | - | - | 2.2x (1.6x) |
+| 100 categories, 10% | 0.78 (1.000) | 2.55 | 11.55 | 23.23 | - | 3.3x (1.8x) |
+| 90 other categories, 33% | 0.81 (1.000) | 2.71 | 4.50 | - | - | 3.4x (2.3x) |
+| price 10% | 0.55 (0.997) | 2.27 | 11.02 | 20.41 | 19.73 | 4.1x (3.3x) |
+| price 1% | 0.64 (1.000) | 1.76 | 11.07 | - | - | 2.8x (1.8x) |
+| price 0.1% | 0.32 (1.000) | 2.27 | - | 2.21 | 12.79 | 7.0x (3.6x) |
+| same 9% and price 10% | 0.60 (0.998) | 2.28 | 2.30 | 5.56 | 12.34 | 3.8x (2.7x) |
+| other 9% and price 10% | 1.52 (0.995) | 2.20 | - | 15.29 | - | 1.4x (1.2x) |
+| other 1% and price 1% | 0.24 (1.000) | 8.48 | - | 0.76 | 1.31 | 3.2x (2.2x) |
+| large seller | 0.60 (1.000) | 1.99 | 4.27 | 17.51 | - | 3.3x (2.4x) |
+
+faiss is 1.7.4 with AVX2, called from Python, with prebuilt filter bitmaps and 16 candidates rescored: `IVF4096,SQ8` and `HNSW16,SQ8`. Lucene is 10.3.2 with
+one segment, a graph of 7-bit codes and no query cache. Its settings were chosen on another build of its graph, and four that took 11 ms or more there fell below 0.95 here.
+pgvector is 0.8.1 on PostgreSQL 18, with `halfvec`, iterative scans, B-tree indexes and everything in memory. Its time is the server process's, so it includes parsing and planning.
+The three graphs have a construction beam of 100. Lagbound and Lucene used AVX-512.

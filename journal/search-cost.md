@@ -140,3 +140,12 @@ Recall was unchanged. Without the condition of a quarter, unfiltered searches of
 At 64 dimensions, a node of 512 MiB holds 1,360,000 records where 0.5.0 held 1,510,000, because its capacity now includes the cells. That is 29 bytes a record, of which
 the codes, tags and two maps of the cells are 26, so the estimate has nothing to give back. 4-bit codes save nothing at that length, since their factors take 32 bytes.
 At 768 dimensions and 128 MiB they raise the capacity to 31,100, from 25,300 in 0.5.0.
+
+## Against faiss
+
+The target was half of the CPU time of faiss and Lucene in every class. At 2,000,000 rows it is met in 6 of 14 by default, where the recall is 0.99 to 1, and faiss is tuned to 0.95.
+With an `ef` of 10 to 24 it is met in 10, and two more have 1.96x and 1.98x. The lowest `ef` still has a recall of 0.99 in the scans of cells, so their fixed costs decide:
+the traversal, the ranking of all centroids, and 10 ns for the head of each row. faiss's IVF took half as long on this machine as in the [earlier comparison](earlier-figures.md). Lucene was not run again.
+
+On 2,800,000 hard listings, the heads take 20% of a search, the traversal 26% and the ranking 18%. Heads that are transposed in blocks of 32 rows would allow table lookups, at about a
+third of the instructions (computed). They were not built.
