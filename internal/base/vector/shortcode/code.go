@@ -18,6 +18,8 @@ const (
 	maxFineSquare = 0.01
 	// positionError bounds the distance, relative to its length, by which float32 arithmetic moves a point.
 	positionError = 2e-6
+	// The squared error is a difference of float32 sums. sumError bounds its rounding, in multiples of |r|².
+	sumError = 1e-4
 )
 
 // prefixLengths are the numbers of components from which a link distance can be estimated.
@@ -145,6 +147,7 @@ func (t *Table) encodeResidual(code *Code, point *Point, squaredResidual float64
 	if squaredError > maxSquaredError*squaredResidual {
 		scale, squaredError = quantize(float64(vector.FindLargestMagnitude(residual)) / ((maxLevel + 1) / 2))
 	}
+	squaredError += sumError * squaredResidual
 	if squaredResidual < maxFineSquare {
 		code.weight, code.scale, code.errorNorm = float32(-squaredResidual), float32(scale), float32(math.Sqrt(squaredError))
 		return

@@ -261,3 +261,19 @@ func BenchmarkDistances(b *testing.B) {
 		}
 	}
 }
+
+func TestCodeOfASparseEmbeddingHasItsPoint(t *testing.T) {
+	const dimensions = 4096
+	table, random := newEmptyTable(t, vector.L2, dimensions, 1), rand.New(rand.NewPCG(1, 2))
+	var point Point
+	for i := range 3000 {
+		// The rotated components have few magnitudes, so the rounding errors of their sums do not cancel.
+		embedding := make([]float32, dimensions)
+		for range 1 + i%5 {
+			embedding[random.IntN(dimensions)] = 1
+		}
+		table.SetPoint(&point, embedding)
+		table.Encode(0, &point, nil)
+		require.True(t, table.HasPoint(0, &point), "embedding %d", i)
+	}
+}
