@@ -179,6 +179,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Model review of the fault tests replaced after 0.5.0](review-of-replaced-tests.md)
 - [Model test of the new writes, embeddings, text and boosts](review-catalog-and-text.md)
 - [Model test of zone faults, late attempts and planted bugs](review-zones-and-retries.md)
+- [Model test of shared blobs, shipped indexes, forwarding and 4-bit codes](review-blobs-shipping-and-codes.md)
 
 ## Bugs
 
