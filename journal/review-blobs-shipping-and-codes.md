@@ -38,6 +38,8 @@ One run used the race detector, which reported nothing. Only its RSS was above t
 | Releases | Rolling upgrades from 0.5.0 and rollbacks, at 768 dimensions. The finalization started the sharing and the conversion. | 3 runs |
 | Recall@10 | By embedding, with and without boosts and filters | At least 0.996 in each class of each run |
 
+At 1c57c22a, two more histories were right, and are not in these counts. In one, the text index was replaced several times a second through 14 splits.
+
 Two further runs have no checked history. One put its spare in the wrong zone, and the other met the fourth fault and was repeated after the fix.
 The first driver also reported two things that were its own: 0.5.0 refuses `clear_embedding` in a put, and later pages of `like_id` keep the first page's embedding.
 
@@ -61,4 +63,3 @@ It found 316 of 320 reversed pages, 307 of 343 omitted neighbors, and 468 of 720
 - The Python client, `import`, S3, hybrid searches, sampled counts, source versions, updates by filter, and `recover`.
 - A kill that is known to fall between two checkpoints of one conversion. At these sizes a conversion takes about a second.
 - Vote floors only met random reboots and membership changes, without `resume`. Hints were checked only through recall and `verify`.
-- A forced overlap of a text backfill with a split. Both ran at random times in three runs.
