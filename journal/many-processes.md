@@ -33,12 +33,43 @@ At saturation every call takes that long, and every coordinator has a call at ev
 The earlier capacity run on 60 machines was in that state, since 480,000 changes in flight at 1,381,000 a second take 350 ms.
 
 A coordinator now polls only while the leader has answered neither a write nor a probe for 200 ms. A dead leader is polled as before. A leader that is cut off from its followers but still answers
-probes is noticed up to 200 ms later. In the unit test, a call of 800 ms causes no request instead of 16 while other calls complete, and 6 while none does.
+probes is noticed up to 200 ms later. Its gain in throughput was [not measurable](#write-capacity-per-node). In the unit test, a call of 800 ms causes no request instead of 16 while other calls complete, and 6 while none does.
 A call that blocks until the term changes would need no polling at all, but it is a new peer message, which the previous release would not answer.
 
 **Suspects.** A node probed each suspect every 500 ms. With 200 processes, a moment without CPU time made each node suspect all others. The 80,000 probes a second then took all processors, so no probe
 arrived in time, and the cluster had not recovered when I stopped it after four minutes. Goroutine dumps showed up to 900 `GetReport` calls in one node. A node now sends at most 40 such probes a second,
 which changes nothing up to 20 suspects. On real machines the old rate would have cost about 5% of a core (computed), so this matters only where processors are very scarce.
+
+## Write capacity per node
+
+Sixty processes with `GOMAXPROCS=1` shared 24 cores of an otherwise idle 32-core machine, once as ten clusters of 6 and once as one of 60. So the processors, the disk and each node's share of them were equal.
+Each node had 18,000 records of 64 dimensions, and one batch of 1,000 in flight for 8 s. The builds alternated. Cells have thousands of changes a second and µs of CPU time per change, for three runs.
+The host withheld 172, 65 and 16 CPU seconds from the runs of 0.5.0, and 154, 15 and 250 from the others, so compare the ratios and not the builds.
+
+| build | mix | 10 x 6 | 1 x 60 | ratio |
+|---|---|---|---|---|
+| 0.5.0 | `marketplace` | 215, 300, 324 at 100, 77, 71 | 165, 162, 215 at 124, 129, 103 | 77%, 54%, 66% |
+| b64fd303 | `marketplace` | 240, 281, 265 at 89, 82, 85 | 190, 218, 147 at 114, 101, 134 | 79%, 77%, 56% |
+| the same with the old polling | `marketplace` | | 194, 224, 159 at 112, 99, 128 | 81%, 80%, 60% |
+| 0.5.0 | `churn` | 98, 118, 165 at 216, 188, 143 | 77, 89, 89 at 253, 239, 245 | 79%, 75%, 54% |
+| b64fd303 | `churn` | 100, 139, 118 at 221, 169, 198 | 98, 119, 81 at 229, 191, 257 | 98%, 86%, 69% |
+| the same with the old polling | `churn` | | 104, 110, 82 at 221, 207, 260 | 104%, 79%, 70% |
+
+**The target of 90% is missed.** I expected the polling to be a large part, because reports were about 7% of an earlier profile. Its removal gained nothing here, at a median latency of 250 to 600 ms. It stays, since it bounds the work of an overload.
+I also expected machines of unequal speed to explain the rest, but equal processes lose as much.
+
+The loss is the fixed cost of a shard's part of a batch, which has 17 changes among 60 shards and 167 among 6. In the quiet run a change costs 19 to 22 µs more, or about 380 µs for each call.
+By reading, that pays for a request and a response with their wake-ups, a command with its idempotency key on three replicas, and a share of more entries, syncs and builder turns.
+In profiles of a tenth of a core per node, the builder had 32% of the time among 6 nodes and 20% among 60, and socket writes had 3% and 5%.
+
+| option | finding |
+|---|---|
+| Longer intervals between entries | Small shards already wait up to 8 ms. The calls remain. |
+| Batches for one shard, formed by the writer | The load does that. Its ratio was 99%, 110% and 89% in these runs. A bulk writer can do the same, and a client with few changes at a time cannot. |
+| Turns among coordinators, as for searches | Not built. At 120 batches a second, a turn of 4 ms holds half a batch. It would help only at saturation, and add latency everywhere. |
+| One leader for all shards of a copyset | Not built. It needs a third of the calls, but gives a third of the nodes all of the leaders' work. |
+
+At the job's 120,000 changes a second, 7,200 such calls take about 3 of the cluster's 1,920 cores (computed).
 
 ## The events
 
