@@ -42,3 +42,13 @@ It keeps the assertions of no suspension and of the final values, once the third
 Its name claims too much. It never loads values from before the confirmation, and with those, real nodes show
 [L124](bugs/L124-one-fast-clock-backdates-expiry-check.md) and [H163](bugs/H163-fast-check-time-prolongs-suspension.md). The former test did not load them either.
 ad7022fd fixed both bugs and removed that test. [L101](bugs/L101-one-slow-clock-backdates-expiry-check.md) reviews that change.
+
+## Steps without an end in the register search
+
+`TestSeededUpgradeSchedules/3` once failed because one id "could not be linearized within 1m0s". The product's responses were correct: the id's feed shows
+a patch, and then the delete of a purge. The disk had stalled for about 35 s (one node took 6.5 s to open its store, against 60 ms), so 11 requests to create
+a purge got no response. Each had a different filter, so `isSubsumedBy` removed none, and the search tried every subset of their 22 steps after one wrong choice.
+
+`findRegisterFailure` now orders a step without an end and without an effect after all steps that have an end, as the search for feeds already did. Such a step
+is possible in every state, so no verdict changes. The timeout, the workload and the seed are unchanged. The whole saved history passes in 6 s.
+`TestPrunedRegisterSearchAgreesWithTheFullSearch` compares both searches on 10,000 random histories.

@@ -128,20 +128,45 @@ func (p *Purge) isSubsumedBy(other *Purge) bool {
 // current at some time during the call, like the result of a key read.
 func (a *analysis) checkKey(key *keyHistory) {
 	steps := slices.Concat(key.listMutations(), key.keyReads)
-	if failure := findLinearizationFailure(register.apply, steps); failure != "" {
+	if failure := findRegisterFailure(steps); failure != "" {
 		a.report(P1, "the writes and key reads of id %q %s", key.id, failure)
 		return
 	}
 	if len(key.indexReads) > 0 {
-		if failure := findLinearizationFailure(register.apply, append(steps, key.indexReads...)); failure != "" {
+		if failure := findRegisterFailure(append(steps, key.indexReads...)); failure != "" {
 			a.report(P3, "the index results for id %q %s", key.id, failure)
 		}
 	}
 	if len(key.snapshotReads) > 0 {
-		if failure := findLinearizationFailure(register.apply, append(steps, key.snapshotReads...)); failure != "" {
+		if failure := findRegisterFailure(append(steps, key.snapshotReads...)); failure != "" {
 			a.report(Backup, "the snapshots of id %q %s", key.id, failure)
 		}
 	}
+}
+
+// findRegisterFailure returns "" if steps are linearizable as operations on one register.
+//
+// A purge or an unknown write is possible in every state. If it has no end and no effect, it can be ordered after
+// all steps that have an end, so the search tries it only there. Otherwise each such step would double the search.
+func findRegisterFailure(steps []*step) string {
+	type searchState struct {
+		register
+		// endedCount is the number of applied steps that have an end.
+		endedCount int
+	}
+	totalEndedCount := 0
+	for _, s := range steps {
+		if s.end != never {
+			totalEndedCount++
+		}
+	}
+	return findLinearizationFailure(func(state searchState, s *step) (bool, searchState) {
+		isPossible, next := state.apply(s)
+		if s.end != never {
+			return isPossible, searchState{next, state.endedCount + 1}
+		}
+		return isPossible && (next != state.register || state.endedCount == totalEndedCount), searchState{next, state.endedCount}
+	}, steps)
 }
 
 // findLinearizationFailure returns "" if steps are linearizable under the specification apply.
