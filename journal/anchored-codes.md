@@ -52,6 +52,8 @@ An index keeps int8 if over 10% of its codes are [extended](extended-codes.md) o
 | records of 768 dimensions, int8 | 21,612 | 339,968 | 1,651,159 | 6,507,663 | 26,306,272 |
 | 4 bits | 31,102 | 510,404 | 1,959,954 | 9,554,680 | 38,612,136 |
 
+10,000,000 hard listings take 750 bytes each, against 1,100 in 0.5.0, so the target is missed by 5. The 32 bytes of factors are the likeliest place to find them.
+
 At 2GiB the graph's narrow rows limit the slots. Wide rows would take 6% from a full index of 0.5.0 before it may convert.
 
 ## The rerank

@@ -79,6 +79,14 @@ A graph effort of 0.7 has a recall of 0.983 on that mix, which is too near the t
 Over the whole matrix, the work fell by only 4%: in indexes that small, the minimum work of a scan decides it. Some cases lost recall to the check, most of all
 W82's data in 26 dimensions, from 1 to 0.979.
 
+With 4-bit codes and the [probe](#a-probe-before-a-scan), each build made its own index of 10,000,000 hard listings. They took turns with 1,000 new searches, beside a full test run.
+The lower effort is 0.7 for the graph and half for the cells. Recall was 0.998 over 200 searches. The clustered index of 20,000,000 rows was not measured again.
+
+| queries | 0.5.0 | default effort | lower effort | ratio of the medians |
+|---|---|---|---|---|
+| plain | 1.54, 1.67, 2.63 | 1.40, 1.11, 1.67 | 1.24, 0.83, 0.97 | 1.2x; 1.7x |
+| shifted | 3.15, 3.00, 3.91 | 1.91, 1.37, 1.34 | 1.46, 1.68, 1.43 | 2.3x; 2.2x |
+
 ## The roofline
 
 A clustered search among 20,000,000 rows reads 2,060 whole codes and 17,000 heads. One core reads 768 random bytes in about 90 ns, and 36 sequential ones in 3 ns,
