@@ -26,9 +26,10 @@ CPU µs per change on all three nodes (idle, the range of three runs, before the
 | change | effect |
 |---|---|
 | Hints leave once the embeddings are linked, and come from the batch's slots instead of a lookup of its keys. The next batch is read beside the last rows. Cells are split beside the next batch's first `Prepare`. | Together: reading went from 7-8% of the builder's time to 0-3%, and `Prepare` from 61-63% to 69%. |
-| A chunk has at most half of the remaining embeddings, down to 128, and the next batch is read beside the last two. | Measured only in the final comparison. |
+| A chunk has at most half of the remaining embeddings, down to 128, and the next batch is read beside the last two. | No gain was shown: 42,000-45,200 creates/s with 500,000 records, against 45,000 with 400,000 on another machine. |
 | A light load gathers changes for 25 ms instead of 4, unless they amount to 8 ms of work. | None by itself: 707 µs against 642-705 at 6,000/s. |
-| Hints need 4 embeddings per batch instead of 16. | With the previous change; measured only in the final comparison. |
+| Hints need 4 embeddings per batch instead of 16. | With the previous change, on a busy machine with 40,000 records: searches and hints went from 86 to 63 µs per change at 6,000/s (one pair). |
+| Distances are sampled after four times as many embeddings, and a turn computes no limits. | Sampling went from 5 to 2 µs per create in that pair. |
 
 With the first and the third, one run made 45,000 creates/s and 68,100 changes/s of `churn`, at 357 and 270 µs. Without them it was 31,500 and 56,100, at 469 and 326 µs.
 That was the first run on its machine, which is always slower, and earlier runs of similar code made 38,200-40,000 creates/s. So the gain is about 15%.
@@ -43,6 +44,22 @@ The limit dated from when each message also caused a turn.
 | that, and three times the graph window, which breaks the bound for the costliest embeddings | 48,000 | 71,100 |
 
 During `Prepare` the processors are full, so only the end of a batch was left to gain from.
+
+## Against 0.5.0
+
+[performance.md](../docs/performance.md#indexing-at-768-dimensions-a) has the ranges. These medians of three alternating runs include the changes to the store:
+
+| | 0.5.0 | now | target |
+|---|---|---|---|
+| Load, creates/s | 23,000 | 43,100, 1.9x | 2.5x |
+| `churn`, changes/s | 40,000, with 11% to 15% repeated after a refusal | 61,500, 1.5x | 2x |
+| `marketplace`, changes/s | 102,100 | 128,500, 1.3x | 2x |
+| CPU µs per change: `churn`, `marketplace`, 6,000/s | 336, 165, 670 | 282, 146, 624: 16%, 12% and 7% less | 40% less |
+| kB written per change of `churn` and replica, in 12 s and then at 6,000/s | 6.0, 7.7 | 3.2, 4.3 | 4.5 in the steady state |
+| Single writes/s | 4,100 | 3,800, with overlapping ranges | no worse |
+
+The targets for rates and CPU time are missed. `churn` and `marketplace` use 16 to 20 of the 24 cores, and a load 16. The slowest run of `churn` had a write p99 of 525 ms at a low lag,
+which suggests stalls of the one disk. Even with a sixteenth of the links and repairs, the [sampled graph](sampled-graph.md) reached only 80,000 changes/s.
 
 ## Why followers do not reuse repairs
 

@@ -83,6 +83,7 @@ and stays because it can only save work. The lower shedding factor was not kept.
 A node of 7,000,000 records, whose searches took most of its 8 cores, showed a second cause. In a 3x burst its goodput fell from 6,000 to between 1,100 and 4,200 changes/s.
 Its reads waited for processors, so the [read delay limit](read-delay.md) fell to its floor, which is half of a drain rate that the builder's small share had lowered.
 The limit now stays above the rate that preceded the overload. In a simulated shard that takes 70,000 of weight a second, a burst gets 76,000 instead of 50,000.
+With that and the longer slices, the large node took 4,500 to 8,000 changes/s in the burst, in one run. Its refusals were then mostly for the window, at a lag of only 70 to 200 ms.
 
 The builder still takes half of the time only from a lag of a fifth of the bound, which the window of graph inserts seldom allows. Taking it whenever a write waits
 would bring back the first row's search latency, so that was not built.
