@@ -12,7 +12,7 @@ It used the builds from d7bdb36a to 249605d2, on 6 cores of a busy 32-core AMD E
 | A checkpoint read the change set of cells that had been dropped for lack of memory. Only its reads within a turn tested for that. | The builder panicked and replaced its index, on 2 of 8 full nodes. Both held embeddings that do not suit 4-bit codes. | Fixed: the partition guards every read. `TestCheckpointFailsIfItsCellsAreDroppedBeforeItReadsThem` |
 | A 4-bit code understated its error by up to 8.5e-6, because that is a difference of float32 sums. | `verify` called a correct one-hot embedding stale. At 4,096 dimensions, all 1,250 codes with one nonzero component failed its test. | Fixed: the error includes that rounding, which adds 0.4%. `TestCodeOfASparseEmbeddingHasItsPoint` |
 | Lost nodes counted in the check of a new index's memory after their replacement. | With half of the members replaced by spares, adding an embedding or a text index stayed `UNAVAILABLE`. | Fixed: only nodes with replicas are asked. `TestReplacedNodesAreNotAskedForTheirFreeMemory` |
-| A syntax error in a payload names a wrong key. | A comparison with 0.5.0 | [Open](bugs/R241-syntax-error-names-wrong-key.md) |
+| A syntax error in a payload names a wrong key. | A comparison with 0.5.0 | [Fixed later](bugs/R241-syntax-error-names-wrong-key.md) |
 
 A wrong guess: dense embeddings came within 10% of the tolerance of `verify`, so millions of them seemed sure to fail. Ten times the samples stayed below it.
 

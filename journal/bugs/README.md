@@ -509,7 +509,7 @@
 - [H240: a crash just after a promotion left a shard without a leader](H240-crash-hides-a-promotion.md)
 - [R200: eight seconds of S3 throttling ended a backup](R200-throttled-backup.md)
 - [R221: a node with an old schema refuses an embedding that was added again](R221-stale-node-refuses-added-embedding.md)
-- [R241: a syntax error in a payload names a wrong key (open)](R241-syntax-error-names-wrong-key.md)
+- [R241: a syntax error in a payload names a wrong key](R241-syntax-error-names-wrong-key.md)
 - [Leads: reused replica IDs, and fenced replicas that counted as live](lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](lead-slow-commit.md)
 - [Leads: `verify` with a full index, and removals from stale metadata](leads-verify-and-removal.md)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -36,6 +38,10 @@ func (d *decoder) readShallowValue() ([]byte, error) {
 	}
 	s.isInterruptible, s.limitsDepth = d.skipsLongValues, isContainer
 	text, err := d.tokens.ReadValue()
+	if _, isSyntaxError := errors.AsType[*jsontext.SyntacticError](err); isSyntaxError {
+		// The error's path has slices of the buffer from before reads moved it. A repeat finds the text buffered.
+		text, err = d.tokens.ReadValue()
+	}
 	s.isInterruptible, s.limitsDepth = false, false
 	return text, err
 }
