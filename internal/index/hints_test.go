@@ -15,7 +15,13 @@ import (
 func applyAndAttachHints(t testing.TB, x *Index, changes []Change, hintedCount int) {
 	hints := make([]hnsw.Hint, hintedCount)
 	require.NoError(t, x.ApplyOverlapped(changes, Overlap{AfterPrepare: func() {
-		x.VisitHints(0, hintedCount, func(changeIndex int, hint hnsw.Hint) { hints[changeIndex] = slices.Clone(hint) })
+		previousIndex := -1
+		x.VisitHints(0, hintedCount, func(changeIndex int, hint hnsw.Hint) {
+			if changeIndex <= previousIndex {
+				t.Errorf("VisitHints visited change %d after change %d", changeIndex, previousIndex)
+			}
+			hints[changeIndex], previousIndex = slices.Clone(hint), changeIndex
+		})
 	}}))
 	for i, hint := range hints {
 		changes[i].Hint = hint

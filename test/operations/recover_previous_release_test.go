@@ -33,6 +33,7 @@ func requireExitWithData(t *testing.T, nodes ...*localcluster.Node) {
 	for _, member := range nodes {
 		var exit *localcluster.ExitError
 		require.ErrorAs(t, member.Wait(newContext(t)), &exit)
+		require.Zero(t, exit.State.ExitCode(), exit)
 		require.Contains(t, readFile(t, member.LogPath), "the node was decommissioned, and stops")
 		require.Empty(t, listRetired(t, member, ""))
 	}

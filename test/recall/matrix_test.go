@@ -229,6 +229,9 @@ func TestMatrix(t *testing.T) {
 					x := newIndex(t, budget, set.metric, len(rows[0].embedding))
 					insertRows(t, x, rows)
 					if strings.HasSuffix(name, "4-bit") && !hasShortCodes(t, x) {
+						mutex.Lock()
+						assert.Zero(t, matrix[name+","+classes[0].name], "the index keeps int8 codes, but %s has %s", matrixPath, name)
+						mutex.Unlock()
 						continue
 					}
 					for _, class := range classes {

@@ -51,6 +51,23 @@ func TestYielderInDebtEarnsCreditByWorking(t *testing.T) {
 	}
 }
 
+func TestYieldUntilChargesOnlyAPartOfAWaitBeforeItsDueTime(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const requestTime = 4 * time.Millisecond
+	yielder, done := Yielder{}, make(chan struct{})
+	schedulerLoad.sampledAt = time.Time{}
+	go func() {
+		defer close(done)
+		for start, elapsed := time.Now(), time.Duration(0); elapsed < requestTime; {
+			elapsed = time.Since(start)
+		}
+	}()
+	start := time.Now()
+	yielder.YieldUntil(start.Add(time.Hour))
+	require.LessOrEqual(t, -yielder.credit, max(minRelaxedSlice, time.Since(start)/relaxedWaitFactor))
+	<-done
+}
+
 func TestWorkThatIsNotDueIsChargedOnlyAPartOfALongWait(t *testing.T) {
 	const credit = yieldInterval
 	for _, test := range []struct {

@@ -16,7 +16,7 @@ import (
 func TestAppendJSONArrayRoundsLikeStrconv(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 200_000 {
-		base := float32(random.NormFloat64() * math.Pow10(random.IntN(24)-16))
+		base := float32(random.NormFloat64() * math.Pow10(random.IntN(34)-16))
 		midpoint := (float64(base) + float64(math.Nextafter32(base, 0))) / 2
 		for _, number := range []float64{float64(base), midpoint} {
 			text := strconv.FormatFloat(number, "fffeE"[random.IntN(5)], random.IntN(26)-1, 64)
