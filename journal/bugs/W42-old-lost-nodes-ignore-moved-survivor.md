@@ -59,7 +59,7 @@ The exit status is 0, which the shipped systemd unit does not restart.
 
 **Cost.** If a copy was recovered by mistake, originals of 0.5.0 that meet it exit at each start until the copy is stopped. They lose nothing. Those of 0.6.0 stop only once.
 
-**What remains.** A lost majority serves in these cases:
+**What remains.** A lost majority serves in these cases, so W42 stays a known issue. `w42_old_lost_nodes_keep_serving.py` shows the first.
 
 - *It runs 0.5.0, and has had no contact since its start.* No release can prevent that. Take a run in which n1 fails for good, and n2 and n3 restart on 0.5.0 without ever having run 0.6.0.
   That release promises to serve, and does. In a second run, n1 is upgraded and recovered out of their reach. Their binaries, disks and messages are the same in both runs, so they serve in the second too.
