@@ -141,7 +141,8 @@ It widens only if a quarter of them match. Among 2,000,000 clustered rows, in tu
 | category 1%, same | 0.28, 0.33 |
 | the mix, with a limit of 5 | 0.48, 0.49 |
 
-Recall was unchanged. Without the condition of a quarter, unfiltered searches of small indexes went to the cells, and read up to 70% more.
+Recall was unchanged in these classes. In the recall matrix, [one case lost recall and four cost more](review-of-changed-tests.md#weaker-and-not-restored).
+Without the condition of a quarter, unfiltered searches of small indexes went to the cells, and read up to 70% more.
 
 ## Small nodes
 
