@@ -181,6 +181,7 @@ Its figures are from the time of that decision. [Performance](../docs/performanc
 - [Model test of the new writes, embeddings, text and boosts](review-catalog-and-text.md)
 - [Model test of zone faults, late attempts and planted bugs](review-zones-and-retries.md)
 - [Model test of shared blobs, shipped indexes, forwarding and 4-bit codes](review-blobs-shipping-and-codes.md)
+- [Model test of imports, counts, packed embeddings and recoveries](review-imports-counts-and-recovery.md)
 
 ## Bugs
 
