@@ -1,4 +1,4 @@
-# Three nodes in three zones, with TLS and tokens. See "Kubernetes" in docs/operations.md.
+# Three nodes in three zones, with TLS and tokens. See "Kubernetes" in docs/operations/installation.md.
 apiVersion: v1
 kind: Service
 metadata: {name: lagbound-peers}

@@ -1,7 +1,7 @@
 # Journal
 
 Each entry has a problem, the options that were tried with their figures, and the reason for the choice.
-Its figures are from the time of that decision. [Performance](../docs/performance.md) has the current ones.
+Its figures are from the time of that decision. [Performance](../docs/reference/performance.md) has the current ones.
 
 ## Replication and membership
 

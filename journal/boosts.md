@@ -68,7 +68,7 @@ CPU time in µs of one index with 200,000 clustered rows of 128 dimensions, on a
 | all three, negative | 6,106-7,582 | 864-937 | conditions for negative weights, which alone cut the 1-bit codes from 112,058 to 9,619 |
 
 So the index does 2 to 13 times the work of a plain search, and 15 times for three boosts at 500,000 rows of 768 dimensions.
-A whole request costs [1.3 to 2.7 times](../docs/performance.md#boosts) as much. Part of this is inherent: the best promoted listings are the result of a
+A whole request costs [1.3 to 2.7 times](../docs/reference/performance.md#boosts) as much. Part of this is inherent: the best promoted listings are the result of a
 search with a 2% filter, which measures about 4,000 codes where a plain search reads 900. The rest is the bound B, which treats every unseen row as
 if it lay just behind the last neighbor.
 

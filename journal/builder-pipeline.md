@@ -1,7 +1,7 @@
 # A builder that uses more cores
 
 Hardware: an idle 32-core AMD EPYC (family 25) virtual machine with AVX2 only, and one disk for all nodes. Profiles marked *busy* are
-from a shared family 26 machine. The commands are in [performance.md](../docs/performance.md).
+from a shared family 26 machine. The commands are in [performance.md](../docs/reference/performance.md).
 
 ## Problem
 

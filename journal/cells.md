@@ -8,7 +8,7 @@ beam of 16 that a coordinator gave one of 20 nodes, it was 0.84-0.94. The coordi
 
 Unless stated, figures are mean CPU time and recall@10 from `BenchmarkClasses` at 768 dimensions, with 100 searches per class, on a
 shared 32-core AMD EPYC VM at a load average of 30 to 65. Equal runs differed by up to 1.5x in time. Tuning used query seeds 1 and 7.
-[docs/performance.md](../docs/performance.md) has the final figures, from seed 11.
+[docs/performance.md](../docs/reference/performance.md) has the final figures, from seed 11.
 
 ## Cells
 

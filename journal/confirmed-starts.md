@@ -21,7 +21,7 @@ The model had three Raft nodes, one copied disk, two machines, two writes, two t
 | A fourth replica | Rejected for its cost: a third more memory and disk. |
 | **A stamp in memory after each sync, or else all peers** | Safe in 5,528,923 states, and in 43,705,388 with three terms. Chosen. |
 
-[Architecture](../docs/architecture.md#confirming-a-start) describes the result. Its cost is a wait when a machine reboots while another voter is down.
+[Architecture](../docs/internals/failures.md#confirming-a-start) describes the result. Its cost is a wait when a machine reboots while another voter is down.
 
 ## Wrong guesses
 

@@ -10,7 +10,7 @@ nodes that never joined again (H107, H108), and two histories under one ID (H164
 
 ## Decision
 
-Only a command changes an identity, and no message from another incarnation moves or deletes data. [Architecture](../docs/architecture.md#identity) has the mechanism.
+Only a command changes an identity, and no message from another incarnation moves or deletes data. [Architecture](../docs/internals/failures.md#identity) has the mechanism.
 A model of three nodes, one copy, two recoveries and three writes compared the policies:
 
 | policy | states | violations besides the unavoidable one |

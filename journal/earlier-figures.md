@@ -1,7 +1,7 @@
 # Figures of earlier releases
 
 These were the manual's figures until 0.4.0. They are from development builds of 0.2.0 unless marked, on the
-[setups](../docs/performance.md) A, B and C, with 3 nodes of 512 MiB and 1,000,000 x 64. The comparison with Weaviate cannot be repeated.
+[setups](../docs/reference/performance.md) A, B and C, with 3 nodes of 512 MiB and 1,000,000 x 64. The comparison with Weaviate cannot be repeated.
 
 ## Throughput (A, 8 cores)
 

@@ -67,7 +67,7 @@ Repair also needs no hook where edges are written. Deletes are not saved either:
 
 At 5d5ee6c, one node on 8 pinned cores of an idle machine was killed under `churn` at 18,000/s. It was ready after 6.3 and 7.5 s, and after 8.2 s with
 its files evicted from the page cache. The load took 5.4-7.4 s and the replay 0.5-0.8 s. With one replica, no backlog grows meanwhile.
-That build still took a lock per 512 rows. [Performance](../docs/performance.md#disk-writes-and-disk-use) has the figures of a later one, which are no better.
+That build still took a lock per 512 rows. [Performance](../docs/reference/performance.md#disk-writes-and-disk-use) has the figures of a later one, which are no better.
 The goal of 5 s is missed: a load takes about 28 CPU seconds.
 
 ## At 1,000,000 x 64 and 512 MiB

@@ -10,7 +10,7 @@ The `TestSeeded` tests are in `test/faults`, and the others in `test/conformance
 
 | promise | check |
 |---|---|
-| P1 to P5 | History, as [guarantees.md](../docs/guarantees.md) describes |
+| P1 to P5 | History, as [guarantees.md](../docs/reference/guarantees.md) describes |
 | A put replaces; a patch changes only what it names, `null` clears, and it never re-creates | `TestPutReplacesAndPatchChangesOnlyWhatItNames` |
 | Embeddings, int64 values and payload text are returned exactly; `/v1/read` gives `null` for an absent id | `TestValuesAreReturnedExactly` |
 | Any 1 to 256 bytes of UTF-8 are an id, `.` and `..` included | `TestUnusualIDsAreDistinctRecords` |

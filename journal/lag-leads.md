@@ -1,6 +1,6 @@
 # Leads on lag and memory that did not reproduce
 
-A model reviewer took these from the code. Each was tried once on one node, with the probes of [`test/lag`](../docs/testing.md#workload-changes), on an overloaded machine.
+A model reviewer took these from the code. Each was tried once on one node, with the probes of [`test/lag`](../docs/internals/testing.md#workload-changes), on an overloaded machine.
 
 | lead | attempt | largest lag |
 |---|---|---|

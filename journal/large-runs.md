@@ -2,7 +2,7 @@
 
 All machines are AMD EPYC VMs on shared hosts, which take up to 35% of a VM's CPU time for minutes at a time. The network is a
 user-space tunnel with a round trip of 2-3 ms. Their page cache also loses about 20 MB/s of idle pages, so cold records come from disk.
-Each figure is from one run. [performance.md](../docs/performance.md) has the final results.
+Each figure is from one run. [performance.md](../docs/reference/performance.md) has the final results.
 
 ## Problem
 

@@ -78,7 +78,7 @@ two uses of them: the metadata leader's invitation of silent members, and the ro
 
 ## What remains
 
-[Guarantees](../docs/guarantees.md#copied-data-directories) lists the copies that cannot be recognized.
+[Guarantees](../docs/reference/guarantees.md#copied-data-directories) lists the copies that cannot be recognized.
 Such a disk together with an outage of its only witness is a failed majority. The other two replicas
 can then elect a leader that lacks an acknowledged entry. When the witness returns, the restored node
 stops. If that leader's append contradicts the witness's committed log, the witness fences its replica:

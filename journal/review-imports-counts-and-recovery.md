@@ -18,10 +18,10 @@ It used builds of 4ebfc395 and of the fix of [R241](bugs/R241-syntax-error-names
 
 ## Two results that looked wrong
 
-- One hybrid score had a rank of 6 where 8 was expected. The three requests of that check went to random nodes seconds after writes, when [term statistics](../docs/text-search.md#term-statistics) may differ.
+- One hybrid score had a rank of 6 where 8 was expected. The three requests of that check went to random nodes seconds after writes, when [term statistics](../docs/guides/text-search.md#term-statistics) may differ.
   With all three at one node, 2,027 of 2,027 were equal, while the text ranking differed at another node 2 times. That explains it, but the case itself was not reproduced.
 - A lost majority that was paused instead of powered off served deleted records, and acknowledged writes, for up to 1.0 s after it continued.
-  The [guarantees](../docs/guarantees.md#a-recovery) allow seconds. No lost node served after a restart beside running survivors.
+  The [guarantees](../docs/reference/guarantees.md#a-recovery) allow seconds. No lost node served after a restart beside running survivors.
 
 ## Not tried
 

@@ -26,7 +26,7 @@ Only the last option for the first fault was built.
 
 | change | what was checked |
 |---|---|
-| Clock steps in `copycheck` | A tool that restores times leaves a change time above the modification time, and the directory's above each birth time, so neither exemption applies. The copies that they hide are those that [guarantees.md](../docs/guarantees.md#copied-data-directories) lists. |
+| Clock steps in `copycheck` | A tool that restores times leaves a change time above the modification time, and the directory's above each birth time, so neither exemption applies. The copies that they hide are those that [guarantees.md](../docs/reference/guarantees.md#copied-data-directories) lists. |
 | The disk limit of `verify` | A full disk while the entries are copied fails only `verify`, because the snapshot keeps the error. A refused snapshot changes no replicated state. |
 | Pooled transaction buffers | They return to the pool before the commit, but the batch has copied every value. |
 | Dropped repetitions of an acknowledgment | An equal message waits for the same write. |

@@ -40,7 +40,7 @@ The [previous test](review-catalog-and-text.md#a-wrong-model) left five extra ch
 | Puts and patches that only got refusals | 4,562 | None |
 | Those refused after an attempt with an unknown outcome | 2,530 | 71, each once and after `NOT_FOUND` |
 
-The code agrees. `applyOnce` returns a saved success, which includes a skipped source version, and evaluates a saved failure again. [api.md](../docs/api.md#retries) allows that,
+The code agrees. `applyOnce` returns a saved success, which includes a skipped source version, and evaluates a saved failure again. [api.md](../docs/reference/api.md#retries) allows that,
 and the Go and Python clients report such a call as `OUTCOME_UNKNOWN`. The five changes have the same signs, but their runs cannot be traced afterwards.
 
 ## Planted bugs

@@ -1,7 +1,7 @@
 # Deterministic simulation
 
 Four reviews in a row found durability faults that hundreds of random schedules of node processes had missed. Those tests keep the page
-cache, take about half a minute per seed, and do not replay. [docs/testing.md](../docs/testing.md) describes what was built.
+cache, take about half a minute per seed, and do not replay. [docs/testing.md](../docs/internals/testing.md) describes what was built.
 
 ## Options
 

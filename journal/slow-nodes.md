@@ -8,7 +8,7 @@ for 1 s, and a lagging Apply. Neither compared the node with its peers, and with
 
 ## Design
 
-[architecture.md](../docs/architecture.md#slow-nodes) has the rules. These alternatives were rejected by reasoning:
+[architecture.md](../docs/internals/failures.md#slow-nodes) has the rules. These alternatives were rejected by reasoning:
 
 | option | why not |
 |---|---|

@@ -97,7 +97,7 @@ for all terms, and from 1,299 to 1,144 for any. Rounding every segment up to hug
 Analysis stemmed and hashed every token. A batch now caches the term of each word, and under a backlog a worker builds a segment from up to 384 listings instead of 128.
 In two alternating runs of the index alone, a create took 24.3 and 21.7 µs before, 22.1 and 21.0 with the cache, and 18.0 and 16.9 with both.
 
-Before that, a create took 36% in the text index, 17% in the other indexes, 14% in apply and 12% in JSON. [Performance](../docs/performance.md#text-search-against-opensearch) has the
+Before that, a create took 36% in the text index, 17% in the other indexes, 14% in apply and 12% in JSON. [Performance](../docs/reference/performance.md#text-search-against-opensearch) has the
 comparison with OpenSearch.
 
 That comparison ran three pairs at once on a machine that slowed down halfway, as a bulk load beside them grew. Two pairs had Lagbound first, so medians over the pairs showed 3x in 16 of 17 classes.

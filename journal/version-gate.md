@@ -13,7 +13,7 @@ A node also could not return to its earlier release, since the first start rewro
 ## Decision
 
 The metadata has one `ClusterVersion`. A binary runs at its own version or at the previous one, and writes the previous formats until
-the upgrade is finalized. [The architecture](../docs/architecture.md#cluster-version) describes the mechanism. These were its choices.
+the upgrade is finalized. [The architecture](../docs/internals/architecture.md#cluster-version) describes the mechanism. These were its choices.
 
 **The first step of a finalization.**
 

@@ -115,7 +115,7 @@ That took the index from 1,530-1,600 to 1,100-1,170 bytes per change. Counts cha
 in each of the eight cycles, so skips wait for finalization. A byte per slot failed the tests of the capacity at 64 dimensions, where it saves little, so counts start at 256.
 Three planted mistakes each fail the property test, and a load without the counts wrote over 3.6 times as much.
 
-[Performance](../docs/performance.md#disk-writes-and-disk-use) has the final account: 4.13-4.19 kB, and 2.56-2.61 with `float16`, which misses its target of 2.2. Nearly half of that is the index.
+[Performance](../docs/reference/performance.md#disk-writes-and-disk-use) has the final account: 4.13-4.19 kB, and 2.56-2.61 with `float16`, which misses its target of 2.2. Nearly half of that is the index.
 4-bit codes would save about 330 bytes by calculation, and skips for rows and cells 65. Neither was measured.
 
 ## Clients

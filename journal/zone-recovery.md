@@ -76,7 +76,7 @@ one of three replicas showed as the limit. The second would still help a move du
 
 ## Measurements
 
-[docs/performance.md](../docs/performance.md#the-loss-and-return-of-a-zone) has the runs. They alternated with commit 43f590f1, which precedes these changes and those of admission:
+[docs/performance.md](../docs/reference/performance.md#the-loss-and-return-of-a-zone) has the runs. They alternated with commit 43f590f1, which precedes these changes and those of admission:
 
 | zone | worst window unserved, before | after | highest lag, before | after |
 |---|---|---|---|---|

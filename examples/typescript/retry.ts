@@ -1,4 +1,4 @@
-// Retries calls as docs/api.md describes.
+// Retries calls as docs/reference/api.md describes.
 
 import { setTimeout as sleep } from "node:timers/promises";
 

@@ -31,9 +31,9 @@ var (
 func TestManualExamplesReturnTheDocumentedResponses(t *testing.T) {
 	testtier.RequireIntegration(t)
 	for page, devArguments := range map[string][]string{
-		"api.md":      {"--sample"},
-		"modeling.md": {"--schema", listingSchemaPath},
-		"schema.md":   {"--sample"},
+		"reference/api.md":   {"--sample"},
+		"guides/modeling.md": {"--schema", listingSchemaPath},
+		"guides/schema.md":   {"--sample"},
 	} {
 		t.Run(page, func(t *testing.T) {
 			examples := manualExample.FindAllStringSubmatch(readManualPage(t, page), -1)
@@ -55,7 +55,7 @@ func TestManualExamplesReturnTheDocumentedResponses(t *testing.T) {
 func TestModelingGuideShowsTheExampleSchema(t *testing.T) {
 	schema, err := os.ReadFile(listingSchemaPath)
 	require.NoError(t, err)
-	require.Contains(t, readManualPage(t, "modeling.md"), string(schema))
+	require.Contains(t, readManualPage(t, "guides/modeling.md"), string(schema))
 }
 
 func readManualPage(t *testing.T, page string) string {

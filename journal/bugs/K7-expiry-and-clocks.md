@@ -18,7 +18,7 @@ a purge would not do: with one node down, one slow clock lowers it, and a due ti
 
 ## Two limits that no fix can remove
 
-Neither breaks a promise, and both are in [the schema's page](../../docs/schema.md#scheduled-expiry).
+Neither breaks a promise, and both are in [the schema's page](../../docs/guides/schema.md#scheduled-expiry).
 
 - **A majority of fast clocks deletes records early.** A cluster that was stopped for a year, and one that restarts with its clocks a year ahead, have
   the same files and clock readings, and the first must purge as soon as possible. A running cluster could notice the step on its monotonic clocks, but the correction of

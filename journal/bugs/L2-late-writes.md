@@ -31,7 +31,7 @@ With a hold of 20 real minutes, the earlier binary restored a deleted record fro
 A client sends its first writes to each node process twice, and again after about two hours. That cost was not measured.
 
 **What remains.** A delayed request without that header has the same bytes as that of a client that reuses an expired key.
-Only keys that are never forgotten could tell them apart. The [fault model](../../docs/guarantees.md#fault-model) states this limit.
+Only keys that are never forgotten could tell them apart. The [fault model](../../docs/reference/guarantees.md#fault-model) states this limit.
 `TestEveryAttemptOfAWriteHasItsDateAndKey` and `test_every_attempt_of_a_write_has_its_date_and_key` show that the clients are within it.
 Nodes before 0.5.0 ignore the header.
 [L72](L72-write-after-a-suspend.md) covers a suspend.

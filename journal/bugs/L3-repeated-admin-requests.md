@@ -19,7 +19,7 @@ A request is published to every responsive node before it succeeds, so the next 
 a request on an older connection therefore counts as having arrived before the pause.
 
 **What remains.** A request without a key that the network or a proxy delays has the same bytes as a new one, and applies when it arrives.
-The [fault model](../../docs/guarantees.md#fault-model) states this limit.
+The [fault model](../../docs/reference/guarantees.md#fault-model) states this limit.
 
 **Tests.** `TestLateAttemptsOfAdministrativeRequestsUndoNothing`, `TestRequestTakesEffectOnceAlsoBeyondTheHistory`, `TestAttemptsOfAnAdministrativeCallShareOneKey`,
 `TestAbandonedRequestWithoutAKeyUndoesNoLaterRequest`, `TestOvertakenRequestIsRefusedOnlyIfItChangesTheSameSubject` and `test_attempts_of_an_administrative_call_share_one_key`.

@@ -1,4 +1,4 @@
-// Package architecture checks the source tree against docs/architecture.md.
+// Package architecture checks the source tree against docs/internals/architecture.md.
 package architecture
 
 import (
@@ -28,12 +28,12 @@ var (
 // layers maps a directory to its row in the table of packages, from 0 at the top.
 type layers map[string]int
 
-// readSection returns the section of docs/architecture.md with the given heading.
+// readSection returns the section of docs/internals/architecture.md with the given heading.
 func readSection(t *testing.T, heading string) string {
-	document, err := fs.ReadFile(repository, "docs/architecture.md")
+	document, err := fs.ReadFile(repository, "docs/internals/architecture.md")
 	require.NoError(t, err)
 	_, section, hasSection := strings.Cut(string(document), "\n## "+heading+"\n")
-	require.True(t, hasSection, "docs/architecture.md has no section %q", heading)
+	require.True(t, hasSection, "docs/internals/architecture.md has no section %q", heading)
 	section, _, _ = strings.Cut(section, "\n## ")
 	return section
 }
@@ -61,7 +61,7 @@ func (l layers) findRow(t *testing.T, directory string) int {
 			return row
 		}
 	}
-	require.Failf(t, "unlisted package", "the table in docs/architecture.md lacks %s", directory)
+	require.Failf(t, "unlisted package", "the table in docs/internals/architecture.md lacks %s", directory)
 	return 0
 }
 

@@ -26,6 +26,6 @@ func TestCodePathsNameExistingFunctions(t *testing.T) {
 	functions, listed := listFunctions(t), quotedName.FindAllStringSubmatch(readSection(t, "Code paths"), -1)
 	require.NotEmpty(t, listed)
 	for _, name := range listed {
-		assert.True(t, functions[name[1]], "docs/architecture.md lists %s, which does not exist", name[0])
+		assert.True(t, functions[name[1]], "docs/internals/architecture.md lists %s, which does not exist", name[0])
 	}
 }

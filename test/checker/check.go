@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// Promise names one of the promises in docs/guarantees.md.
+// Promise names one of the promises in docs/reference/guarantees.md.
 type Promise string
 
 // The promises.

@@ -10,7 +10,7 @@ import (
 )
 
 // minIncompleteValueCount is the fewest distinct values for which a facet may be in incomplete_facets.
-// docs/results-pages.md allows that only for thousands of values, or for a limit of 1,000 on many nodes.
+// docs/guides/results-pages.md allows that only for thousands of values, or for a limit of 1,000 on many nodes.
 const minIncompleteValueCount = 1000
 
 // Facet asks for the most frequent values of seller, category or sizes, or for ranges of price.

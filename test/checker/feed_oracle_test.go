@@ -33,7 +33,7 @@ func computeChange(record Record, write *Write, version uint64) (Record, Change)
 }
 
 // oracle searches every execution of a history with one id and one feed. It follows
-// docs/change-feed.md and docs/guarantees.md, and uses neither register nor Porcupine.
+// docs/guides/change-feed.md and docs/reference/guarantees.md, and uses neither register nor Porcupine.
 type oracle struct {
 	history *History
 	events  []oracleEvent

@@ -1,5 +1,5 @@
 // Package checker records what clients send to a cluster and get back, and checks
-// that history against the promises in docs/guarantees.md. It uses only the public
+// that history against the promises in docs/reference/guarantees.md. It uses only the public
 // API, and shares no logic with the server.
 package checker
 

@@ -20,7 +20,7 @@ type Boost struct {
 	RatingMidpoint float64 `json:",omitempty"`
 }
 
-// computeShare returns f of docs/boosts.md.
+// computeShare returns f of docs/guides/boosts.md.
 func (b *Boost) computeShare(id string, content *Content) float64 {
 	switch values := &content.Typed; {
 	case b.Filter != nil && b.Filter.Matches(id, content):

@@ -8,7 +8,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 )
 
-// The parameters of BM25F, as docs/text-search.md states them, and those of the fields of NewTextSchema.
+// The parameters of BM25F, as docs/guides/text-search.md states them, and those of the fields of NewTextSchema.
 const (
 	bm25K1, bm25B, maxImpact = 1.2, 0.75, 255
 	titleWeight, meanLength  = 3, 6

@@ -1,4 +1,4 @@
-// Package conformance_test checks the promises of docs/api.md against node
+// Package conformance_test checks the promises of docs/reference/api.md against node
 // processes. It uses plain HTTP and the generated gRPC stub, not the Go client.
 package conformance_test
 

@@ -1,3 +1,3 @@
-// Package faults tests the promises in docs/guarantees.md on real node processes,
+// Package faults tests the promises in docs/reference/guarantees.md on real node processes,
 // under load and injected faults. It has only tests.
 package faults

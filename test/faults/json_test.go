@@ -11,7 +11,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 )
 
-// This file converts between the gRPC messages and the JSON of docs/api.md. It
+// This file converts between the gRPC messages and the JSON of docs/reference/api.md. It
 // shares no code with the server's conversion, so that their mistakes do not cancel.
 
 type jsonObject = map[string]any

@@ -34,7 +34,7 @@ func (c *testCluster) putEmbeddings(model embeddingModel, count int) {
 	}
 }
 
-// fillEmbedding is the loop of docs/embeddings.md. It calls onProgress with the number of records that it has filled.
+// fillEmbedding is the loop of docs/guides/embeddings.md. It calls onProgress with the number of records that it has filled.
 func (c *testCluster) fillEmbedding(name string, model embeddingModel, onProgress func(filledCount int)) {
 	query := &lagboundv1.QueryRequest{
 		Filter: client.Filter{lagboundv1.EmbeddingKey: client.HasEmbedding(name, false)}, Limit: new(uint32(500)),

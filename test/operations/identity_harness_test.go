@@ -138,7 +138,7 @@ func (c *testCluster) requireStopped(lost ...*localcluster.Node) {
 	}
 }
 
-// resetAndJoin follows docs/operations.md to reuse lost nodes.
+// resetAndJoin follows docs/operations/incidents.md to reuse lost nodes.
 func resetAndJoin(t *testing.T, survivor *localcluster.Node, lost ...*localcluster.Node) {
 	t.Helper()
 	for _, node := range lost {

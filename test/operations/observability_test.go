@@ -80,7 +80,7 @@ func TestMetricsFollowTheNode(t *testing.T) {
 	// Rules and documentation may name only what is exported. These appear on demand.
 	_, exported := c.scrapeMetrics(t)
 	onDemand := []string{"lagbound_write_refusals_total", "lagbound_purge_deleted_records", "lagbound_search_recall"}
-	documentation := readFile(t, "../../docs/monitoring.md")
+	documentation := readFile(t, "../../docs/operations/monitoring.md")
 	for _, name := range regexp.MustCompile(`lagbound_\w+`).FindAllString(readFile(t, "../../deploy/alerts.yml")+documentation, -1) {
 		require.True(t, slices.Contains(onDemand, name) || regexp.MustCompile(`(?m)^`+name+`(_bucket)?[ {]`).MatchString(exported), name)
 	}

@@ -93,7 +93,7 @@ func TestStaleSoleVoterIsSetAsideOnlyAfterItsRepair(t *testing.T) {
 			}
 			if !scenario.isRepaired {
 				require.NotContains(t, readFile(t, survivor.LogPath), "is set aside")
-				// docs/operations.md has this procedure.
+				// docs/operations/incidents.md has this procedure.
 				c.Kill()
 				require.NoError(t, survivor.Start())
 				c.recoverWithout(survivor, lost...)

@@ -1,5 +1,5 @@
 // Command textbench measures the text search of one Lagbound or OpenSearch node on this machine, both over HTTP.
-// docs/performance.md has the method and the results.
+// docs/reference/performance.md has the method and the results.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Package bench drives a cluster with a seeded workload, checks every answer,
-// and reports throughput, cost, latency, lag and recall. docs/benchmark.md
+// and reports throughput, cost, latency, lag and recall. docs/operations/benchmark.md
 // defines the phases and the figures.
 package bench
 

@@ -13,7 +13,7 @@ import (
 // EntryVersion is the newest version of a log entry, which is a Header and
 // a sequence of commands. A command's first byte is its kind. Version 2 has the
 // encoding of version 1, and expires saved results sooner. Version 3 adds the options of a patch,
-// keyword lists and version 2 of filters. docs/formats.md lists what versions 4 and 5 add.
+// keyword lists and version 2 of filters. docs/internals/formats.md lists what versions 4 and 5 add.
 const EntryVersion = Version5
 
 // Version5 is the entry version of release 0.6.0, which a leader writes once it knows that the upgrade is finalized.

@@ -1,5 +1,5 @@
 // Package scenario runs a cluster of real nodes on a simulated clock, network and disk,
-// under faults. A seed determines the whole run. docs/testing.md describes it.
+// under faults. A seed determines the whole run. docs/internals/testing.md describes it.
 package scenario
 
 import (

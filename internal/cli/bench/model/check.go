@@ -200,7 +200,7 @@ func (r *Request) computeSortKey(record *lagboundv1.Record, fields workload.Fiel
 	}
 }
 
-// checkVectorScore applies the formula of docs/boosts.md to the distance of record.
+// checkVectorScore applies the formula of docs/guides/boosts.md to the distance of record.
 func (m *Model) checkVectorScore(request *Request, record *lagboundv1.Record, fields workload.Fields) error {
 	if request.Embedding == nil || request.Ranking.Boosts == nil {
 		return nil

@@ -2,7 +2,7 @@ package model
 
 import "github.com/lagbound/lagbound/internal/cli/workload"
 
-// The parameters of BM25F, as docs/text-search.md states them.
+// The parameters of BM25F, as docs/guides/text-search.md states them.
 const bm25K1, bm25B, maxImpact = 1.2, 0.75, 255
 
 // TextField holds the declared parameters of a text field.
