@@ -40,3 +40,10 @@ With six planted bugs, 50 runs each, the first test failed 292 of 300 runs after
 The simulation ended every run after 2 minutes of real time, to stop a goroutine that never blocks. Seed 10 simulates 100 s and needs 58 s of CPU time,
 and it exceeded that limit once beside the other stages of CI. The limit now applies to the time without a log line, which is the symptom of such a goroutine.
 The scenario's own timeouts, which are in simulated time, did not change.
+
+`TestCopyOutlastsTheRetention` waited 60 s in vain for a cursor to expire with a retention of 3 s. A node now saves its first checkpoint 200 ms after its start,
+which on a busy machine was before the first write. Changes expire only below a checkpoint, and the next one was due after 60 s. The test is unchanged:
+a retention below 60 s now makes checkpoints due that much sooner, but at most every 10 s.
+
+`putUntilFull` assumed that a refusal is never preceded by an attempt with an unknown outcome, which is legal, and happened once directly after a restart.
+It now reads such an id to count it, and still requires `CAPACITY_EXCEEDED` as the last cause, and the exact record count.

@@ -41,13 +41,22 @@ func (c *testCluster) putUntilFull(idPrefix, field string) (recordCount int) {
 		}
 		response, err := c.client.Write(newContext(c.t), request)
 		require.NoError(c.t, err)
-		if err := client.GetFirstError(response); err != nil {
-			require.Equal(c.t, client.CapacityExceeded, client.GetCode(err), "%v", err)
-			isFull = true
-		}
-		for _, result := range response.GetResults() {
-			if result.GetError() == nil {
+		for i, result := range response.GetResults() {
+			failure := result.GetError()
+			isFull = isFull || failure != nil
+			switch {
+			case failure == nil:
 				recordCount++
+			case failure.GetCode() == lagboundv1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
+				// An earlier attempt got no response, so only a read tells whether it was applied.
+				require.Contains(c.t, failure.GetMessage(), "failed with CAPACITY_EXCEEDED")
+				stored, err := c.client.Read(newContext(c.t), &lagboundv1.ReadRequest{Ids: []string{request.Operations[i].Id}})
+				require.NoError(c.t, err)
+				if stored.Records[0].Record != nil {
+					recordCount++
+				}
+			default:
+				require.Equal(c.t, lagboundv1.ErrorCode_ERROR_CODE_CAPACITY_EXCEEDED, failure.GetCode(), failure.GetMessage())
 			}
 		}
 	}

@@ -41,7 +41,7 @@ func (r *run) saveCheckpoints() error {
 		isRefreshDue := elapsed >= config.CheckpointInterval && r.needsRefresh()
 		isFirstDue := elapsed >= checkInterval && r.lacksCheckpoint.Load()
 		if before.Unsaved == 0 && !before.HasUnsavedComponents() && !isRefreshDue && !isFirstDue &&
-			!scheduler.IsCheckpointDue(config.CheckpointInterval, elapsed, busyTime, isCatchingUp) {
+			!scheduler.IsCheckpointDue(config.CheckpointInterval, config.Retention.Duration, elapsed, busyTime, isCatchingUp) {
 			continue
 		}
 		err := r.saveCheckpoint(r.ctx)

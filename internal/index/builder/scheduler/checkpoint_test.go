@@ -18,6 +18,17 @@ func TestCheckpointScheduleFollowsTheReplayTime(t *testing.T) {
 		{4, 4000, true, false}, {10, 10_000, true, true},
 	} {
 		elapsed, busyTime := time.Duration(test.elapsedSeconds)*time.Second, time.Duration(test.busyMilliseconds)*time.Millisecond
-		require.Equal(t, test.expected, IsCheckpointDue(10*time.Second, elapsed, busyTime, test.isCatchingUp), "%+v", test)
+		require.Equal(t, test.expected, IsCheckpointDue(10*time.Second, 0, elapsed, busyTime, test.isCatchingUp), "%+v", test)
+	}
+}
+
+func TestShortRetentionMakesACheckpointDueSooner(t *testing.T) {
+	const interval = 10 * time.Second
+	for retention, expectedAge := range map[time.Duration]time.Duration{
+		3 * time.Second: interval, 30 * time.Second: 30 * time.Second, time.Hour: time.Minute,
+	} {
+		require.False(t, IsCheckpointDue(interval, retention, expectedAge-1, time.Millisecond, false), retention)
+		require.True(t, IsCheckpointDue(interval, retention, expectedAge, time.Millisecond, false), retention)
+		require.False(t, IsCheckpointDue(interval, retention, time.Hour, 0, false), retention)
 	}
 }
