@@ -40,6 +40,7 @@ A reviewer that wrote none of these changes read each test, checker and simulati
 | `features/model_change_test.go` | The size has exactly 8 digits instead of exactly 9. No other test of memory or capacity lost a bound: `hnsw/graph_test.go` and `textindex/index_test.go` still require equality. |
 | `checker/{client,facets,history,queries,search_pages,typed_values}.go` | Boosts, orders and summaries are new. Each rule is unchanged for a request without them. |
 | `checker/keys.go` | The pruned search tries a subset of the former orders, so it cannot accept a history that was rejected. |
+| `operations/keyword_capacity_test.go` | `putUntilFull` rejected `OUTCOME_UNKNOWN`, which P1 allows. It now accepts that only if the last cause is `CAPACITY_EXCEEDED`, and reads the id to keep the count exact. An attempt that applies after that read could make a test fail, but not pass. |
 | `driver/{pages,text}.go` | They draw more kinds of requests, so each seed has another workload. Every former kind remains. |
 | `planner/search_test.go` | 200,000 matches now begin with a probe, and it still expects each step exactly. |
 | `textcomponent/read_test.go`, `textindex/index_test.go` | The first has more rounds and boosts. The second has five searches instead of one before it counts the same work. |
