@@ -71,6 +71,8 @@ func openFixture(t *testing.T, lagBound time.Duration, raftState membership.Appl
 	data := &Data{LagBound: waitTimeout, Builder: builder.New(builder.Config{
 		FS: filesystem, CheckpointPath: "/checkpoint", Store: base, Logger: logger,
 		Index: index.Config{Schema: schema, Budget: memory.NewBudget("index", 32<<20), Workers: 1},
+		// Without retention, the first checkpoint truncates the change log that countChanges reads from sequence 0.
+		Retention: builder.Retention{Duration: time.Hour, MaxBytes: 1 << 30},
 	})}
 	disk := &reportingDisk{FS: vfs.NewMem()}
 	data.Replicas, err = shard.Open(shard.Config{
