@@ -42,4 +42,12 @@ A plain vector search went from 0.67 to 1.1 ms. The first measurement had int8 c
 
 ## The index of the next target
 
-An index of 50,000,000 x 768 has not been built. It needs about four core-hours.
+A node of the next target holds 50,000,000 x 768. I started that index with `BenchmarkClasses` at f9d085a3, but other programs took its processors, and I ended the build at 38,000,000 rows
+by lowering its row count while it ran. It had clustered embeddings with 4-bit codes, four fields and no text. The figures are from one run of 300 distinct searches, with the limit of 5 that one of 20 nodes gets.
+
+| | at 38,000,000 rows | at 50,000,000, extrapolated |
+|---|---|---|
+| memory | 749 bytes a record, or 26.5 GiB | 35 GiB |
+| CPU time of an insert, on a busy machine | 281 µs on average | |
+| search of the mix; its recall | 0.84 ms; 0.992 | 0.96 ms, by the square root of the rows |
+| the same with shifted queries | 1.76 ms; 0.985 | 2.0 ms |
