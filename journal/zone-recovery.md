@@ -88,3 +88,33 @@ one of three replicas showed as the limit. The second would still help a move du
 One-core nodes at half their closed-loop capacity have little to spare, because that capacity
 relies on large batches: write p99 is 150 to 600 ms without any fault, and differs by 3x between windows. So the target of 2x is within the noise at that size.
 The first run of the new code refused up to 17% after a return, while the host withheld 67 s of CPU time, against 2 s in the other runs. Whether that alone was the cause is unknown.
+
+## Other events
+
+Eleven scenarios ran once each on commit 4fda5963, in three groups on one 32-core AMD EPYC VM with one disk. The rates were those above, 16,265 changes/s and 366 searches/s:
+the capacities were not measured again, and 0.5.0 did not run. [The manual](../docs/reference/performance.md#the-loss-and-return-of-a-zone) has the second and third groups.
+No run had a wrong answer, an unready healthy node or a lag above 2.0 s, and none met every target. The causes below are inferred from the windows, without profiles.
+
+The first group says nothing about its targets. The host withheld 834 s of CPU time in 131 s, and all four clusters were overloaded in the same windows.
+Cells have the worst window after the event, outside the transitions, and in parentheses the median before it.
+
+| scenario | unserved in the first 10 s, before the event | unserved | write p99, ms | search p99, ms | lag, s | windows that met every target |
+|---|---|---|---|---|---|---|
+| `kill-node` | 44% | 87% | 15,302 (2,096) | 3,366 (551) | 1.2 | 0 of 7 |
+| `isolate-zone` | 49% | 77% | 13,639 (1,755) | 4,055 (411) | 1.9 | 0 of 7 |
+| `burst` | 46% | 68% | 9,084 (1,268) | 706 (533) | 0.5 | 0 of 4 |
+| `burst-replace` | 44% | 76% | 17,055 (1,723) | 2,422 (445) | 0.7 | 0 of 4 |
+
+During the burst, goodput was 15,100 changes/s without the replacement and about 17,700 with it. Both are near the steady rate, so their ratio does not test the target of 85%.
+
+In the second group, the host withheld 40 s, and write p99 before the events was 267 to 496 ms, against 63 to 75 ms in the third. So these nodes probably had less than half of their capacity to spare.
+All four clusters left requests unserved in the window from second 43, whatever their event, which suggests the host or the shared disk. `pause-node` and `late-node` also did so from second 73
+(1.8% and 3.0%), in the window after the returned node began to serve. The other two did not, so the return of reads and leaderships to that node is the likely cause, and is open.
+
+The third group had a quiet host, and served every request. Its misses are latencies of at most 354 ms:
+
+| scenario | miss | likely cause |
+|---|---|---|
+| `add-nodes` | Write p99 2.7x and search p99 2.1x, 13 to 23 s after the join. | The moves' sources send snapshots on their only core. |
+| `late-zone` | Write p99 2.5x, 23 to 33 s after the return. | Unknown. The zone had been ready for over 10 s. |
+| `replace-node` | Write p99 5.6x, 3 to 13 s after the empty node started, and 2.9x at 43 to 50 s. | First the snapshots, which have no lower priority. The second is in the same seconds as `late-zone`'s miss, which suggests the shared disk. |
