@@ -91,11 +91,11 @@ The first run of the new code refused up to 17% after a return, while the host w
 
 ## Other events
 
-Eleven scenarios ran once each on commit 4fda5963, in three groups on one 32-core AMD EPYC VM with one disk. The rates were those above, 16,265 changes/s and 366 searches/s:
-the capacities were not measured again, and 0.5.0 did not run. [The manual](../docs/reference/performance.md#the-loss-and-return-of-a-zone) has the second and third groups.
+Eleven scenarios ran on commit 4fda5963, in three groups on a 32-core AMD EPYC VM with one disk. The first group ran twice, and the others once. The rates were those above, 16,265 changes/s and 366 searches/s:
+the capacities were not measured again, and 0.5.0 did not run. [The manual](../docs/reference/performance.md#the-loss-and-return-of-a-zone) has all but the first group's first run.
 No run had a wrong answer, an unready healthy node or a lag above 2.0 s, and none met every target. The causes below are inferred from the windows, without profiles.
 
-The first group says nothing about its targets. The host withheld 834 s of CPU time in 131 s, and all four clusters were overloaded in the same windows.
+The first group's first run says nothing about its targets. The host withheld 834 s of CPU time in 131 s, and all four clusters were overloaded in the same windows.
 Cells have the worst window after the event, outside the transitions, and in parentheses the median before it.
 
 | scenario | unserved in the first 10 s, before the event | unserved | write p99, ms | search p99, ms | lag, s | windows that met every target |
@@ -106,6 +106,10 @@ Cells have the worst window after the event, outside the transitions, and in par
 | `burst-replace` | 44% | 76% | 17,055 (1,723) | 2,422 (445) | 0.7 | 0 of 4 |
 
 During the burst, goodput was 15,100 changes/s without the replacement and about 17,700 with it. Both are near the steady rate, so their ratio does not test the target of 85%.
+
+In its second run, the host withheld 156 s, and the clusters were near saturation before the events. Every miss was an unserved share of 0.12% to 0.54%, which is below the 0.6% to 1.5% before the events,
+so the host is the likely cause. The slow baseline makes the latency targets easy: the burst's search p99 of 1.2x, over 30 s, does not overturn [the earlier miss](burst-latency.md#result).
+The replacement's goodput of 85% comes from rounded windows of one run, so it is too near the target to decide it.
 
 In the second group, the host withheld 40 s, and write p99 before the events was 267 to 496 ms, against 63 to 75 ms in the third. So these nodes probably had less than half of their capacity to spare.
 All four clusters left requests unserved in the window from second 43, whatever their event, which suggests the host or the shared disk. `pause-node` and `late-node` also did so from second 73
