@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # Starts one node of Lagbound or OpenSearch on the loopback interface, runs textbench against it, and removes it.
 #
-#   tools/textbench/measure.sh lagbound|opensearch PORT SERVER_CORES DRIVER_CORES [TEXTBENCH_FLAG...]
+#   tools/peerbench/text/measure.sh lagbound|opensearch PORT SERVER_CORES DRIVER_CORES [TEXTBENCH_FLAG...]
 #
-# The node uses PORT and the next two. PATH must have textbench, and lagbound or conda-forge's opensearch.
+# The node uses PORT and the next two. PATH must have lagbound or conda-forge's opensearch, and textbench, which is
+# the output of `go -C tools/peerbench build -o DIRECTORY/textbench ./text`.
 set -euo pipefail
 system=$1 port=$2 server_cores=$3 driver_cores=$4
 shift 4
