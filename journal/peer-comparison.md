@@ -125,7 +125,8 @@ Each node has 3 pinned cores, and the driver 3 more. Batches hold 500 changes (1
 with 8 in flight, and no query runs during writes. The phases are: load; search; 300,000 Zipf price edits;
 300,000 changes of `churn` (a third each of creates, edits and deletes; half of the edits move the
 embedding); and a purge by `expires_at`. The search phase finds the smallest ef with recall@10 of 0.95
-over 1,000 queries, then runs 64 clients for two passes of 6 s over 50,000 queries. With empty nodes running:
+over 1,000 queries, then runs 64 clients for two passes of 6 s over 50,000 queries. The driver of commit c303037 still has
+Weaviate. With that checkout, and empty nodes running:
 
 ```sh
 cd tools/peerbench

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -11,34 +10,34 @@ import (
 	"github.com/lagbound/lagbound/internal/cli/workload"
 )
 
-type operationResult = lagboundv1.OperationResult
+var lagboundMethods = [][]setting{listSettings("ef", resultCount, 1000)}
 
 // lagboundSystem uses the Go client, whose retries cover OVERLOADED.
 type lagboundSystem struct {
 	client    *client.Client
 	generator *workload.Generator
-	ef        uint32
 }
 
-func connectLagbound(addresses []string, generator *workload.Generator) (system, error) {
-	connection, err := client.New(client.Config{Endpoints: addresses, Timeout: 2 * time.Minute})
+func connectLagbound(_ context.Context, address string, generator *workload.Generator) (system, error) {
+	connection, err := client.New(client.Config{Endpoints: []string{address}, Timeout: 2 * time.Minute})
 	return &lagboundSystem{client: connection, generator: generator}, err
 }
 
-func (l *lagboundSystem) writeBatch(ctx context.Context, batch *model.Batch) ([]*operationResult, error) {
+func (l *lagboundSystem) writeBatch(ctx context.Context, changes []model.Change) error {
 	request := &lagboundv1.WriteRequest{}
-	for _, change := range batch.Changes {
+	for _, change := range changes {
 		request.Operations = append(request.Operations, l.generator.BuildOperation(change.Kind, change.Listing))
 	}
 	response, err := l.client.Write(ctx, request)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return response.GetResults(), client.GetFirstError(response)
+	return client.GetFirstError(response)
 }
 
-func (l *lagboundSystem) purgeExpired(ctx context.Context, cutoff int64) error {
-	purge, err := l.client.CreatePurge(ctx, &lagboundv1.CreatePurgeRequest{Filter: client.Filter{workload.ExpiresAtField: client.LessThan(cutoff)}})
+func (l *lagboundSystem) purgeExpired(ctx context.Context, cutoff int64, _ []string) error {
+	filter := client.Filter{workload.ExpiresAtField: client.LessThan(cutoff)}
+	purge, err := l.client.CreatePurge(ctx, &lagboundv1.CreatePurgeRequest{Filter: filter})
 	if err != nil {
 		return err
 	}
@@ -48,23 +47,17 @@ func (l *lagboundSystem) purgeExpired(ctx context.Context, cutoff int64) error {
 	})
 }
 
-// isIndexed relies on the lag of an unindexed change growing past pollInterval
-// within confirmationCount polls.
-func (l *lagboundSystem) isIndexed(ctx context.Context) (bool, error) {
-	status, err := l.client.Status(ctx, &lagboundv1.StatusRequest{})
-	for _, shard := range status.GetShards() {
-		for _, replica := range shard.GetReplicas() {
-			if replica.GetState() != lagboundv1.ReplicaState_REPLICA_STATE_SERVING {
-				return false, err
-			}
-		}
-	}
-	return int64(status.GetMaxIndexLagMs()) < pollInterval.Milliseconds(), err
+// waitUntilSearchable relies on a strong read, which waits for the indexes.
+func (l *lagboundSystem) waitUntilSearchable(ctx context.Context) error {
+	_, err := l.countRecords(ctx)
+	return err
 }
 
-func (l *lagboundSystem) isReclaimed(ctx context.Context, _ time.Time) (bool, error) {
-	status, err := l.client.Status(ctx, &lagboundv1.StatusRequest{})
-	return status.GetTombstoneCount() == 0, err
+func (l *lagboundSystem) waitUntilSettled(ctx context.Context) error {
+	return waitUntil(ctx, func(ctx context.Context) (bool, error) {
+		status, err := l.client.Status(ctx, &lagboundv1.StatusRequest{})
+		return status.GetTombstoneCount() == 0, err
+	})
 }
 
 func (l *lagboundSystem) countRecords(ctx context.Context) (int64, error) {
@@ -72,21 +65,17 @@ func (l *lagboundSystem) countRecords(ctx context.Context) (int64, error) {
 	return int64(response.GetCount()), err
 }
 
-func (l *lagboundSystem) setEf(_ context.Context, ef int) error {
-	l.ef = uint32(ef)
-	return nil
-}
+func (*lagboundSystem) listMethods() [][]setting { return lagboundMethods }
 
-// searchNearest always receives whole records, without their embeddings.
-func (l *lagboundSystem) searchNearest(ctx context.Context, query []float32, _ bool) ([]workload.Identity, error) {
-	response, err := l.client.Search(ctx, &lagboundv1.SearchRequest{Embedding: query, K: new(uint32(resultCount)), Ef: &l.ef})
-	var identities []workload.Identity
-	for _, record := range response.GetRecords() {
-		identity, isValid := workload.ParseID(record.GetId())
-		if !isValid {
-			return nil, fmt.Errorf("a search returned id %q; expected the id of a generated listing", record.GetId())
-		}
-		identities = append(identities, identity)
+// searchNearest receives whole records, without their embeddings.
+func (l *lagboundSystem) searchNearest(ctx context.Context, search workload.Search, s setting) (ids []string, _ error) {
+	request := &lagboundv1.SearchRequest{Embedding: search.Embedding, K: new(uint32(resultCount)), Filter: search.Filter.ToProto()}
+	if s.effort > 0 {
+		request.Ef = new(uint32(s.effort))
 	}
-	return identities, err
+	response, err := l.client.Search(ctx, request)
+	for _, record := range response.GetRecords() {
+		ids = append(ids, record.GetId())
+	}
+	return ids, err
 }

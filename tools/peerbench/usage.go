@@ -1,68 +1,37 @@
 package main
 
 import (
-	"encoding/json"
-	"math"
-	"os"
-	"strconv"
 	"time"
 
 	"github.com/prometheus/procfs"
 )
 
-// usage is a sample of the nodes' resource use.
+// clockTick is the unit of the times in /proc/PID/stat.
+const clockTick = 10 * time.Millisecond
+
+// usage is the cumulative resource use of a server.
 type usage struct {
-	time time.Time
-	// cpuSeconds is the sum over the nodes, and peakRSSBytes the maximum.
-	cpuSeconds   float64
-	peakRSSBytes uint64
-	loadAverage  float64
+	cpuTime      time.Duration
+	writtenBytes int64
 }
 
-func sampleUsage(pids []string) (usage, error) {
-	sample := usage{time: time.Now()}
-	fileSystem, err := procfs.NewDefaultFS()
-	if err != nil {
+// sampleUsage includes the children of pid, such as PostgreSQL's backends and Redis's log rewriter.
+// The kernel adds the use of a child that has exited to that of its parent.
+func sampleUsage(pid int) (sample usage, err error) {
+	if _, err := procfs.NewProc(pid); err != nil {
 		return sample, err
 	}
-	for _, text := range pids {
-		pid, err := strconv.Atoi(text)
-		if err != nil {
-			return sample, err
+	processes, err := procfs.AllProcs()
+	for _, process := range processes {
+		// A process that cannot be read has exited.
+		stat, statErr := process.Stat()
+		if statErr != nil || stat.PID != pid && stat.PPID != pid {
+			continue
 		}
-		process, err := fileSystem.Proc(pid)
-		if err != nil {
-			return sample, err
+		sample.cpuTime += clockTick * time.Duration(int(stat.UTime+stat.STime)+stat.CUTime+stat.CSTime)
+		if counters, err := process.IO(); err == nil {
+			sample.writtenBytes += int64(counters.WriteBytes)
 		}
-		stat, err := process.Stat()
-		if err != nil {
-			return sample, err
-		}
-		status, err := process.NewStatus()
-		if err != nil {
-			return sample, err
-		}
-		sample.cpuSeconds += stat.CPUTime()
-		sample.peakRSSBytes = max(sample.peakRSSBytes, status.VmHWM)
 	}
-	load, err := fileSystem.LoadAvg()
-	if err != nil {
-		return sample, err
-	}
-	sample.loadAverage = load.Load1
-	return sample, nil
-}
-
-// printMeasurement prints the usage since start, and adds it to fields.
-func printMeasurement(name string, pids []string, start usage, operationCount int, fields map[string]any) error {
-	end, err := sampleUsage(pids)
-	if err != nil {
-		return err
-	}
-	roundTenth := func(value float64) float64 { return math.Round(10*value) / 10 }
-	fields["measurement"], fields["operation_count"] = name, operationCount
-	fields["seconds"] = roundTenth(end.time.Sub(start.time).Seconds())
-	fields["cpu_us_per_operation"] = roundTenth(1e6 * (end.cpuSeconds - start.cpuSeconds) / float64(max(1, operationCount)))
-	fields["peak_rss_mib"], fields["load_average"] = end.peakRSSBytes>>20, end.loadAverage
-	return json.NewEncoder(os.Stdout).Encode(fields)
+	return sample, err
 }

@@ -2,149 +2,171 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"log"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/cli/bench/model"
 	"github.com/lagbound/lagbound/internal/cli/workload"
 )
 
 const (
-	pollInterval  = 500 * time.Millisecond
-	settleTimeout = 20 * time.Minute
-	// confirmationCount is the number of consecutive polls that end a wait, because
-	// a replica outside the quorum can receive a change after its acknowledgement.
-	confirmationCount = 3
+	pollInterval = 100 * time.Millisecond
+	waitTimeout  = 10 * time.Minute
 )
 
-var errRecordCount = errors.New("wrong record count")
+// lastVersion numbers the acknowledged changes, because only Lagbound returns versions.
+var lastVersion atomic.Uint64
 
-type runner struct {
-	options
-	system    system
-	generator *workload.Generator
-	model     *model.Model
+func acknowledgeBatch(listings *model.Model, batch *model.Batch) error {
+	results := make([]*lagboundv1.OperationResult, len(batch.Changes))
+	for i, change := range batch.Changes {
+		results[i] = &lagboundv1.OperationResult{Found: change.Kind != workload.Create, Version: lastVersion.Add(1)}
+	}
+	return listings.CompleteBatch(batch, results)
 }
 
-func (r *runner) runPhase(ctx context.Context, phase string) error {
-	switch phase {
-	case "load":
-		return r.measureWrites(ctx, phase, func() (int, error) {
-			return r.recordCount, r.sendBatches(ctx, r.recordCount, r.model.PlanCreates)
+// sendBatches sends what planBatch returns, until that is nil.
+func (s *server) sendBatches(ctx context.Context, planBatch func(sentCount int) *model.Batch) (sentCount int, _ error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(s.concurrency)
+	for ctx.Err() == nil {
+		batch := planBatch(sentCount)
+		if batch == nil {
+			break
+		}
+		sentCount += len(batch.Changes)
+		group.Go(func() error {
+			if err := s.writeBatch(ctx, batch.Changes); err != nil {
+				return err
+			}
+			return acknowledgeBatch(s.listings, batch)
 		})
-	case "price":
-		return r.measureMix(ctx, phase, "price-edit")
-	case "mixed":
-		return r.measureMix(ctx, phase, "churn")
-	case "purge":
-		return r.measureWrites(ctx, phase, func() (int, error) { return r.runPurge(ctx) })
-	case "search":
-		return r.measureSearches(ctx)
-	case "pause":
-		// Waits for a newline on standard input, so that a script can alternate two loaded clusters.
-		_, err := fmt.Scanln()
-		return err
 	}
-	return fmt.Errorf("phase %q is unknown; expected load, search, price, mixed, purge or pause", phase)
+	return sentCount, group.Wait()
 }
 
-// measureMix sends 0.3 changes per loaded listing.
-func (r *runner) measureMix(ctx context.Context, phase, mixName string) error {
-	mix, err := workload.FindMix(mixName)
-	if err != nil {
-		return err
-	}
-	changeCount, random := r.recordCount*3/10, rand.New(rand.NewPCG(r.seed, 0))
-	return r.measureWrites(ctx, phase, func() (int, error) {
-		return changeCount, r.sendBatches(ctx, changeCount, func(size int) *model.Batch { return r.model.PlanBatch(random, mix, size) })
+func (s *server) sendCreates(ctx context.Context) (int, error) {
+	return s.sendBatches(ctx, func(sentCount int) *model.Batch {
+		if sentCount == s.recordCount {
+			return nil
+		}
+		return s.listings.PlanCreates(min(s.batchSize, s.recordCount-sentCount))
 	})
 }
 
-func (r *runner) sendBatches(ctx context.Context, changeCount int, planBatch func(size int) *model.Batch) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(r.concurrency)
-	for ; changeCount > 0 && ctx.Err() == nil; changeCount -= r.batchSize {
-		batch := planBatch(min(changeCount, r.batchSize))
-		group.Go(func() error {
-			results, err := r.system.writeBatch(ctx, batch)
-			if err != nil {
-				return err
-			}
-			return r.model.CompleteBatch(batch, results)
-		})
-	}
-	return group.Wait()
-}
-
-func (r *runner) runPurge(ctx context.Context) (deletedCount int, err error) {
-	purge, err := r.model.BeginPurge(ctx)
+func (s *server) sendMix(ctx context.Context, mixName string) (int, error) {
+	mix, err := workload.FindMix(mixName)
 	if err != nil {
 		return 0, err
 	}
+	deadline, random := time.Now().Add(s.writeDuration), rand.New(rand.NewPCG(lastVersion.Load(), 0))
+	return s.sendBatches(ctx, func(sentCount int) *model.Batch {
+		if sentCount > 0 && time.Now().After(deadline) {
+			return nil
+		}
+		return s.listings.PlanBatch(random, mix, s.batchSize)
+	})
+}
+
+func (s *server) sendPurge(ctx context.Context) (int, error) {
+	purge, err := s.listings.BeginPurge(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var ids []string
+	for _, slot := range purge.Slots {
+		listing, _ := s.listings.GetListing(slot)
+		ids = append(ids, listing.FormatID())
+	}
 	purge.BeginJob()
-	if err := r.system.purgeExpired(ctx, purge.Filter.ExpiresAt.End); err != nil {
+	if err := s.purgeExpired(ctx, purge.Filter.ExpiresAt.End, ids); err != nil {
 		return 0, err
 	}
 	purge.CompleteJob()
-	return len(purge.Slots), nil
+	return len(ids), nil
 }
 
-// measureWrites reports the cumulative cost of sendWrites when its changes are
-// acknowledged, when they are indexed, and when their tombstones are reclaimed.
-func (r *runner) measureWrites(ctx context.Context, phase string, sendWrites func() (changeCount int, err error)) error {
-	start, err := sampleUsage(r.pids)
+// writeSamples has an element for each pass.
+type writeSamples struct{ rates, microseconds, kilobytes []float64 }
+
+type sendFunc func(s *server, ctx context.Context) (changeCount int, err error)
+
+// measureWrites ends the rate when the last change is searchable, and the costs when the server has settled.
+func (s *server) measureWrites(ctx context.Context, send sendFunc, samples *writeSamples) error {
+	startTime := time.Now()
+	start, err := sampleUsage(s.pid)
 	if err != nil {
 		return err
 	}
-	changeCount, err := sendWrites()
+	changeCount, err := send(s, ctx)
+	if err == nil {
+		err = s.waitUntilSearchable(ctx)
+	}
+	duration := time.Since(startTime)
+	if err == nil {
+		err = s.waitUntilSettled(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", s.name, err)
+	}
+	end, err := sampleUsage(s.pid)
 	if err != nil {
 		return err
 	}
-	if err := printMeasurement(phase+"/acknowledged", r.pids, start, changeCount, map[string]any{}); err != nil {
-		return err
-	}
-	if err := waitUntil(ctx, r.system.isIndexed); err != nil {
-		return err
-	}
-	if err := printMeasurement(phase+"/indexed", r.pids, start, changeCount, map[string]any{}); err != nil {
-		return err
-	}
-	indexedTime := time.Now()
-	err = waitUntil(ctx, func(ctx context.Context) (bool, error) { return r.system.isReclaimed(ctx, indexedTime) })
-	if err != nil {
-		return err
-	}
-	if err := printMeasurement(phase+"/reclaimed", r.pids, start, changeCount, map[string]any{}); err != nil {
-		return err
-	}
-	return r.checkRecordCount(ctx)
+	log.Printf("%s: %d changes were searchable after %s, and settled after %s", s.name, changeCount, duration, time.Since(startTime))
+	count := float64(max(1, changeCount))
+	samples.rates = append(samples.rates, count/duration.Seconds())
+	samples.microseconds = append(samples.microseconds, float64((end.cpuTime-start.cpuTime).Microseconds())/count)
+	samples.kilobytes = append(samples.kilobytes, float64(end.writtenBytes-start.writtenBytes)/1000/count)
+	return s.checkRecordCount(ctx)
 }
 
-// checkRecordCount returns errRecordCount if the cluster's count is not the model's.
-func (r *runner) checkRecordCount(ctx context.Context) error {
-	recordCount, err := r.system.countRecords(ctx)
-	if expected := r.model.GetLiveCount(); err == nil && recordCount != expected {
-		return fmt.Errorf("%w: the cluster has %d records; expected %d", errRecordCount, recordCount, expected)
+// compareLoads loads the servers concurrently, because the slowest takes minutes.
+func compareLoads(ctx context.Context, servers []*server) error {
+	samples := make([]writeSamples, len(servers))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, s := range servers {
+		group.Go(func() error { return s.measureWrites(ctx, (*server).sendCreates, &samples[i]) })
 	}
-	return err
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("load: %w", err)
+	}
+	printWrites("load", servers, samples)
+	return nil
+}
+
+func compareWrites(ctx context.Context, phase string, servers []*server, passCount int, send sendFunc) error {
+	samples := make([]writeSamples, len(servers))
+	for range passCount {
+		for i, s := range servers {
+			if err := s.measureWrites(ctx, send, &samples[i]); err != nil {
+				return fmt.Errorf("%s: %w", phase, err)
+			}
+		}
+	}
+	printWrites(phase, servers, samples)
+	return nil
+}
+
+func printWrites(phase string, servers []*server, samples []writeSamples) {
+	printHeader(phase, "changes/s", "CPU µs each", "kB written each")
+	for i, s := range servers {
+		printRow(s.name, formatSamples(samples[i].rates), formatSamples(samples[i].microseconds), formatSamples(samples[i].kilobytes))
+	}
 }
 
 func waitUntil(ctx context.Context, checkCondition func(context.Context) (bool, error)) error {
-	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
-	for consecutiveCount := 0; ; time.Sleep(pollInterval) {
-		isMet, err := checkCondition(ctx)
-		if err != nil {
+	for ; ; time.Sleep(pollInterval) {
+		if isMet, err := checkCondition(ctx); isMet || err != nil {
 			return err
-		}
-		if consecutiveCount++; !isMet {
-			consecutiveCount = 0
-		} else if consecutiveCount == confirmationCount {
-			return nil
 		}
 	}
 }
