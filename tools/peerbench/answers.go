@@ -63,7 +63,8 @@ func (c *answerChecker) computeRecall(class int, results [][]string) (float64, e
 		for _, id := range ids {
 			identity, _ := workload.ParseID(id) // An invalid id differs from that of the listing.
 			listing, isLive := c.listings.GetListing(identity.Slot)
-			if !isLive || listing.FormatID() != id || isReturned[id] || !search.Filter.Matches(c.generator.ComputeFields(listing)) {
+			isMatch := isLive && listing.FormatID() == id && search.Filter.Matches(c.generator.ComputeFields(listing))
+			if !isMatch || isReturned[id] {
 				return 0, fmt.Errorf("search %d returned %q, which is deleted, repeated or outside the filter", i, id)
 			}
 			isReturned[id] = true

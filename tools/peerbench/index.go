@@ -67,7 +67,8 @@ func buildIndex(generator *workload.Generator, embeddings [][]float32) (*indexLi
 		return nil, err
 	}
 	x, err := index.New(index.Config{
-		Schema: schema, Budget: budget, ScanBudget: memory.NewBudget("scan memory", 1<<30), Workers: min(8, runtime.GOMAXPROCS(0)),
+		Schema: schema, Budget: budget, ScanBudget: memory.NewBudget("scan memory", 1<<30),
+		Workers: min(8, runtime.GOMAXPROCS(0)),
 	})
 	const batchSize = 4000
 	for first := 0; first < len(embeddings) && err == nil; first += batchSize {
@@ -124,7 +125,9 @@ func (l *indexLibrary) rescoreCandidates(query []float32, candidates []index.Can
 
 // runSearches takes the CPU time of the process, because a search may use several goroutines.
 // While the contenders are tuned, that includes the checks of other contenders' answers.
-func (l *indexLibrary) runSearches(ctx context.Context, set *searchSet, class int, s setting) ([][]string, time.Duration, error) {
+func (l *indexLibrary) runSearches(
+	ctx context.Context, set *searchSet, class int, s setting,
+) ([][]string, time.Duration, error) {
 	// A collection of the checker's garbage would count as the index's time.
 	runtime.GC()
 	start := process.GetCPUTime()

@@ -69,7 +69,9 @@ func (*lagboundSystem) listMethods() [][]setting { return lagboundMethods }
 
 // searchNearest receives whole records, without their embeddings.
 func (l *lagboundSystem) searchNearest(ctx context.Context, search workload.Search, s setting) (ids []string, _ error) {
-	request := &lagboundv1.SearchRequest{Embedding: search.Embedding, K: new(uint32(resultCount)), Filter: search.Filter.ToProto()}
+	request := &lagboundv1.SearchRequest{
+		Embedding: search.Embedding, K: new(uint32(resultCount)), Filter: search.Filter.ToProto(),
+	}
 	if s.effort > 0 {
 		request.Ef = new(uint32(s.effort))
 	}

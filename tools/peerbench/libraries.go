@@ -50,7 +50,8 @@ func exportWorkload(directory string, generator *workload.Generator, embeddings 
 		}),
 		writeFile(filepath.Join(directory, "filters.tsv"), len(set.searches), func(i int) []byte {
 			filter := set.searches[i].Filter
-			return fmt.Appendf(nil, "%s\t%s\t%d\t%d\n", filter.Seller, strings.Join(filter.Categories, ","), filter.Price.Min, filter.Price.End)
+			categories := strings.Join(filter.Categories, ",")
+			return fmt.Appendf(nil, "%s\t%s\t%d\t%d\n", filter.Seller, categories, filter.Price.Min, filter.Price.End)
 		}),
 	)
 }
@@ -107,7 +108,9 @@ func (l *libraryProcess) waitUntilBuilt() error {
 
 func (l *libraryProcess) listMethods() [][]setting { return l.methods }
 
-func (l *libraryProcess) runSearches(_ context.Context, set *searchSet, class int, s setting) ([][]string, time.Duration, error) {
+func (l *libraryProcess) runSearches(
+	_ context.Context, set *searchSet, class int, s setting,
+) ([][]string, time.Duration, error) {
 	if _, err := fmt.Fprintln(l.input, s.method, s.effort, class*set.queryCount, set.queryCount); err != nil {
 		return nil, 0, err
 	}

@@ -54,9 +54,11 @@ func (p *postgresSystem) writeBatch(ctx context.Context, changes []model.Change)
 			batch.Queue("UPDATE listings SET price = $2 WHERE id = $1", id, fields.Price)
 		case workload.Create:
 			batch.Queue("INSERT INTO listings VALUES ($1, $2, $3, $4, $5, $6::real[])",
-				id, fields.Seller, fields.Category, fields.Price, fields.ExpiresAt, p.generator.ComputeEmbedding(change.Listing))
+				id, fields.Seller, fields.Category, fields.Price, fields.ExpiresAt,
+				p.generator.ComputeEmbedding(change.Listing))
 		default:
-			batch.Queue("UPDATE listings SET embedding = $2::real[] WHERE id = $1", id, p.generator.ComputeEmbedding(change.Listing))
+			batch.Queue("UPDATE listings SET embedding = $2::real[] WHERE id = $1",
+				id, p.generator.ComputeEmbedding(change.Listing))
 		}
 	}
 	return p.pool.SendBatch(ctx, &batch).Close()
@@ -86,7 +88,8 @@ func (p *postgresSystem) countRecords(ctx context.Context) (count int64, err err
 // listMethods has "wide", which sorts four times as many results of the iterative scan, whose order is approximate.
 func (*postgresSystem) listMethods() [][]setting {
 	return [][]setting{
-		{{method: "exact"}}, listSettings("ef", resultCount, maxPostgresEf), listSettings("wide", 4*resultCount, maxPostgresEf),
+		{{method: "exact"}},
+		listSettings("ef", resultCount, maxPostgresEf), listSettings("wide", 4*resultCount, maxPostgresEf),
 	}
 }
 
@@ -121,7 +124,8 @@ func (p *postgresSystem) searchNearest(ctx context.Context, search workload.Sear
 			candidateCount *= 4
 		}
 		query += fmt.Sprintf(" ORDER BY distance LIMIT %d", candidateCount)
-		batch.Queue("SELECT set_config('hnsw.ef_search', $1, true), set_config('enable_sort', 'off', true)", strconv.Itoa(s.effort))
+		batch.Queue("SELECT set_config('hnsw.ef_search', $1, true), set_config('enable_sort', 'off', true)",
+			strconv.Itoa(s.effort))
 	}
 	query = fmt.Sprintf("SELECT id FROM (%s) AS candidates ORDER BY distance + 0 LIMIT %d", query, resultCount)
 	batch.Queue(query, arguments...).Query(func(rows pgx.Rows) (err error) {

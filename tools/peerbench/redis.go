@@ -23,7 +23,9 @@ type redisSystem struct {
 }
 
 func connectRedis(ctx context.Context, address string, generator *workload.Generator) (system, error) {
-	client := redis.NewClient(&redis.Options{Addr: address, ReadTimeout: waitTimeout, WriteTimeout: waitTimeout, PoolSize: 64})
+	client := redis.NewClient(&redis.Options{
+		Addr: address, ReadTimeout: waitTimeout, WriteTimeout: waitTimeout, PoolSize: 64,
+	})
 	return &redisSystem{client, generator}, client.Ping(ctx).Err()
 }
 

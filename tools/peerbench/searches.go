@@ -70,7 +70,9 @@ func listContenders(name string, s searcher, checker *answerChecker) (contenders
 	return append(contenders, &contender{name: name, searcher: s, checker: checker, isTuned: true})
 }
 
-func (c *contender) measureClass(ctx context.Context, class int, s setting) (recall float64, cpuTime time.Duration, err error) {
+func (c *contender) measureClass(
+	ctx context.Context, class int, s setting,
+) (recall float64, cpuTime time.Duration, err error) {
 	label := fmt.Sprintf("%s: %s: %s", c.name, c.checker.classNames[class], s)
 	results, cpuTime, err := c.searcher.runSearches(ctx, c.checker.searchSet, class, s)
 	if err == nil {

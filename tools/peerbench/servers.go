@@ -75,7 +75,9 @@ func (s *server) checkRecordCount(ctx context.Context) error {
 }
 
 // runSearches sends each search once, and repeats them all until minSearchDuration has passed.
-func (s *server) runSearches(ctx context.Context, set *searchSet, class int, selected setting) ([][]string, time.Duration, error) {
+func (s *server) runSearches(
+	ctx context.Context, set *searchSet, class int, selected setting,
+) ([][]string, time.Duration, error) {
 	searches := set.getSearches(class)
 	start, err := sampleUsage(s.pid)
 	if err != nil {

@@ -119,7 +119,8 @@ func (s *server) measureWrites(ctx context.Context, send sendFunc, samples *writ
 	if err != nil {
 		return err
 	}
-	log.Printf("%s: %d changes were searchable after %s, and settled after %s", s.name, changeCount, duration, time.Since(startTime))
+	log.Printf("%s: %d changes were searchable after %s, and settled after %s",
+		s.name, changeCount, duration, time.Since(startTime))
 	count := float64(max(1, changeCount))
 	samples.rates = append(samples.rates, count/duration.Seconds())
 	samples.microseconds = append(samples.microseconds, float64((end.cpuTime-start.cpuTime).Microseconds())/count)
@@ -157,7 +158,8 @@ func compareWrites(ctx context.Context, phase string, servers []*server, passCou
 func printWrites(phase string, servers []*server, samples []writeSamples) {
 	printHeader(phase, "changes/s", "CPU µs each", "kB written each")
 	for i, s := range servers {
-		printRow(s.name, formatSamples(samples[i].rates), formatSamples(samples[i].microseconds), formatSamples(samples[i].kilobytes))
+		printRow(s.name, formatSamples(samples[i].rates),
+			formatSamples(samples[i].microseconds), formatSamples(samples[i].kilobytes))
 	}
 }
 

@@ -156,7 +156,8 @@ public class Lucene {
     var random = new Random(1);
     for (int i = 0; i < WARMUP_SEARCH_COUNT; i++) {
       String method = METHODS.get(i % METHODS.size());
-      searchNearest(method, 2 * RESULT_COUNT, random.nextInt(method.endsWith("scan") ? queries.length / 2 : 0, queries.length));
+      int first = method.endsWith("scan") ? queries.length / 2 : 0;
+      searchNearest(method, 2 * RESULT_COUNT, random.nextInt(first, queries.length));
     }
   }
 

@@ -1,4 +1,4 @@
-"""Answers peerbench's searches with faiss's IVF index of 8-bit codes. ../README.md has the protocol."""
+"""Answers peerbench's searches with faiss's IVF index. ../README.md has the protocol."""
 
 import functools
 import math
@@ -6,7 +6,7 @@ import sys
 import time
 from pathlib import Path
 
-import faiss
+import faiss  # type: ignore[import-not-found]
 import numpy as np
 from numpy.typing import NDArray
 
@@ -25,12 +25,18 @@ class Library:
         self.sellers, self.categories = np.array(sellers), np.array(categories)
         self.prices = np.array(prices, dtype=np.int64)
         self.filters = read_table(directory / "filters.tsv")
-        self.embeddings = np.fromfile(directory / "embeddings.f32", dtype="<f4").reshape(len(prices), -1)
-        self.queries = np.fromfile(directory / "queries.f32", dtype="<f4").reshape(len(self.filters), -1)
+        self.embeddings = np.fromfile(directory / "embeddings.f32", dtype="<f4").reshape(
+            len(prices), -1
+        )
+        self.queries = np.fromfile(directory / "queries.f32", dtype="<f4").reshape(
+            len(self.filters), -1
+        )
         # 2,000,000 rows get 4,096 lists.
         self.list_count = 2 ** round(math.log2(3 * math.sqrt(len(prices))))
         description = f"IVF{self.list_count},SQ8"
-        self.index = faiss.index_factory(self.embeddings.shape[1], description, faiss.METRIC_INNER_PRODUCT)
+        self.index = faiss.index_factory(
+            self.embeddings.shape[1], description, faiss.METRIC_INNER_PRODUCT
+        )
         self.index.train(self.embeddings[: TRAINING_ROWS_PER_LIST * self.list_count])
         self.index.add(self.embeddings)
         faiss.omp_set_num_threads(1)
@@ -53,7 +59,7 @@ class Library:
         return None if matches.all() else np.packbits(matches, bitorder="little")
 
     def time_search(self, query_index: int, probe_count: int) -> list[int]:
-        """Returns the CPU time in nanoseconds and the rows. faiss has no fields, so the filter's bitmap is not timed."""
+        """Returns the CPU time in nanoseconds, without that of the bitmap, and the rows."""
         parameters = faiss.SearchParametersIVF(nprobe=probe_count)
         if (bitmap := self.get_bitmap(query_index)) is not None:
             selector = faiss.IDSelectorBitmap(len(bitmap), faiss.swig_ptr(bitmap))
@@ -70,7 +76,10 @@ def serve_searches(library: Library) -> None:
     print(f"nprobe:1:{library.list_count}", flush=True)
     for line in sys.stdin:
         probe_count, first, count = map(int, line.split()[1:])
-        results = [library.time_search(query_index, probe_count) for query_index in range(first, first + count)]
+        results = [
+            library.time_search(query_index, probe_count)
+            for query_index in range(first, first + count)
+        ]
         print("\n".join(" ".join(map(str, result)) for result in results), flush=True)
 
 
