@@ -30,8 +30,11 @@ type cluster struct {
 	client *client.Client
 }
 
-func startCluster(b *testing.B) *cluster {
-	nodes := clustertest.NewCluster(b, localcluster.Config{NodeCount: 3, Binary: os.Getenv("LAGBOUND_BINARY")})
+func startCluster(b *testing.B) *cluster { return startConfiguredCluster(b, localcluster.Config{}) }
+
+func startConfiguredCluster(b *testing.B, config localcluster.Config) *cluster {
+	config.NodeCount, config.Binary = 3, os.Getenv("LAGBOUND_BINARY")
+	nodes := clustertest.NewCluster(b, config)
 	require.NoError(b, nodes.StartNodes())
 	_, err := nodes.Init(b.Context(), &lagboundv1.InitRequest{Schema: &lagboundv1.Schema{Dimensions: dimensions}})
 	require.NoError(b, err)
