@@ -143,6 +143,13 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Credentials](security.md)
 - [Review of the defaults](defaults.md)
 
+## Studies before 0.6.0
+
+- [Where a write's time went](study-write-path.md)
+- [Where a search's time went](study-read-path.md)
+- [Ordinary failures of a fleet](study-fleet-failures.md)
+- [What had become hard to change](study-structure.md)
+
 ## Tests and benchmarks
 
 - [Baseline](baseline.md)

@@ -103,3 +103,6 @@ and in `XORL` for `XORQ` to clear a register. Lookups in Elias-Fano lists now us
 The prototype also indexed a category as a term. That took a search within an unrelated category from a mean of 4.9 ms and a p99 of
 50 ms to 0.8 and 2.5, at 20,000,000 listings. It makes an edit of the category an edit of the text. Instead, a read lets a filter lead
 if scoring its rows is estimated to cost less. The constants of that estimate are not calibrated.
+
+Phrases were not built either. The plan was to search for all terms, and to check their order on the records. For 441 word pairs of WANDS's queries, 20 hits took 38 reads at the median,
+and 1,916 at the 90th percentile. A Bloom filter of the following words, in one more byte per posting, cut that to 22 and 206, for 40 bytes a listing.
