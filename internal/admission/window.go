@@ -6,9 +6,11 @@ const (
 	// targetLagFraction of the lag bound may be filled with backlog. The rest is
 	// slack for a failover and for errors in the drain rate.
 	targetLagFraction = 0.3
-	// A leader cannot tell the cost of an embedding, which varies by a factor of up to 80. With these
+	// The cost of an embedding varies by a factor of up to 80. With these
 	// factors, a window of GraphWork drains in targetLagFraction even if it holds only the costliest.
 	graphWindowFraction, maxGraphCostRatio = 0.5, 2
+	// The costliest embeddings with plain codes are inserted plainSpeedup times as fast. See journal/plain-embeddings.md.
+	plainSpeedup = 6
 	// entryWindowFraction shrinks the windows of changed entries, long keywords and text, whose
 	// time varies by a factor of about 4 with the values.
 	entryWindowFraction = 0.5
@@ -45,6 +47,7 @@ func (l Load) getBacklogSeconds() float64 {
 // beyond what the replica has indexed. Each amount is at least 1.
 func ComputeWorkWindow(load Load) (window Work) {
 	load.WorkRates[GraphWork] *= graphWindowFraction
+	load.WorkRates[PlainGraphWork] *= graphWindowFraction
 	load.WorkRates[ChangedEntryWork] *= entryWindowFraction
 	load.WorkRates[LongKeywordWork] *= entryWindowFraction
 	load.WorkRates[TextWork] *= entryWindowFraction

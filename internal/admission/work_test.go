@@ -89,9 +89,18 @@ func TestGraphWindowOfExtendedCodesDrainsWithinTheLagBound(t *testing.T) {
 
 func TestGraphWindowOfTheCostliestEmbeddingsDrainsInHalfOfTheLagBound(t *testing.T) {
 	const cheapRate, costliestRate = 800_000, 10_000
-	rates := WorkRates{GraphWork: cheapRate}.LimitGraphRate(costliestRate)
+	rates := WorkRates{GraphWork: cheapRate}.LimitGraphRate(costliestRate, 0)
 	window := ComputeWorkWindow(Load{LagBound: testLagBound, WorkRates: rates})
 	require.Less(t, convertToDuration(window[GraphWork], costliestRate), testLagBound/2)
+}
+
+func TestPlainGraphWindowShrinksWithTheShareOfDecodedCodes(t *testing.T) {
+	const cheapRate, costliestRate = 800_000, 10_000
+	measured := WorkRates{GraphWork: cheapRate, PlainGraphWork: cheapRate}
+	rates := measured.LimitGraphRate(costliestRate, 0)
+	require.InEpsilon(t, plainSpeedup*rates[GraphWork], rates[PlainGraphWork], 1e-9)
+	rates = measured.LimitGraphRate(costliestRate, 1)
+	require.InEpsilon(t, rates[GraphWork], rates[PlainGraphWork], 1e-9)
 }
 
 func TestWorkMustFitTheWindowsOfAMajority(t *testing.T) {

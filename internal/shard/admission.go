@@ -95,6 +95,7 @@ func (r *Replica) Propose(command statemachine.Command, elastic bool) *Proposal 
 		r.finishProposal(proposal, apierror.New(apierror.Unavailable, "shard %d could not read a stored record: %v", r.id, err))
 		return proposal
 	}
+	r.set.graphWork.MovePlainWork(command, config.Builder.GetSchema(), &cost)
 	proposal.request.Cost = cost
 	p := &r.proposer
 	p.mutex.Lock()

@@ -79,6 +79,7 @@ type Set struct {
 	// sharedWindow is that of every replica in replicas.
 	sharedWindow admission.SharedWindow
 	reportDemand chan struct{}
+	graphWork    statemachine.GraphWorkClassifier
 }
 
 // Open attaches the stored replicas to the builder and starts their Raft groups.

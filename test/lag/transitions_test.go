@@ -58,6 +58,12 @@ var transitions = []transition{{
 		w.listCount, w.listLength, w.keywordBytes = chooseValue(random, 15, 30), 64, 8
 	},
 	phases: []phase{{putsOfFields, 8, 100, 1000}, {putsOfFields, 8, 100, 1000}, {pricePatches, 8, 999, 3}, {deletes, 16, 999, 3}},
+}, {
+	name: "costly embeddings that a leader takes for plain ones",
+	adjustWorkload: func(w *workload, random *rand.Rand) {
+		w.dimensions, w.listCount = chooseValue(random, 64, 768, 1536), 0
+	},
+	phases: []phase{{lowRankEmbeddings, 4, 100, 3}, {groupedEmbeddings, 16, 999, 3}, {putsOfEmbeddings, 16, 999, 3}},
 }}
 
 func TestCostlyWritesAfterCheapOnes(t *testing.T) {

@@ -72,6 +72,7 @@ const (
 	lowRankEmbeddings writeKind = "puts of embeddings of rank 3"
 	offsetEmbeddings  writeKind = "puts of embeddings with a common offset"
 	outlierEmbeddings writeKind = "puts of embeddings with one large component"
+	groupedEmbeddings writeKind = "puts of embeddings in 200 dense groups"
 	unrelatedKeywords writeKind = "puts of keywords without a common prefix"
 	pricePatches      writeKind = "price patches"
 	scalarPatches     writeKind = "patches of all scalars"
@@ -126,7 +127,7 @@ func (g *generator) generateOperation() *lagboundv1.Operation {
 	}
 	switch g.kind {
 	case fullPuts, putsOfFields, putsOfEmbeddings, repeatedEmbedding,
-		lowRankEmbeddings, offsetEmbeddings, outlierEmbeddings, unrelatedKeywords:
+		lowRankEmbeddings, offsetEmbeddings, outlierEmbeddings, groupedEmbeddings, unrelatedKeywords:
 		g.convertToPut(operation)
 	case textPuts, ideographPuts, compoundPuts, textRebuild:
 		g.convertToPut(operation)
@@ -190,9 +191,15 @@ func (g *generator) addLists(fields client.Fields) {
 
 func (g *generator) generateEmbedding() []float32 {
 	embedding := make([]float32, g.dimensions)
+	var center *rand.Rand
+	if g.kind == groupedEmbeddings {
+		center = rand.New(rand.NewPCG(g.random.Uint64N(200), 0))
+	}
 	for i := range embedding {
 		embedding[i] = g.random.Float32() - 0.5
 		switch {
+		case center != nil:
+			embedding[i] += 100 * (center.Float32() - 0.5)
 		case g.kind == lowRankEmbeddings:
 			embedding[i] = embedding[i%3]
 		case g.kind == offsetEmbeddings, g.kind == outlierEmbeddings && i == 0:

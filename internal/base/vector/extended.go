@@ -45,15 +45,20 @@ func (t *CodeTable) getIndexMask() uint32 { return 1<<bits.Len(uint(t.dimensions
 // countOutliers returns the number of components of a plain code that exceed an eighth
 // of the largest, or the dimensions if an extended code has no room for so many.
 func (t *CodeTable) countOutliers(plain *Code) int {
-	count, capacity := 0, t.getOutlierCapacity(minWidth)
-	for offset := 0; offset < t.stride; offset += 8 {
-		// A component is outside [-16, 15] unless its four highest bits are equal.
-		word := binary.LittleEndian.Uint64(plain.components[offset:])
+	capacity := t.getOutlierCapacity(minWidth)
+	if count := countLargeComponents(plain.components[:t.stride], capacity); count <= capacity {
+		return count
+	}
+	return t.dimensions
+}
+
+// countLargeComponents counts the int8 components outside [-16, 15], until their number exceeds limit.
+func countLargeComponents(components []byte, limit int) (count int) {
+	for offset := 0; offset < len(components) && count <= limit; offset += 8 {
+		// A component is outside that range unless its four highest bits are equal.
+		word := binary.LittleEndian.Uint64(components[offset:])
 		changes := word ^ word<<1
 		count += bits.OnesCount64((changes | changes<<1 | changes<<2) & 0x8080808080808080)
-		if count > capacity {
-			return t.dimensions
-		}
 	}
 	return count
 }

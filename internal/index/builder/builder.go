@@ -198,7 +198,9 @@ func (b *Builder) GetDrainRate() float64 { return b.meter.GetRate() }
 func (b *Builder) GetWorkRates() admission.WorkRates {
 	if current := b.run.Load(); current != nil {
 		rates := current.index.GetWorkRates()
-		rates[admission.GraphWork] /= 1 + scheduler.ComputeSweepTimeRatio(current.getSweepStats())
+		slowdown := 1 + scheduler.ComputeSweepTimeRatio(current.getSweepStats())
+		rates[admission.GraphWork] /= slowdown
+		rates[admission.PlainGraphWork] /= slowdown
 		return rates
 	}
 	return admission.WorkRates{}

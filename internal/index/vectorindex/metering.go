@@ -21,7 +21,8 @@ func (x *Index) LimitWorkRates(rates admission.WorkRates) admission.WorkRates {
 	// The cost of an insert rises with the share of tombstones, up to about twice.
 	stats := x.graph.GetStats()
 	tombstoneShare := float64(stats.TombstoneCount) / float64(max(1, stats.TombstoneCount+stats.LiveCount))
-	return rates.LimitGraphRate(x.distanceSampler.meter.GetRate() / (1 + tombstoneShare))
+	sampler := &x.distanceSampler
+	return rates.LimitGraphRate(sampler.meter.GetRate()/(1+tombstoneShare), 1-float64(sampler.plainPercent.Load())/100)
 }
 
 // recordGraphWork meters the batch's embeddings, of which newCount were not yet in the graph.

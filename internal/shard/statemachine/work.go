@@ -17,11 +17,7 @@ const maxNarrowFieldCount, maxNarrowFieldsBytes = 8, 1024
 // ComputeFixedCost returns the part of a command's cost that depends on no stored record.
 func ComputeFixedCost(command Command) admission.Cost {
 	cost := admission.Cost{Weight: command.GetWeight(), DiskBytes: uint64(command.GetSize())}
-	write, _ := command.(*Write)
-	if restore, isRestore := command.(*Restore); isRestore {
-		write = restore.Records
-	}
-	if write != nil {
+	if write := getWrite(command); write != nil {
 		cost = cost.Add(sumValueCosts(write.operations))
 	}
 	if update, isJob := command.(*Purge); isJob && update.Patch != nil {
@@ -32,6 +28,15 @@ func ComputeFixedCost(command Command) admission.Cost {
 		cost.DiskBytes += uint64(len(update.Keys) * update.getPatchBytes())
 	}
 	return cost
+}
+
+// getWrite returns the operations of command, or nil.
+func getWrite(command Command) *Write {
+	if restore, isRestore := command.(*Restore); isRestore {
+		return restore.Records
+	}
+	write, _ := command.(*Write)
+	return write
 }
 
 // sumValueCosts returns the memory of the values in operations, and the work of the components that index their parts.
@@ -53,14 +58,10 @@ func sumValueCosts(operations []record.Operation) (cost admission.Cost) {
 }
 
 func computeGraphWork(id record.PartID, value []byte) uint64 {
-	switch {
-	case len(value) == 0 || !id.IsEmbedding():
+	if len(value) == 0 || !id.IsEmbedding() {
 		return 0
-	case id.GetKind() == record.Float16Embedding:
-		return admission.ComputeGraphWork(len(value) / 2)
-	default:
-		return admission.ComputeGraphWork(len(value) / 4)
 	}
+	return admission.ComputeGraphWork(len(value) / id.GetElementType().GetSize())
 }
 
 // EstimateCost returns the whole cost of command, for which it compares that with the records that source holds now.

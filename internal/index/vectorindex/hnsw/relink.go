@@ -31,10 +31,12 @@ func (t *traversal) isDistant(item candidate) bool {
 }
 
 // sampleSlots returns up to outlierSampleSize evenly spaced live slots.
-func (t *traversal) sampleSlots() []uint32 {
-	slots, slotCount := t.scratch.offered[:0], t.graph.slots.getCount()
+func (t *traversal) sampleSlots() []uint32 { return t.graph.appendSampleSlots(t.scratch.offered[:0]) }
+
+func (g *Graph) appendSampleSlots(slots []uint32) []uint32 {
+	slotCount := g.slots.getCount()
 	for i := range outlierSampleSize {
-		if slot := uint32(i * slotCount / outlierSampleSize); t.graph.IsLive(slot) {
+		if slot := uint32(i * slotCount / outlierSampleSize); g.IsLive(slot) {
 			slots = append(slots, slot)
 		}
 	}
