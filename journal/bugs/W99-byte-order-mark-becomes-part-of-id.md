@@ -11,4 +11,7 @@ and exited with 0. With that id in quotes, the result was right.
 
 **Test.** `TestByteOrderMarkOfAppendedRowsIsNoPartOfACell`.
 
-**Cost.** In a CSV export of an earlier release, an id that starts with U+FEFF loses it. Speed was not measured.
+**Cost.** In a CSV export of 0.4.0 or earlier, an id that starts with U+FEFF lost it, so its row was written to another id. Speed was not measured.
+
+**Second fix.** A file that starts as an export does, with a mark and a header that ends in `embedding,payload`, has a header in each part. A mark before any other row is ambiguous there, so that row is rejected.
+`TestUnescapedByteOrderMarkInAnExportIsRejected` covers it.

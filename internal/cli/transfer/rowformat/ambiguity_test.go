@@ -79,6 +79,18 @@ func TestByteOrderMarkOfAppendedRowsIsNoPartOfACell(t *testing.T) {
 	require.Equal(t, "\uFEFFc", records[2].Id)
 }
 
+func TestUnescapedByteOrderMarkInAnExportIsRejected(t *testing.T) {
+	const header = "\uFEFFid,seller,embedding,payload\n"
+	options := newOptions(t, record.DefaultFieldTypes)
+	for _, row := range []string{"\uFEFFa,s,,\n", "\"\uFEFFa,b\",s,,\n", "\uFEFF,,,\n"} {
+		_, err := readRecords(CSV, header+"a,s,,\n"+row, options)
+		require.ErrorContains(t, err, "U+FEFF is part of the id", "row %q", row)
+	}
+	records, err := readRecords(CSV, header+"a,s,,\n"+header+"b,s,,\n\uFEFF", options)
+	require.NoError(t, err)
+	require.Len(t, records, 2)
+}
+
 func TestByteOrderMarksOfEmptyPartsAreIgnored(t *testing.T) {
 	const marks = "\uFEFF\uFEFF\uFEFF"
 	for format, parts := range map[Format][]string{

@@ -18,7 +18,10 @@ const (
 	byteOrderMark  = "\uFEFF"
 )
 
-var bareDelimiterPattern = regexp.MustCompile(`[,;]\S`)
+var (
+	bareDelimiterPattern = regexp.MustCompile(`[,;]\S`)
+	exportHeaderPattern  = regexp.MustCompile(`(\tembedding\t|,embedding,)payload$`)
+)
 
 type csvReader struct {
 	rows    *csv.Reader
@@ -35,6 +38,8 @@ type csvReader struct {
 	unnamed []bool
 	// isWidthKnown says that a row has shown whether the rows are padded beyond the header.
 	isWidthKnown bool
+	// isExport says that the file starts as a CSVWriter's output does.
+	isExport bool
 }
 
 // NewCSVReader reads a table whose first non-blank line is its header. The
@@ -52,8 +57,9 @@ func NewCSVReader(input io.Reader, options ReadOptions) (Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A CSVWriter writes the first kind of header, and no database writes the second.
-	if hasMark && strings.HasSuffix(line, "\tembedding\tpayload") || slices.ContainsFunc(strings.Split(line, "\t"), isQuoted) {
+	r.isExport = hasMark && exportHeaderPattern.MatchString(line)
+	// No database writes a quoted header.
+	if r.isExport && strings.Contains(line, "\t") || slices.ContainsFunc(strings.Split(line, "\t"), isQuoted) {
 		r.lines.dialect = cmp.Or(options.Dialect, CSVDialect)
 	}
 	r.lines.headerLine, r.lastLine = r.lines.lineCount, r.lines.lineCount
@@ -162,11 +168,16 @@ func (r *csvReader) ReadRow() (Row, error) {
 		}
 		line, _ := r.rows.FieldPos(0)
 		r.lastLine = r.lines.headerLine + int64(line)
+		markedCell := cells[0]
 		cells[0] = trimMark(cells[0]) // An appended file may start with a byte order mark.
 		switch {
 		case r.hasMergedRows(cells):
 			return Row{}, fmt.Errorf(`line %d starts a quoted cell that contains whole rows, which suggests a stray quote: `+
 				`enclose such a cell in quotes and write each " in it as "", or use JSON Lines`, r.lastLine)
+		case r.isExport && markedCell != cells[0] && len(cells) == len(r.columns) && !r.isHeader(cells):
+			return Row{Position: r.lastLine, Err: fmt.Errorf("the row starts with %+.64q, whose U+FEFF is part of the id in "+
+				"an export of release 0.4.0 or earlier: export again, write the cell as %.70s, or remove the character",
+				markedCell, escapeCell(markedCell))}, nil
 		case areBlank(cells) || separatorLinePattern.MatchString(r.lines.line):
 		case !r.isHeader(cells):
 			return r.decodeCells(cells), nil
