@@ -59,13 +59,22 @@ The exit status is 0, which the shipped systemd unit does not restart.
 
 **Cost.** If a copy was recovered by mistake, originals of 0.5.0 that meet it exit at each start until the copy is stopped. They lose nothing. Those of 0.6.0 stop only once.
 
-**What remains.** A lost majority serves in these cases, so W42 stays a known issue. `w42_old_lost_nodes_keep_serving.py` shows the first.
+**Two further fixes.** Both cases had been listed as remaining.
+
+- *Both sides have new addresses, and only the lost nodes' `--join` names the other.* Their first call is anonymous, so the survivor had no address to call back. It now answers that call with an empty message.
+  Release 0.5.0 takes that for a node without a cluster, and calls again with its address. The first attempt expected a new handshake for that call, and failed in 3 of 3 runs: the call arrives on the same stream.
+- *`recover` ran beside a serving majority of 0.3.0 or 0.4.0.* It polls the named nodes in the current protocol, which refuses those releases, so they looked dead. A node that was upgraded too early sees exactly that.
+  The command now also asks in the earlier protocol, at the recorded addresses and those of `--join`, and refuses while a named node answers.
+
+**What remains** is the behavior of released binaries that an operator starts after the recovery, against its procedure. W42 stays a known issue, and `w42_old_lost_nodes_keep_serving.py` shows the first case.
 
 - *It runs 0.5.0, and has had no contact since its start.* No release can prevent that. Take a run in which n1 fails for good, and n2 and n3 restart on 0.5.0 without ever having run 0.6.0.
   That release promises to serve, and does. In a second run, n1 is upgraded and recovered out of their reach. Their binaries, disks and messages are the same in both runs, so they serve in the second too.
   A node that has run 0.6.0 has the `unconfirmed` marker, so its first start on 0.5.0 awaits all voters.
-- *Both sides have new addresses, and only the lost nodes' `--join` names the other.* Their calls are anonymous, so the survivor learns no address to call back. This is not proven impossible.
+- *It runs 0.5.0 at unrecorded addresses, and believes that it knows the address of every member.* It then only inspects its `--join` anonymously, and reveals its address only to metadata that retires it. This is from reading,
+  and needs a further lost node that kept its address, so at least four lost nodes.
 - *It runs 0.3.0 or 0.4.0.* Those exit only for metadata that they have stored. They cannot run beside 0.6.0, so this needs an upgrade that stops all nodes, and loses a majority meanwhile.
 
 **Tests.** `TestLostNodesOfThePreviousReleaseExitOnAnyContactAndKeepTheirWrites` has each kind of contact, and then requires the writes that only the stopped nodes had.
 `TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded` now pauses the survivor while it checks that the lost nodes refuse its clients, and also requires their exit.
+`TestMovedLostNodesOfThePreviousReleaseExitIfOnlyTheirJoinNamesTheSurvivor` and `TestSurvivorOfAnOldReleaseIsRecoveredAfterItsUpgrade` cover the two further fixes.

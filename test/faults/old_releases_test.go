@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,6 +108,17 @@ func TestSurvivorOfAnOldReleaseIsRecoveredAfterItsUpgrade(t *testing.T) {
 	runWithOldReleases(t, func(c *testCluster, currentBinary string) {
 		survivor, lost := c.nodes[0], c.getNodes(c.nodes[0])
 		c.waitUntilIndexed()
+		survivor.kill()
+		survivor.restartWith(currentBinary)
+		// W42: the survivor cannot poll the others, which still serve.
+		c.WaitUntil("the recovery is refused", func(ctx context.Context) error {
+			err := survivor.recoverWithout(ctx, lost)
+			require.Error(c.t, err, "the recovery has given up a running majority")
+			if strings.Contains(err.Error(), "names nodes that are running with their data") {
+				return nil
+			}
+			return err
+		})
 		c.processes.Kill()
 		survivor.restartWith(currentBinary)
 		c.WaitUntil("the recovery succeeds", func(ctx context.Context) error { return survivor.recoverWithout(ctx, lost) })

@@ -121,6 +121,26 @@ func TestLostNodesOfThePreviousReleaseExitOnAnyContactAndKeepTheirWrites(t *test
 	}
 }
 
+// W42. The survivor knows none of their addresses, and their first calls are anonymous.
+func TestMovedLostNodesOfThePreviousReleaseExitIfOnlyTheirJoinNamesTheSurvivor(t *testing.T) {
+	t.Parallel()
+	c := startStoppedPreviousRelease(t)
+	survivor := newMovedNode(t, c.nodes[0])
+	restartWithJoin(t, survivor, survivor)
+	c.recoverWithout(survivor, c.nodes[1:]...)
+	survivor.Kill()
+
+	lost := []*localcluster.Node{newNamesake(t, c.nodes[1]), newNamesake(t, c.nodes[2])}
+	for index, member := range lost {
+		member.Binary, member.DataDirectory = getPreviousBinary(t), c.nodes[index+1].DataDirectory
+		member.Join = listPeerAddresses(lost[0], lost[1], survivor)
+	}
+	startNodes(t, lost...)
+	c.connectTo(lost...).putRecords("b", 10)
+	startNodes(t, survivor)
+	requireExitWithData(t, lost...)
+}
+
 func TestImportOfThePreviousReleaseContinuesAfterARecovery(t *testing.T) {
 	t.Parallel()
 	binary, c := getPreviousBinary(t), startClusterWithRecords(t)

@@ -138,10 +138,10 @@ func (t *Transport) serveStream(base *socket, timeout *time.Timer) error {
 	// Each unary call has its own identity.
 	own, isCallStream := t.incarnation.Load(), name == callStreamName
 	sender, refusal := t.checkHandshake(header, own.id, isCallStream)
-	if refusal != nil {
-		t.reportRefusal(header)
-	}
 	handler := t.streamHandlers[name]
+	if refusal != nil && t.reportRefusal(header) && isCallStream {
+		refusal, handler = nil, t.serveUntilIdentified
+	}
 	if refusal == nil && handler == nil {
 		refusal = fmt.Errorf("%s has no stream handler %q", t.config.AdvertiseAddress, name)
 	}

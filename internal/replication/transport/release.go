@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/base/wire"
 )
 
 // handshakeVersion replaces protocolVersion in the identity that opens a Stream. It tells the recipient that
@@ -25,16 +26,39 @@ type Caller struct {
 	Address       string
 }
 
-// WatchPreviousReleaseRefusals makes the transport call report, which must not
-// block, for each Stream with the previous release's handshake that it refuses.
-func (t *Transport) WatchPreviousReleaseRefusals(report func(Caller)) {
+// WatchPreviousReleaseRefusals makes the transport call report, which must not block, for each Stream with the
+// previous release's handshake that it refuses. report returns whether it needs the address that the caller omitted.
+func (t *Transport) WatchPreviousReleaseRefusals(report func(Caller) (needsAddress bool)) {
 	t.onPreviousReleaseRefusal.Store(&report)
 }
 
-func (t *Transport) reportRefusal(header string) {
+func (t *Transport) reportRefusal(header string) (needsAddress bool) {
 	caller, err := decodeIdentity(header)
-	if report := t.onPreviousReleaseRefusal.Load(); report != nil && err == nil && header[0] == protocolVersion {
+	report := t.onPreviousReleaseRefusal.Load()
+	return report != nil && err == nil && header[0] == protocolVersion &&
 		(*report)(Caller{Node: caller.sender, IncarnationID: caller.clusterID, Address: caller.senderAddress})
+}
+
+// serveUntilIdentified answers anonymous calls with an empty message, and invokes no handler. The previous release's
+// discovery takes that for a node without a cluster, and calls again with its own address, which is reported.
+func (t *Transport) serveUntilIdentified(_ context.Context, _ NodeID, stream *Stream) error {
+	server := &callServer{transport: t, stream: stream}
+	for {
+		id, size, err := stream.readCallID()
+		if err != nil || size == 0 || size > maxHelloBytes {
+			return err
+		}
+		var header string
+		if err := stream.readBody(size, func(request []byte) error {
+			decoder := wire.NewDecoder(request)
+			_, _, _ = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadBytes() // The timeout, relay and method.
+			header = string(decoder.ReadBytes())
+			return decoder.Err()
+		}); err != nil || !t.reportRefusal(header) {
+			return err
+		}
+		server.sendResponse(id, new(encodedMessage), nil)
+		stream.WaitUntilDrained()
 	}
 }
 

@@ -81,7 +81,7 @@ type Transport struct {
 	// refusesPreviousRelease is set by AllowPreviousRelease.
 	refusesPreviousRelease atomic.Bool
 	// onPreviousReleaseRefusal is set by WatchPreviousReleaseRefusals.
-	onPreviousReleaseRefusal atomic.Pointer[func(Caller)]
+	onPreviousReleaseRefusal atomic.Pointer[func(Caller) bool]
 	// encodingMutex is held while the encoding of a request above largeRequestBytes exists.
 	encodingMutex sync.Mutex
 	// methods and streamHandlers are immutable after Serve.

@@ -22,9 +22,10 @@ import (
 const maxRefusedCallerCount = 64
 
 // noteRefusedCaller queues the address of caller if it may be a node that this node's incarnation has given up.
-func (d *Discoverer) noteRefusedCaller(caller transport.Caller) {
+// It needs the address of such a node that calls anonymously, because the node may have left its recorded one.
+func (d *Discoverer) noteRefusedCaller(caller transport.Caller) (needsAddress bool) {
 	if d.member.GetState() == nil {
-		return
+		return false
 	}
 	own := d.member.GetIdentity().Incarnation
 	address := own.LostAddresses[caller.Node]
@@ -32,12 +33,13 @@ func (d *Discoverer) noteRefusedCaller(caller transport.Caller) {
 		address = cmp.Or(caller.Address, address)
 	}
 	if address == "" {
-		return
+		return false
 	}
 	select {
 	case d.refusedCallers <- address:
 	default:
 	}
+	return caller.Address == ""
 }
 
 // runRefusedCallerLoop calls back at once, because a starting node waits only one second for its silent members.
@@ -115,4 +117,21 @@ func newExitRequest(state *metadata.State, id transport.NodeID) (*peerpb.Publish
 		return nil, err
 	}
 	return &peerpb.PublishRequest{StateVersion: math.MaxUint64, State: encoded.Data}, nil
+}
+
+// FindEarlierReleaseNodes returns the members of this node's cluster that run an earlier release at any of addresses.
+func (d *Discoverer) FindEarlierReleaseNodes(ctx context.Context, addresses []string) (ids []transport.NodeID) {
+	discover := func(ctx context.Context, address string) (*peerpb.DiscoverResponse, error) {
+		client := peerpb.NewClusterClient(d.config.Transport.GetPreviousReleaseConnection(address))
+		return client.Discover(ctx, &peerpb.DiscoverRequest{})
+	}
+	responses, _ := concurrent.CallInParallel(ctx, identifyTimeout, addresses, discover) // Most are down or upgraded.
+	for _, response := range responses {
+		node := metadata.NewNode(response.Node)
+		if node.BuildVersion < version.Current && response.ClusterId == d.member.GetState().ClusterID {
+			ids = append(ids, node.ID)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }

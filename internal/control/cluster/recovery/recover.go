@@ -63,6 +63,9 @@ func (c *Recoverer) Recover(ctx context.Context, request *lagboundv1.RecoverRequ
 	if err := r.locateSurvivors(ctx); err != nil {
 		return nil, err
 	}
+	if err := r.checkEarlierReleasesStopped(ctx); err != nil {
+		return nil, err
+	}
 	plan, err := r.inspectSurvivors(ctx)
 	if err != nil {
 		return nil, err
@@ -134,6 +137,23 @@ func newNotLostError(names ...string) error {
 	slices.Sort(names)
 	return apierror.New(apierror.InvalidArgument,
 		"the request names nodes that are running with their data: %s", strings.Join(names, ", "))
+}
+
+// checkEarlierReleasesStopped finds the running lost nodes that inspectSurvivors cannot poll, because their
+// release does not run beside this one. No later message stops such a node.
+func (r *recovery) checkEarlierReleasesStopped(ctx context.Context) error {
+	if r.state.IsFinalized() {
+		return nil
+	}
+	discoverer := r.recoverer.config.Discoverer
+	addresses := slices.Concat(r.state.ListPeerAddresses(), discoverer.ListSeeds())
+	running := slices.DeleteFunc(discoverer.FindEarlierReleaseNodes(ctx, addresses), func(id transport.NodeID) bool {
+		return !slices.Contains(r.lost, id)
+	})
+	if len(running) > 0 {
+		return newNotLostError(r.state.ListNames(running)...)
+	}
+	return nil
 }
 
 func (r *recovery) inspectSurvivors(ctx context.Context) (*recoveryPlan, error) {
