@@ -99,13 +99,26 @@ func newS3Storage(bucketAndPrefix string, config S3Config) (Storage, error) {
 
 func newCredentialsProvider(config S3Config) (aws.CredentialsProvider, error) {
 	if config.CredentialsCommand != "" {
-		return processcreds.NewProvider(config.CredentialsCommand), nil
+		return credentialsCommand{processcreds.NewProvider(config.CredentialsCommand)}, nil
 	}
 	if config.AccessKeyID == "" || config.SecretAccessKey == "" {
 		return nil, errors.New("an s3:// location needs the environment variables AWS_ACCESS_KEY_ID and " +
 			"AWS_SECRET_ACCESS_KEY, or --s3-credentials-command")
 	}
 	return credentials.NewStaticCredentialsProvider(config.AccessKeyID, config.SecretAccessKey, config.SessionToken), nil
+}
+
+// credentialsCommand keeps the command's output, which holds the secret key, out of errors.
+type credentialsCommand struct{ provider *processcreds.Provider }
+
+func (c credentialsCommand) Retrieve(ctx context.Context) (aws.Credentials, error) {
+	keys, err := c.provider.Retrieve(ctx)
+	// The SDK has no type for this error, and wraps the decoder's in a message that quotes the output.
+	failure, ok := errors.AsType[*processcreds.ProviderError](err)
+	if ok && strings.HasPrefix(failure.Err.Error(), "parse failed") {
+		return keys, fmt.Errorf("its output is not the JSON of a credential_process: %w", errors.Unwrap(failure.Err))
+	}
+	return keys, err
 }
 
 func getAmazonHost(region string) string {

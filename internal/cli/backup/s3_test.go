@@ -153,3 +153,20 @@ func TestExpiredCredentialsAreRenewedByTheCommand(t *testing.T) {
 	withoutCommand := openFakeS3(t, S3Config{SessionToken: "first", RetryTimeout: time.Hour}, checkToken)
 	require.ErrorIs(t, withoutCommand.WriteObject(t.Context(), "object", nil), errExpiredCredentials)
 }
+
+func TestMalformedCredentialsAreNotInTheError(t *testing.T) {
+	const keys = `{"Version": 1, "AccessKeyId": "key", "SecretAccessKey": "hunter2"`
+	for name, output := range map[string]string{
+		"a warning before them": "Warning: the profile is deprecated\n" + keys + "}",
+		"truncated":             keys,
+		"invalid expiration":    keys + `, "Expiration": "tomorrow"}`,
+		"environment variables": "export AWS_SECRET_ACCESS_KEY=hunter2",
+	} {
+		path := filepath.Join(t.TempDir(), "credentials")
+		require.NoError(t, os.WriteFile(path, []byte(output), 0o600))
+		storage := openFakeS3(t, S3Config{CredentialsCommand: fmt.Sprintf("cat %q", path)}, nil)
+		err := storage.WriteObject(t.Context(), "object", nil)
+		require.NotContains(t, fmt.Sprint(err), "hunter2", name)
+		require.ErrorContains(t, err, "its output is not the JSON of a credential_process", name)
+	}
+}
