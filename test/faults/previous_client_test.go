@@ -45,3 +45,24 @@ func TestClientOfThePreviousReleaseWorks(t *testing.T) {
 	require.Contains(t, runCommand("verify --json"), `"record_count":1`)
 	require.Contains(t, runCommand("status"), "keyword_list")
 }
+
+func TestBackupAndRestoreWorkWithNodesOfThePreviousRelease(t *testing.T) {
+	currentBinary := prepareUpgrade(t)
+	t.Parallel()
+	startNode := func() *testCluster {
+		c := &testCluster{t: t, processes: clustertest.NewCluster(t, localcluster.Config{NodeCount: 1})}
+		node := c.processes.GetNodes()[0]
+		node.Binary = *previousBinary
+		require.NoError(t, node.Start())
+		return c
+	}
+	source, target, backupPath := startNode(), startNode(), filepath.Join(t.TempDir(), "backup")
+	source.requireCommand(*previousBinary, "init", "--replicas", "1", "--dimensions", "2")
+	source.requireCommand(*previousBinary, "put", "a", `{"fields":{"seller":"s1"},"embedding":[1,0],"payload":"text"}`)
+	source.requireCommand(currentBinary, "backup", backupPath)
+	target.requireCommand(currentBinary, "restore", "--replicas", "1", backupPath)
+
+	readArguments := []string{"get", "a", "--json"}
+	expected := source.requireCommand(*previousBinary, readArguments...)
+	require.JSONEq(t, expected, target.requireCommand(*previousBinary, readArguments...))
+}

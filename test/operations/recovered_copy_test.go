@@ -72,6 +72,36 @@ func TestOriginalsKeepTheirWritesOnMeetingARecoveredCopy(t *testing.T) {
 	}
 }
 
+func TestOriginalsKeepTheirWritesIfOnlyTheirJoinNamesARecoveredCopy(t *testing.T) {
+	t.Parallel()
+	for name, hasLeader := range map[string]bool{"the copy serves": true, "the copy has no leader": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startClusterWithRecords(t)
+			c.Kill()
+			copied, originals := c.recoverCopy(), c.nodes[1:]
+			if !hasLeader {
+				copied.Kill()
+				copied = newMovedNode(t, copied)
+				startNodes(t, copied)
+				c.waitUntilNotReady(copied, "is the only voter")
+			}
+			startNodes(t, originals...)
+			c.putRecords("b", 10)
+			killNodes(originals...)
+			for _, node := range originals {
+				restartWithJoin(t, node, copied)
+			}
+			c.requireStopped(originals...)
+
+			startNodes(t, c.nodes[0])
+			c.requireHealthy(20)
+			require.Len(t, c.readVersions("b", 10), 10)
+			c.requireNoRetiredData()
+		})
+	}
+}
+
 func TestResumeUndoesTheStopForARecoveredCopy(t *testing.T) {
 	t.Parallel()
 	c := startClusterWithRecords(t)
