@@ -37,6 +37,15 @@ type expectations struct {
 	ExpiryTime string `json:"expiry_time"`
 	// Split is set in fixtures since 0.4.0.
 	Split storedSplit `json:"split"`
+
+	// The remaining members are set since 0.6.0.
+	Schema []byte `json:"schema"`
+	// DeleteMarkers has the source version of each deleted id that has one.
+	DeleteMarkers map[string]uint64 `json:"delete_markers"`
+	// UpdatedCounts has the updated_count of each update ID.
+	UpdatedCounts map[string]uint64 `json:"updated_counts"`
+	// PartitionCursors together have the changes of ChangeCursor.
+	PartitionCursors []string `json:"partition_cursors"`
 }
 
 func encodeMessage(t *testing.T, message proto.Message) []byte {

@@ -2,12 +2,16 @@ package compatibility
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/internal/node"
@@ -31,7 +35,13 @@ type testNode struct {
 
 // startNode starts a node whose data directory is directory/n1. It gets new ports, which for existing data is a move.
 func startNode(t *testing.T, directory string, arguments ...string) *testNode {
-	clusterConfig := localcluster.Config{Binary: os.Args[0], Directory: directory, NodeCount: 1, Arguments: arguments}
+	return startNodeWithLimit(t, directory, 0, arguments...)
+}
+
+func startNodeWithLimit(t *testing.T, directory string, memoryLimit int64, arguments ...string) *testNode {
+	clusterConfig := localcluster.Config{
+		Binary: os.Args[0], Directory: directory, NodeCount: 1, MemoryLimit: memoryLimit, Arguments: arguments,
+	}
 	state, err := node.ReadClusterState(filepath.Join(directory, "n1"))
 	require.NoError(t, err)
 	if state != nil {
@@ -63,4 +73,16 @@ func (n *testNode) requireReady() {
 	ctx, cancel := context.WithTimeout(n.t.Context(), clustertest.WaitTimeout)
 	defer cancel()
 	require.NoError(n.t, n.WaitUntilReady(ctx))
+}
+
+func (n *testNode) getStatus() *lagboundv1.StatusResponse {
+	status, err := n.client.Status(n.t.Context(), &lagboundv1.StatusRequest{})
+	require.NoError(n.t, err)
+	return status
+}
+
+// hasShortImageCodes reports whether all codes of the embedding imageName have 4 bits.
+func (n *testNode) hasShortImageCodes() bool {
+	_, metrics, err := clustertest.SendHTTP(n.t.Context(), n.cluster, http.MethodGet, n.GetURL("/metrics"), "", "")
+	return err == nil && strings.Contains(metrics, fmt.Sprintf("lagbound_short_code_ratio{embedding=%q} 1\n", imageName))
 }

@@ -4,13 +4,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/test/clustertest"
 )
 
 func TestReleasedFixtures(t *testing.T) {
@@ -33,9 +36,11 @@ func checkFixture(t *testing.T, path string) {
 		log, err := os.ReadFile(node.LogPath)
 		require.NoError(t, err)
 		require.Contains(t, string(log), "loaded the index checkpoint")
-		status, err := node.client.Status(t.Context(), &lagboundv1.StatusRequest{})
-		require.NoError(t, err)
-		require.Len(t, status.Shards, expected.ShardCount)
+		require.Len(t, node.getStatus().Shards, expected.ShardCount)
+		if expected.Schema != nil {
+			// A rebuilt index would have int8 codes, because this node has more memory than the writer.
+			require.Eventually(t, node.hasShortImageCodes, clustertest.WaitTimeout, clustertest.PollInterval)
+		}
 		node.checkChanges(expected)
 		node.checkSavedResults(expected)
 		node.checkContents(expected)
@@ -48,27 +53,40 @@ func checkFixture(t *testing.T, path string) {
 }
 
 func (n *testNode) checkChanges(expected expectations) {
+	require.Equal(n.t, expected.Changes, n.readChangeVersions([]string{expected.ChangeCursor}))
+	if expected.PartitionCursors != nil {
+		require.Equal(n.t, expected.Changes, n.readChangeVersions(slices.Clone(expected.PartitionCursors)))
+	}
+}
+
+// readChangeVersions advances each of cursors to the end of the feed, and returns the versions of each id.
+func (n *testNode) readChangeVersions(cursors []string) map[string][]uint64 {
 	changes := map[string][]uint64{}
-	for cursor := expected.ChangeCursor; ; {
-		page, err := n.client.ReadChanges(n.t.Context(), &lagboundv1.ReadChangesRequest{Cursor: cursor})
+	for len(cursors) > 0 {
+		page, err := n.client.ReadChanges(n.t.Context(), &lagboundv1.ReadChangesRequest{Cursor: cursors[0]})
 		require.NoError(n.t, err)
-		if len(page.Changes) == 0 {
-			break
-		}
 		for _, change := range page.Changes {
 			changes[change.Record.Id] = append(changes[change.Record.Id], change.Record.Version)
 		}
-		cursor = page.Cursor
+		if cursors[0] = page.Cursor; len(page.Changes) == 0 {
+			cursors = cursors[1:]
+		}
 	}
-	require.Equal(n.t, expected.Changes, changes)
+	return changes
 }
 
-// checkSavedResults checks the results of the purge and of the idempotency key.
+// checkSavedResults checks the results of the jobs and of the idempotency key.
 func (n *testNode) checkSavedResults(expected expectations) {
 	purge, err := n.client.GetPurge(n.t.Context(), &lagboundv1.GetPurgeRequest{PurgeId: expected.PurgeID})
 	require.NoError(n.t, err)
 	require.Equal(n.t, lagboundv1.PurgeState_PURGE_STATE_DONE, purge.State)
 	require.Equal(n.t, expected.PurgedCount, purge.DeletedCount)
+	for updateID, updatedCount := range expected.UpdatedCounts {
+		update, err := n.client.GetUpdate(n.t.Context(), &lagboundv1.GetUpdateRequest{UpdateId: updateID})
+		require.NoError(n.t, err)
+		require.Equal(n.t, lagboundv1.PurgeState_PURGE_STATE_DONE, update.State)
+		require.Equal(n.t, updatedCount, update.UpdatedCount)
+	}
 
 	request := &lagboundv1.WriteRequest{}
 	require.NoError(n.t, proto.Unmarshal(expected.IdempotentRequest, request))
@@ -86,24 +104,23 @@ func (n *testNode) checkSavedResults(expected expectations) {
 // checkContents checks every record by key and through the indexes, and then replaces some.
 func (n *testNode) checkContents(expected expectations) {
 	t, ctx := n.t, n.t.Context()
-	var brandCount uint64
+	var records []*lagboundv1.Record
 	sizeCounts := map[string]uint64{}
 	for id, encoded := range expected.Records {
 		response, err := n.client.Get(ctx, &lagboundv1.GetRequest{Id: id})
 		require.NoError(t, err)
 		requireEqualMessage(t, encoded, response.Record)
-		if response.Record.Fields["brand"].GetKeyword() == "é1" {
-			brandCount++
-		}
+		records = append(records, response.Record)
 		sizes := slices.Sorted(slices.Values(response.Record.Fields["sizes"].GetKeywordList().GetKeywords()))
 		for _, size := range slices.Compact(sizes) {
 			sizeCounts[size]++
 		}
 		if embedding := response.Record.Embedding; embedding != nil {
-			nearest, err := n.client.Search(ctx, &lagboundv1.SearchRequest{Embedding: embedding, Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG})
-			require.NoError(t, err)
-			require.NotEmpty(t, nearest.Records)
-			require.Equal(t, id, nearest.Records[0].Id)
+			n.requireNearest(id, "", embedding)
+		}
+		// A sample is enough, because verify compares every code with its record.
+		if embedding := response.Record.Embeddings[imageName]; embedding != nil && strings.HasSuffix(id, "3") {
+			n.requireNearest(id, imageName, embedding.Values)
 		}
 	}
 	for ids := range slices.Chunk(expected.DeletedIDs, 1000) {
@@ -114,17 +131,70 @@ func (n *testNode) checkContents(expected expectations) {
 		}
 	}
 	require.EqualValues(t, len(expected.Records), n.countRecords(nil))
-	require.Equal(t, brandCount, n.countRecords(map[string]*lagboundv1.Condition{"brand": client.Equal("é1")}))
+	n.requireMatchCount(records, "brand", client.Equal("é1"), func(f client.Fields) bool { return f["brand"].GetKeyword() == "é1" })
 	for size, count := range sizeCounts {
 		require.Equal(t, count, n.countRecords(client.Filter{"sizes": client.Equal(size)}), size)
 	}
-	status, err := n.client.Status(ctx, &lagboundv1.StatusRequest{})
-	require.NoError(t, err)
-	require.Equal(t, expected.ExpiryTime, status.Expiry.GetDailyAt())
-	_, err = n.client.Count(ctx, &lagboundv1.CountRequest{Filter: map[string]*lagboundv1.Condition{"seller": client.Equal("s1")}})
+	require.Equal(t, expected.ExpiryTime, n.getStatus().Expiry.GetDailyAt())
+	if expected.Schema != nil {
+		requireEqualMessage(t, expected.Schema, n.getStatus().Schema)
+		n.checkTypedFields(records)
+	}
+	n.checkDeleteMarkers(expected)
+	_, err := n.client.Count(ctx, &lagboundv1.CountRequest{Filter: client.Filter{"seller": client.Equal("s1")}})
 	require.ErrorContains(t, err, "was dropped")
 	n.runCommand("verify")
 	n.checkVersionsRise(expected)
+}
+
+func (n *testNode) requireNearest(id, embeddingName string, embedding []float32) {
+	nearest, err := n.client.Search(n.t.Context(), &lagboundv1.SearchRequest{
+		Embedding: embedding, Using: embeddingName, K: new(uint32(1)), Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG,
+	})
+	require.NoError(n.t, err)
+	require.NotEmpty(n.t, nearest.Records)
+	require.Equal(n.t, id, nearest.Records[0].Id)
+}
+
+// requireMatchCount requires that the condition on key counts the records whose fields pass isMatch, and that some do.
+func (n *testNode) requireMatchCount(
+	records []*lagboundv1.Record, key string, condition *lagboundv1.Condition, isMatch func(client.Fields) bool,
+) {
+	matches := slices.DeleteFunc(slices.Clone(records), func(r *lagboundv1.Record) bool { return !isMatch(r.Fields) })
+	require.NotEmpty(n.t, matches, key)
+	require.EqualValues(n.t, len(matches), n.countRecords(client.Filter{key: condition}), "%s: %v", key, condition)
+}
+
+// checkTypedFields checks the indexes of the field types that 0.6.0 added.
+func (n *testNode) checkTypedFields(records []*lagboundv1.Record) {
+	n.requireMatchCount(records, "rating", client.LessThan(-0.5), func(f client.Fields) bool {
+		return f["rating"].GetFloat64() < -0.5
+	})
+	n.requireMatchCount(records, "promoted", client.Equal(true), func(f client.Fields) bool {
+		return f["promoted"].GetBool()
+	})
+	n.requireMatchCount(records, "listed_at", client.LessThan(time.Unix(0, 0)), func(f client.Fields) bool {
+		return f["listed_at"].GetTimestampMicros() < 0
+	})
+	n.requireMatchCount(records, "location", client.Within(-20, -100, 1000), func(f client.Fields) bool {
+		return f["location"].GetGeoPoint().GetLat() == -20 && f["location"].GetGeoPoint().GetLon() == -100
+	})
+	// These queries need a synonym, the language's stems, folded accents, pairs of ideographs and joined parts.
+	for query, word := range map[string]string{
+		"blazer": "jackets", "boot": "boots", "hermes": "Hermès", "東京": "東京", "tshirt": "t-shirt",
+	} {
+		n.requireMatchCount(records, "$text", client.MatchText(query), func(f client.Fields) bool {
+			return strings.Contains(f["title"].GetText()+f["description"].GetText(), word)
+		})
+	}
+}
+
+func (n *testNode) checkDeleteMarkers(expected expectations) {
+	for id, sourceVersion := range expected.DeleteMarkers {
+		response, err := n.client.Put(n.t.Context(), &lagboundv1.PutRequest{Id: id, SourceVersion: &sourceVersion})
+		require.NoError(n.t, err)
+		require.False(n.t, response.Applied, id)
+	}
 }
 
 func (n *testNode) checkVersionsRise(expected expectations) {

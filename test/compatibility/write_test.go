@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -18,8 +17,10 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/storage/store"
+	"github.com/lagbound/lagbound/test/clustertest"
 )
 
 var shouldSave = flag.Bool("save", false, "save this version's fixture as testdata/VERSION.zip")
@@ -33,8 +34,12 @@ const (
 	roundSize = 200
 	// Each round upserts one listing, whose numbers start at firstUpsertNumber.
 	firstUpsertNumber = 8000
-	// cellRecordCount further listings make the index create cells.
-	cellRecordCount = 2800
+	// cellRecordCount further listings make the index create cells, and are enough for 4-bit codes.
+	cellRecordCount = 4200
+	// imageName is a float16 embedding, whose index has 4-bit codes. It repeats randomImageDimensions values.
+	imageName, imageDimensions, randomImageDimensions = "image", 256, 16
+	// droppedName is an embedding that fills the index memory until it is dropped.
+	droppedName, droppedDimensions = "dropped", 1536
 )
 
 func TestWriteFixture(t *testing.T) {
@@ -52,28 +57,33 @@ func TestWriteFixture(t *testing.T) {
 // in the checkpoints, the second in the data log, and the third only in the Raft log.
 func writeFixture(t *testing.T, path string) {
 	directory := t.TempDir()
-	w := &fixtureWriter{testNode: startNode(t, directory), random: rand.New(rand.NewPCG(1, 2)), records: map[string]*lagboundv1.Record{}}
-	w.runCommand("init", "--replicas=1", "--metric=l2",
-		"--shards", strconv.Itoa(shardCount-1), "--dimensions", strconv.Itoa(dimensions))
-	w.runCommand("index", "add", "brand", "keyword")
-	w.runCommand("index", "drop", "seller")
-	w.runCommand("index", "add", "sizes", "keyword_list")
-	w.expected.ExpiryTime = "03:30"
-	w.runCommand("expiry", "set", "expires_at", "--daily-at", w.expected.ExpiryTime)
+	w := &fixtureWriter{
+		testNode:       startNodeWithLimit(t, directory, memory.MinLimit),
+		random:         rand.New(rand.NewPCG(1, 2)),
+		records:        map[string]*lagboundv1.Record{},
+		sourceVersions: map[string]uint64{},
+		expected:       expectations{DeleteMarkers: map[string]uint64{}, UpdatedCounts: map[string]uint64{}},
+	}
+	w.createSchema()
 	w.writeRound(0)
 	w.splitShard()
 	w.createListings(1000, cellRecordCount)
 	w.writeIdempotently()
+	w.convertImageCodes()
 	w.forceStoreCheckpoint()
+	// The blobs of these listings follow the payloads in a file of the Raft log, which the store shares.
+	w.createListings(6000, roundSize)
 	w.purgeCategory("c0")
+	w.promoteCategory("c1")
 	require.NoError(t, w.Stop(t.Context()))
 	earlierCopy := t.TempDir()
 	copyIndexCheckpoint(t, w.DataDirectory, earlierCopy)
 
 	w.restartNode()
-	response, err := w.client.ReadChanges(t.Context(), &lagboundv1.ReadChangesRequest{})
-	require.NoError(t, err)
-	w.expected.ChangeCursor, w.expected.Changes = response.Cursor, map[string][]uint64{}
+	w.expected.ChangeCursor, w.expected.Changes = w.getCursor(nil), map[string][]uint64{}
+	for index := range uint32(2) {
+		w.expected.PartitionCursors = append(w.expected.PartitionCursors, w.getCursor(&lagboundv1.Partition{Index: index, Count: 2}))
+	}
 	w.writeRound(1)
 	require.NoError(t, w.Stop(t.Context()))
 
@@ -83,12 +93,18 @@ func writeFixture(t *testing.T, path string) {
 	w.runPurge(client.Filter{"$or": client.AnyOf(
 		client.Filter{"sizes": client.All("z0", "absent")}, client.Filter{
 			"$id": client.In("absent"), "brand": client.Exists(false),
+			"$embedding": client.HasEmbedding(imageName, true), "location": client.Within(0, 0, 1000),
 		},
 	)})
+	w.promoteCategory("c2")
+	w.expected.Schema = encodeMessage(t, w.getStatus().Schema)
 	w.runCommand("backup", filepath.Join(directory, backupName))
 	// The store ignores the part of its log that it has not synced.
 	w.Kill()
 	requireStoredRoundCount(t, directory, 2)
+	sharedFiles, err := filepath.Glob(filepath.Join(directory, storePath, "log/*.shared"))
+	require.NoError(t, err)
+	require.NotEmpty(t, sharedFiles)
 	copyIndexCheckpoint(t, earlierCopy, w.DataDirectory)
 	markSplitIncomplete(t, directory)
 	w.expected.Split = readSplit(t, directory)
@@ -127,9 +143,11 @@ func copyIndexCheckpoint(t *testing.T, source, destination string) {
 // fixtureWriter derives the expected records from its writes, without reading them.
 type fixtureWriter struct {
 	*testNode
-	random   *rand.Rand
-	records  map[string]*lagboundv1.Record
-	expected expectations
+	random  *rand.Rand
+	records map[string]*lagboundv1.Record
+	// sourceVersions includes those of deleted ids.
+	sourceVersions map[string]uint64
+	expected       expectations
 }
 
 func (w *fixtureWriter) restartNode() {
@@ -137,89 +155,70 @@ func (w *fixtureWriter) restartNode() {
 	w.requireReady()
 }
 
-func (w *fixtureWriter) generateEmbedding() []float32 {
-	embedding := make([]float32, randomDimensions)
-	for i := range embedding {
-		embedding[i] = float32(w.random.NormFloat64())
+func (w *fixtureWriter) createSchema() {
+	w.runCommand("init", "--replicas=1", "--metric=l2",
+		"--shards", strconv.Itoa(shardCount-1), "--dimensions", strconv.Itoa(dimensions))
+	for _, field := range []string{
+		"brand keyword", "sizes keyword_list", "rating float64", "promoted bool", "listed_at timestamp",
+		"location geo_point", "title text --weight=3 --mean-length=4", "description text",
+	} {
+		w.runCommand(strings.Fields("index add " + field)...)
 	}
-	embedding = slices.Repeat(embedding, dimensions/randomDimensions)
-	switch w.random.IntN(5) {
-	case 0: // An outlier needs an extended code.
-		embedding[0] += 2000
-	case 1: // An offset in every dimension needs a center.
-		for i := range embedding {
-			embedding[i] += 100
+	w.runCommand("index", "drop", "seller")
+	w.runCommand("text", "set", "--language=en", "--synonyms=blazer,jacket")
+	w.runCommand("embedding", "add", imageName, "--element-type=float16", "--dimensions", strconv.Itoa(imageDimensions))
+	w.expected.ExpiryTime = "03:30"
+	w.runCommand("expiry", "set", "expires_at", "--daily-at", w.expected.ExpiryTime)
+}
+
+func (w *fixtureWriter) getCursor(partition *lagboundv1.Partition) string {
+	response, err := w.client.ReadChanges(w.t.Context(), &lagboundv1.ReadChangesRequest{Partition: partition})
+	require.NoError(w.t, err)
+	return response.Cursor
+}
+
+// convertImageCodes writes another embedding until the index memory is so full that the codes of imageName
+// are converted, and then drops it.
+func (w *fixtureWriter) convertImageCodes() {
+	const batchSize = 20
+	w.runCommand("embedding", "add", droppedName, "--dimensions", strconv.Itoa(droppedDimensions))
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(w.records)), batchSize) {
+		if w.hasShortImageCodes() {
+			break
+		}
+		request := &lagboundv1.WriteRequest{}
+		for _, id := range ids {
+			request.Operations = append(request.Operations, &lagboundv1.Operation{
+				Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: id,
+				Embeddings: map[string]*lagboundv1.Embedding{droppedName: w.generateNamedEmbedding(droppedDimensions)},
+			})
+		}
+		w.writeBatch(request)
+	}
+	require.Eventually(w.t, w.hasShortImageCodes, clustertest.WaitTimeout, clustertest.PollInterval)
+	w.runCommand("embedding", "drop", droppedName)
+	for _, record := range w.records {
+		delete(record.Embeddings, droppedName)
+	}
+}
+
+// promoteCategory runs an update by filter. It reads the new versions, which the update does not return.
+func (w *fixtureWriter) promoteCategory(category string) {
+	fields := client.Fields{"promoted": client.Bool(true)}
+	response, err := w.client.CreateUpdate(w.t.Context(), &lagboundv1.CreateUpdateRequest{
+		Filter: client.Filter{"category": client.Equal(category)}, Fields: fields,
+	})
+	require.NoError(w.t, err)
+	w.runCommand("update", "status", response.UpdateId, "--wait")
+	for id, record := range w.records {
+		if record.Fields["category"].GetKeyword() == category {
+			current, err := w.client.Get(w.t.Context(), &lagboundv1.GetRequest{Id: id})
+			require.NoError(w.t, err)
+			patch := &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: id, Fields: fields}
+			w.applyOperation(patch, current.Record.Version)
+			w.expected.UpdatedCounts[response.UpdateId]++
 		}
 	}
-	return embedding
-}
-
-func (w *fixtureWriter) generatePut(number int) *lagboundv1.Operation {
-	put := &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", number), Fields: map[string]*lagboundv1.Value{
-		"price": client.Int64(int64(number - 50)), "expires_at": client.Int64(math.MaxInt64 - int64(number)),
-		"seller": client.Keyword(fmt.Sprint("s", number%13)), "category": client.Keyword(fmt.Sprint("c", number%10)),
-		"brand": client.Keyword(fmt.Sprint("é", number%3)),
-	}}
-	if number%4 != 0 {
-		put.Fields["sizes"] = w.generateList()
-	}
-	if number%7 != 0 {
-		put.Embedding = w.generateEmbedding()
-	}
-	if number%101 == 1 {
-		put.Payload = strconv.Quote(strings.Repeat(fmt.Sprint("text ", number), 7000))
-	} else if number%3 != 0 {
-		put.Payload = fmt.Sprintf(`{"title":  "Listing %d"}`, number)
-	}
-	return put
-}
-
-// generateList returns up to two blocks of the index, from more keywords than have a bitmap.
-func (w *fixtureWriter) generateList() *lagboundv1.Value {
-	keywords := make([]string, 1+w.random.IntN(9))
-	for i := range keywords {
-		keywords[i] = fmt.Sprint("z", w.random.IntN(80))
-	}
-	return client.KeywordList(keywords...)
-}
-
-func (w *fixtureWriter) createListings(firstNumber, count int) {
-	var operations []*lagboundv1.Operation
-	for i := range count {
-		operations = append(operations, w.generatePut(firstNumber+i))
-	}
-	for batch := range slices.Chunk(operations, roundSize) {
-		w.writeBatch(&lagboundv1.WriteRequest{Operations: batch})
-	}
-}
-
-// writeRound creates listings, then patches and deletes some of every round so far.
-func (w *fixtureWriter) writeRound(round int) {
-	w.createListings(round*roundSize, roundSize)
-	upsert := w.generatePut(firstUpsertNumber + round)
-	upsert.Op, upsert.Upsert = lagboundv1.OperationKind_OPERATION_KIND_PATCH, true
-	operations := []*lagboundv1.Operation{upsert}
-	for number := range (round + 1) * roundSize {
-		operation := &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: fmt.Sprint("m", number)}
-		switch w.random.IntN(20) {
-		case 0:
-			operation.Op = lagboundv1.OperationKind_OPERATION_KIND_DELETE
-		case 1:
-			operation.Fields = map[string]*lagboundv1.Value{"price": client.Int64(w.random.Int64N(1000)), "brand": client.Null()}
-		case 2:
-			operation.Embedding, operation.ClearPayload = w.generateEmbedding(), true
-		case 3:
-			operation.Payload, operation.ClearEmbedding = "[1.50]", true
-		case 4:
-			operation.Fields, operation.ReplaceFields = client.Fields{"sizes": w.generateList()}, true
-		default:
-			continue
-		}
-		if w.records[operation.Id] != nil {
-			operations = append(operations, operation)
-		}
-	}
-	w.writeBatch(&lagboundv1.WriteRequest{Operations: operations})
 }
 
 func (w *fixtureWriter) writeIdempotently() {
@@ -227,7 +226,9 @@ func (w *fixtureWriter) writeIdempotently() {
 	request := &lagboundv1.WriteRequest{Operations: operations, IdempotencyKey: "fixture"}
 	w.expected.IdempotentRequest = encodeMessage(w.t, request)
 	w.expected.IdempotentResponse = encodeMessage(w.t, w.writeBatch(request))
-	w.writeBatch(&lagboundv1.WriteRequest{Operations: []*lagboundv1.Operation{w.generatePut(9001), {Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: "m9002"}}})
+	w.writeBatch(&lagboundv1.WriteRequest{Operations: []*lagboundv1.Operation{
+		w.generatePut(9001), {Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: "m9002"},
+	}})
 }
 
 // forceStoreCheckpoint writes the 64 MiB of data log after which the store saves
@@ -270,47 +271,5 @@ func (w *fixtureWriter) purgeCategory(category string) {
 			w.removeRecord(id)
 			w.expected.PurgedCount++
 		}
-	}
-}
-
-func (w *fixtureWriter) writeBatch(request *lagboundv1.WriteRequest) *lagboundv1.WriteResponse {
-	response, err := w.client.Write(w.t.Context(), request)
-	require.NoError(w.t, err)
-	for i, operation := range request.Operations {
-		result := response.Results[i]
-		require.Nil(w.t, result.Error)
-		w.applyOperation(operation, result.Version)
-		if w.expected.Changes != nil {
-			w.expected.Changes[operation.Id] = append(w.expected.Changes[operation.Id], result.Version)
-		}
-	}
-	return response
-}
-
-func (w *fixtureWriter) removeRecord(id string) {
-	delete(w.records, id)
-	w.expected.DeletedIDs = append(w.expected.DeletedIDs, id)
-}
-
-func (w *fixtureWriter) applyOperation(operation *lagboundv1.Operation, version uint64) {
-	if operation.Op == lagboundv1.OperationKind_OPERATION_KIND_DELETE {
-		w.removeRecord(operation.Id)
-		return
-	}
-	if operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT || w.records[operation.Id] == nil {
-		w.records[operation.Id] = &lagboundv1.Record{Id: operation.Id, Fields: map[string]*lagboundv1.Value{}}
-	}
-	record := w.records[operation.Id]
-	record.Version = version
-	if operation.ReplaceFields {
-		clear(record.Fields)
-	}
-	maps.Copy(record.Fields, operation.Fields)
-	maps.DeleteFunc(record.Fields, func(_ string, value *lagboundv1.Value) bool { return value.Kind == nil })
-	if operation.Embedding != nil || operation.ClearEmbedding {
-		record.Embedding = operation.Embedding
-	}
-	if operation.Payload != "" || operation.ClearPayload {
-		record.Payload = operation.Payload
 	}
 }
