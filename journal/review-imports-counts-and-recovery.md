@@ -19,7 +19,8 @@ It used builds of 4ebfc395 and of the fix of [R241](bugs/R241-syntax-error-names
 ## Two results that looked wrong
 
 - One hybrid score had a rank of 6 where 8 was expected. The three requests of that check went to random nodes seconds after writes, when [term statistics](../docs/guides/text-search.md#term-statistics) may differ.
-  With all three at one node, 2,027 of 2,027 were equal, while the text ranking differed at another node 2 times. That explains it, but the case itself was not reproduced.
+  With all three at one node, 2,027 of 2,027 were equal, while the text ranking differed at another node 2 times. A later test reproduced it, on 5 nodes and within a second of each round of writes.
+  The original check failed in 43 of 8,863 searches. In all 43, the nodes gave one record different text scores, and in all 8,863 the hybrid scores were the sums over the answering node's own rankings.
 - A lost majority that was paused instead of powered off served deleted records, and acknowledged writes, for up to 1.0 s after it continued.
   The [guarantees](../docs/reference/guarantees.md#a-recovery) allow seconds. No lost node served after a restart beside running survivors.
 

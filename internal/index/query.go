@@ -40,9 +40,12 @@ type query struct {
 	*rowtable.Reader
 	order   *fieldindex.Order
 	results rowtable.TopN[record.Position]
-	// orderedWalk is nil if collecting every match is expected to cost less.
-	orderedWalk *fieldindex.Walk
-	collection  rowtable.CollectionPlan
+	// setWalkEnd, if not nil, ends the current walk at the last result.
+	setWalkEnd func(last record.Position)
+	matchCount int
+	collection rowtable.CollectionPlan
+	// firstWalk is that of the first sort key.
+	firstWalk *fieldindex.Walk
 }
 
 // Query returns the positions of the first matches in the requested order.
@@ -61,13 +64,10 @@ func (x *Index) Query(ctx context.Context, request QueryRequest) ([]record.Posit
 	defer q.Close()
 	err = q.Begin(request.Scope, func() error { return q.plan(&request) })
 	complete := false
-	if err == nil && q.orderedWalk != nil {
-		// A filter that correlates with the order makes the walk run long.
-		complete, err = q.WalkRows(q.orderedWalk, 2*q.collection.Cost, request.Limit, q.offerRows)
-	} else if err == nil && request.Order.Near != nil && !request.Order.Descending {
-		complete, err = q.walkCircles()
+	if err == nil {
+		complete, err = q.walkSortKeys()
 	}
-	if err == nil && !complete {
+	if q.setWalkEnd = nil; err == nil && !complete {
 		err = q.CollectRows(q.collection, q.offerRows)
 	}
 	if err != nil {
@@ -103,14 +103,11 @@ func (q *query) plan(request *QueryRequest) (err error) {
 		}
 		q.results.After = &after
 	}
-	matchCount := q.Matcher.Estimate()
-	q.results.Grow(min(2*min(request.Limit, record.MaxResultCount), matchCount))
+	q.matchCount = q.Matcher.Estimate()
+	q.results.Grow(min(2*min(request.Limit, record.MaxResultCount), q.matchCount))
 	q.collection = q.PlanCollection()
-	q.collection.Cost += matchCost * matchCount
-	walk := q.Matcher.NewOrderedWalk(q.order, q.results.After, request.Limit, matchCount)
-	if walk != nil && walk.Length <= q.collection.Cost {
-		q.orderedWalk = walk
-	}
+	q.collection.Cost += matchCost * q.matchCount
+	q.firstWalk = q.newKeyWalk(0, q.results.After)
 	return nil
 }
 
@@ -124,8 +121,8 @@ func (q *query) offerRows(rows []uint32) {
 		}
 		q.results.CompactIfFillable()
 	}
-	if last := q.results.GetLast(); last != nil && q.orderedWalk != nil {
-		q.orderedWalk.SetEnd(*last)
+	if last := q.results.GetLast(); last != nil && q.setWalkEnd != nil {
+		q.setWalkEnd(*last)
 	}
 }
 

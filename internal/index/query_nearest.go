@@ -12,31 +12,33 @@ const (
 	haversineGrowth = 16
 )
 
-// walkCircles answers an ascending order with Near from growing circles. It is complete once a circle holds the whole
-// page, and stops before its walks cost more than half of a collection of every match.
-func (q *query) walkCircles() (complete bool, err error) {
-	circle := geo.NewCircle(*q.order.Near, firstRadiusMeters)
-	if after := q.results.After; after != nil {
-		if after.Value.Type == record.Null {
+// walkCircles reads the rows up to the last result in an ascending sort key with Near, from growing circles.
+// It stops before its walks cost more than half of maxCost. It omits no row after start, which may be nil.
+func (q *query) walkCircles(depth int, start *record.Position, maxCost int) (complete bool, err error) {
+	sortKey := q.order.GetSortKey(depth)
+	circle := geo.NewCircle(*sortKey.Near, firstRadiusMeters)
+	if start != nil {
+		value := start.GetSortValue(depth)
+		if value.Type == record.Null {
 			return false, nil
 		}
-		circle.MaxHaversine = min(1, max(circle.MaxHaversine, 2*q.order.GetCircle(after.Value).MaxHaversine))
+		circle.MaxHaversine = min(1, max(circle.MaxHaversine, 2*sortKey.GetCircle(value).MaxHaversine))
 	}
-	for remainingCost := q.collection.Cost / 2; circle.MaxHaversine < 1; {
+	for remainingCost := maxCost / 2; circle.MaxHaversine < 1; {
 		var walk *fieldindex.Walk
-		if err := q.RunSlice(func() { walk = q.order.NewCircleWalk(circle) }); err != nil {
+		if err := q.RunSlice(func() { walk = sortKey.NewCircleWalk(circle) }); err != nil {
 			return false, err
 		}
 		if remainingCost -= walk.Length; remainingCost < 0 {
 			break
 		}
-		if complete, err := q.WalkRows(walk, q.collection.Cost, q.results.Limit, q.offerRows); !complete || err != nil {
+		if complete, err := q.WalkRows(walk, maxCost, q.results.Limit, q.offerRows); !complete || err != nil {
 			return false, err
 		}
 		q.results.Compact()
 		// An edit during the walk can put results outside the circle.
-		if last := q.results.GetLast(); last != nil && last.Value.Type != record.Null &&
-			q.order.GetCircle(last.Value).MaxHaversine <= circle.MaxHaversine {
+		if last := q.results.GetLast(); last != nil && last.GetSortValue(depth).Type != record.Null &&
+			sortKey.GetCircle(last.GetSortValue(depth)).MaxHaversine <= circle.MaxHaversine {
 			return true, nil
 		}
 		circle.MaxHaversine *= haversineGrowth

@@ -42,6 +42,27 @@ func (p Position) GetTieValue(index int) Value {
 	return p.TieValues[index]
 }
 
+// GetSortValue returns Value for a depth of 0, and then the values of the TieBreakers.
+func (p Position) GetSortValue(depth int) Value {
+	if depth == 0 {
+		return p.Value
+	}
+	if depth >= MaxOrderLength {
+		return Value{}
+	}
+	return p.GetTieValue(depth - 1)
+}
+
+// HasEqualValues reports whether p and other have the same first count results of GetSortValue.
+func (p Position) HasEqualValues(other Position, count int) bool {
+	for depth := range count {
+		if compareSortValues(p.GetSortValue(depth), other.GetSortValue(depth), false) != 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // ComputeSortValue returns what o compares for a stored value of Field. With Near, that is the bits of a haversine,
 // which have its order.
 func (o Order) ComputeSortValue(stored Value) Value {

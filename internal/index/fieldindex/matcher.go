@@ -191,3 +191,6 @@ func (m *Matcher) countValuesInRanges() (count int, ok bool) {
 	}
 	return count, true
 }
+
+// GetRowCount returns the number of rows in the table.
+func (m *Matcher) GetRowCount() int { return m.table.GetRowCount() }

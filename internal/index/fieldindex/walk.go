@@ -24,14 +24,12 @@ type Walk struct {
 	Length int
 
 	// satisfied, if not nil, matches every row of the walk.
-	satisfied    predicate
-	segments     []segment
-	isOrdered    bool
-	isDescending bool
-	// hasTieBreakers means that the index does not have the order of the rows with equal values.
-	hasTieBreakers bool
-	allowsRepeats  bool
-	start, end     *record.Position
+	satisfied     predicate
+	segments      []segment
+	isOrdered     bool
+	isDescending  bool
+	allowsRepeats bool
+	start, end    *record.Position
 	// cursorKeyword backs the moving bound of segments[0].
 	cursorKeyword keywordBuffer
 }
@@ -70,14 +68,12 @@ func (m *Matcher) NewCandidateWalk(other *Walk) *Walk {
 // NewOrderedWalk returns a walk over the rows after start (nil for all) that can
 // stop early through SetEnd. Its Length is for the first limit of matchCount
 // evenly spread matches. It returns nil for an order by distance, which no index has.
+// order has no TieBreakers.
 func (m *Matcher) NewOrderedWalk(order *Order, start *record.Position, limit, matchCount int) *Walk {
 	if order.Near != nil {
 		return nil
 	}
-	w := &Walk{isOrdered: true, isDescending: order.Descending, hasTieBreakers: len(order.TieBreakers) > 0}
-	if start != nil {
-		w.start = w.includeTies(*start, w.isDescending)
-	}
+	w := &Walk{isOrdered: true, isDescending: order.Descending, start: start}
 	share := min(1, float64(limit)/float64(max(1, matchCount)))
 	if order.column != nil {
 		m.addFieldSegments(w, order.column, share)
@@ -160,19 +156,8 @@ func (m *Matcher) clipToRanges(sources []source) []source {
 // SetEnd lets an ordered walk skip the rows that sort after end.
 func (w *Walk) SetEnd(end record.Position) {
 	if w.isOrdered {
-		w.end = w.includeTies(end, !w.isDescending)
+		w.end = &end
 	}
-}
-
-// includeTies returns position. With tie breakers, it has the lowest key, or if isUpper the highest,
-// so that the walk reads every row with its value.
-func (w *Walk) includeTies(position record.Position, isUpper bool) *record.Position {
-	if w.hasTieBreakers {
-		if position.Key = (record.Key{}); isUpper {
-			position.Key = record.FullRange.GetLastKey()
-		}
-	}
-	return &position
 }
 
 // AllowRepeats lets the walk yield a row once for each of its keywords that it reads, which saves a test of its list.
