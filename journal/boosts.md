@@ -72,6 +72,36 @@ A whole request costs [1.3 to 2.7 times](../docs/reference/performance.md#boosts
 search with a 2% filter, which measures about 4,000 codes where a plain search reads 900. The rest is the bound B, which treats every unseen row as
 if it lay just behind the last neighbor.
 
+## Strata
+
+On a node of 6,400,000 records, a search with a filter boost and a decay took 17 ms. A trace of the rounds at 4,000,000 rows showed why. Its tier was
+"promoted and under two days old, or under six hours old", and each of two rounds walked 400,000 entries of that disjunction and measured 10,000 rows.
+
+The matches of each raising filter are now a *stratum* with its own tiers and its own B, and the other rows are the last. Within a stratum the filter's factor is a constant, so a tier is a plain conjunction.
+These are ms from `BenchmarkPages` with 64 dimensions, on a busy machine. The larger size has three runs side by side, and the recall was 1.000 in all.
+
+| filter and boosts | 500,000 rows, before; after | 4,000,000 rows, before; after | plain search there |
+|---|---|---|---|
+| Price, promoted and decay | 1.9; 1.6 | 6.9-8.4; 3.7-4.2 | 0.31-0.46 |
+| Price, all three | 3.7; 2.7 | 14.8-17.1; 7.5-9.4 | |
+| Category, promoted and decay | 1.2; 0.8 | 4.8-5.8; 3.2-3.5 | 0.48-0.79 |
+| Category, all three | 2.0; 1.2 | 10.5-11.0; 4.7-5.1 | |
+
+The steps were measured in single runs for the first row, which took 10.1 ms at that time:
+
+| step | ms |
+|---|---|
+| Strata, and conditions that are no disjunctions of one alternative | 5.7 |
+| Only the first stratum has a top tier, of half the size | 4.9 |
+| The sample's share of a tier as a lower bound on the planner's estimate, which was up to 50 times too low | 4.4 |
+| Not kept: a sample of 512 rows | 6.6 |
+| Not kept: first rounds of 0.6 times the limit that triple, or of the limit that quadruple | 6.0, 4.1; the second took a decay alone from 4.2 to 6.6 |
+| Not kept: a top tier beyond the sample's resolution | no gain, and 0.7 more rounds for a decay alone |
+
+So eight times the rows cost 2.4 to 4 times as much, and the target of 2x stays far away. A result is either near with a middling factor, or far with a top one.
+Like any threshold algorithm over two independent orders, the search must go down both until their prefixes share a page of rows, which takes work in proportion to the square root of the rows at least.
+The order by factor also has no index, so each of its rows costs a walk over 50 others. A cache of each node's highest factors would remove that part, about a quarter of the time, and was not built.
+
 ## What failed
 
 The recall is far above its target, so we tried to spend that margin. Cells are the codes measured and the recall, for 200,000 rows of 128 dimensions, where a plain search measures 880.

@@ -52,8 +52,24 @@ The center of a circle is rounded like a stored point. Otherwise a radius of 0 a
 ## Several keys
 
 A position has its later values behind a pointer, so that a search's candidates, which embed a position, grow by 8 bytes instead of 80.
-The ordered walk uses the first key's index, and reads all rows that tie with the cursor or with the last result. With a first key of few values, the walk
-is abandoned at twice the cost of collecting every match, as for a filter that correlates with the order.
+The first version walked the first key's index, and read all rows that tied with the cursor or with the last result. With promoted listings first, that was 2% of the node.
+
+| option | why not |
+|---|---|
+| An index of several fields | It needs a declaration, memory and a write for each order that a client may choose. |
+| A second query with the tied value as a condition | A row that is edited between the two reads could be in neither. |
+| **In one read, walk the next key's index until the last result** | |
+
+Each walk ends before the value of the last result. The planner then takes the cheapest of the next key's walk, the rows with that value, and every match. The key of the record is the last sort key.
+A walk costs the page's length divided by the share of the rows that match and tie, whatever the number of records. These are µs for 24 listings in the order of `promoted`, age and price,
+from `BenchmarkPages` on a busy machine, in three runs side by side at the larger size:
+
+| filter | 500,000 rows, before; after | 4,000,000 rows, before; after |
+|---|---|---|
+| A price range of about 20% | 1,011; 311 | 7,660-8,100; 196-208 |
+| The category of a random listing | 818; 437 | 5,940-7,080; 579-670 |
+
+A page that exhausts a large group of ties, such as the last promoted listings of a large category, still reads that group or every match.
 
 Queries with one key were timed before and after in three alternating runs. One seller's listings by price took 87, 95 and 100 µs before, and 97, 101 and 105 µs after.
 For all listings by price, and for pages in key order, the ranges of the runs overlapped widely.

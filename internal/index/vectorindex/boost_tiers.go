@@ -23,6 +23,8 @@ type factorTier struct {
 	filter record.Filter
 	// share is the estimated share of the filter's matches that are in the tier.
 	share float64
+	// sampledShare is the tier's estimated share of all rows, or 0 if the sample has none of its rows.
+	sampledShare float64
 	// maxBaseScore bounds the base scores of the rows that earlier rounds have not offered.
 	maxBaseScore float64
 	// isEvaluatedLater leaves the test of floor to measureBoostedRows, which needs the factors anyway.
@@ -72,11 +74,18 @@ func newFactorSample(table *fieldindex.Table, booster *rowtable.Booster) *factor
 			rows = append(rows, row)
 		}
 	}
-	s := &factorSample{boosts: booster.Boosts, products: slices.Repeat([]float64{1}, len(rows))}
-	for i := range s.boosts {
-		s.factors = append(s.factors, slices.Repeat([]float64{1}, len(rows)))
-		booster.ApplyBoost(i, rows, s.factors[i])
-		for j, factor := range s.factors[i] {
+	factors := make([][]float64, len(booster.Boosts))
+	for i := range factors {
+		factors[i] = slices.Repeat([]float64{1}, len(rows))
+		booster.ApplyBoost(i, rows, factors[i])
+	}
+	return multiplyFactors(booster.Boosts, factors, len(rows))
+}
+
+func multiplyFactors(boosts boost.List, factors [][]float64, rowCount int) *factorSample {
+	s := &factorSample{boosts: boosts, factors: factors, products: slices.Repeat([]float64{1}, rowCount)}
+	for i := range boosts {
+		for j, factor := range factors[i] {
 			s.products[j] *= factor
 		}
 	}
@@ -113,9 +122,8 @@ func (s *factorSample) newTier(floor, maxBaseScore float64) *factorTier {
 		b := &s.boosts[i]
 		requirement := floor / (maxProduct / b.ComputeMaxFactor())
 		if required := b.NewFilterAbove(requirement); required != nil {
-			// A disjunction of one alternative may repeat a field of the request's filter.
-			tier.filter = append(tier.filter, record.Condition{Field: record.OrField, Alternatives: []record.Filter{required}})
-			requirements[i], isImplied = requirement, isImplied || b.Weight > 0 && requirement >= thresholds[i]
+			tier.filter, requirements[i] = intersectFilters(tier.filter, required), requirement
+			isImplied = isImplied || b.Weight > 0 && requirement*(1+factorTolerance) >= thresholds[i]
 		}
 		if floor >= 1 && thresholds[i] < b.ComputeMaxFactor() {
 			anyOf.Alternatives = append(anyOf.Alternatives, b.NewFilterAbove(thresholds[i]))
@@ -126,6 +134,20 @@ func (s *factorSample) newTier(floor, maxBaseScore float64) *factorTier {
 	}
 	tier.share = min(1, tier.share/max(s.estimateFilterShare(requirements, thresholds), minSampledShare/2))
 	return tier
+}
+
+// intersectFilters returns a new filter. A condition on a field that already has one becomes a disjunction of one
+// alternative.
+func intersectFilters(first, second record.Filter) record.Filter {
+	both := slices.Clone(first)
+	for _, added := range second {
+		hasField := func(condition record.Condition) bool { return condition.Field == added.Field }
+		if added.Field != record.OrField && slices.ContainsFunc(both, hasField) {
+			added = record.Condition{Field: record.OrField, Alternatives: []record.Filter{{added}}}
+		}
+		both = append(both, added)
+	}
+	return both
 }
 
 // estimateFilterShare returns the share of the rows that exceed all requirements, and any of thresholds.

@@ -2,7 +2,6 @@ package vectorindex
 
 import (
 	"context"
-	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/boost"
 	"github.com/lagbound/lagbound/internal/base/vector"
@@ -12,10 +11,10 @@ import (
 const (
 	// factorTolerance exceeds the rounding error of a score that a boosted distance holds as a float32.
 	factorTolerance = 1e-5
-	// boostSampleBytes covers a factorSample.
-	boostSampleBytes = 8 * (2*boost.MaxCount + 2) * factorSampleSize
+	// boostSampleBytes covers a factorSample and its strata.
+	boostSampleBytes = 8 * (4*boost.MaxCount + 2) * factorSampleSize
 	// The first tier after that of all rows has about topRowsPerResult matches for each result.
-	topRowsPerResult = 24
+	topRowsPerResult = 12
 	// factorNanoseconds is the cost of one boost for a row that is not in the CPU cache.
 	factorNanoseconds = 10
 	// A round that would take more than maxNeighborCount rows measures its whole tier instead.
@@ -23,7 +22,7 @@ const (
 )
 
 // boostedSearch finds the best scores in rounds. Each round takes the nearest rows of a factorTier. A row that it
-// has not taken is farther, so it needs a higher factor to be a result, which defines the tier of the next round.
+// has not taken is farther, so it needs a higher factor to be a result, which defines the next tier of its stratum.
 // journal/boosts.md has the alternatives.
 type boostedSearch struct {
 	index   *Index
@@ -41,28 +40,58 @@ type boostedSearch struct {
 func (x *Index) searchWithBoosts(ctx context.Context, request *SearchRequest) ([]Candidate, error) {
 	request.CopyLimit = 0
 	b := &boostedSearch{index: x, request: request, scorer: request.Boosts.NewVectorScorer(x.Metric)}
-	neighborCount := 2 * request.Limit
-	maxBaseScore, err := b.runRound(ctx, nil, neighborCount)
+	maxBaseScore, err := b.runRound(ctx, nil, 2*request.Limit)
 	if err != nil || maxBaseScore == 0 {
 		return b.results, err
 	}
-	// Every row whose factor exceeds ceiling has been measured.
-	ceiling := request.Boosts.ComputeMaxFactor()
-	computeFloor := func() float64 { return b.minScore / maxBaseScore * (1 + factorTolerance) }
-	// The highest factors come first, because their scores may exclude most of the others.
-	top := b.sample.findQuantile(float64(topRowsPerResult*request.Limit) / float64(max(1, b.matchCount)))
-	if top < ceiling && b.sample.estimateShare(computeFloor()) > 4*b.sample.estimateShare(top)+minSampledShare {
-		var remainingScore float64
-		if remainingScore, err = b.runRound(ctx, b.sample.newTier(top, maxBaseScore), neighborCount); remainingScore == 0 {
-			ceiling = top
+	for i, stratum := range b.sample.listStrata() {
+		ceiling := stratum.computeMaxFactor()
+		if i == 0 {
+			ceiling, err = b.searchTopTier(ctx, &stratum, maxBaseScore)
+		}
+		if err == nil {
+			err = b.searchStratum(ctx, &stratum, ceiling, maxBaseScore)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
-	for ; err == nil && maxBaseScore > 0 && computeFloor() < ceiling; neighborCount *= 2 {
-		var remainingScore float64
-		remainingScore, err = b.runRound(ctx, b.sample.newTier(computeFloor(), maxBaseScore), neighborCount)
+	return b.results, nil
+}
+
+// computeFloor returns the factor that a row needs to be a result, if its base score is at most maxBaseScore.
+func (b *boostedSearch) computeFloor(maxBaseScore float64) float64 {
+	return b.minScore / maxBaseScore * (1 + factorTolerance)
+}
+
+// searchTopTier offers rows with the highest factors, because their scores may exclude most of the others. Every row of
+// stratum whose factor exceeds ceiling has then been measured.
+func (b *boostedSearch) searchTopTier(
+	ctx context.Context, stratum *factorStratum, maxBaseScore float64,
+) (ceiling float64, _ error) {
+	top := stratum.findQuantile(float64(topRowsPerResult*b.request.Limit) / max(1, stratum.share*float64(b.matchCount)))
+	ceiling = stratum.computeMaxFactor()
+	if top >= ceiling || stratum.estimateShare(b.computeFloor(maxBaseScore)) <= 4*stratum.estimateShare(top)+minSampledShare {
+		return ceiling, nil
+	}
+	remainingScore, err := b.runRound(ctx, stratum.newTier(top, maxBaseScore), 2*b.request.Limit)
+	if remainingScore == 0 {
+		ceiling = top
+	}
+	return ceiling, err
+}
+
+// searchStratum offers the rows of stratum that can be results and whose factor is at most ceiling. maxBaseScore bounds
+// the rows that have not been offered.
+func (b *boostedSearch) searchStratum(ctx context.Context, stratum *factorStratum, ceiling, maxBaseScore float64) error {
+	for count := 2 * b.request.Limit; maxBaseScore > 0 && b.computeFloor(maxBaseScore) < ceiling; count *= 2 {
+		remainingScore, err := b.runRound(ctx, stratum.newTier(b.computeFloor(maxBaseScore), maxBaseScore), count)
+		if err != nil {
+			return err
+		}
 		maxBaseScore = min(maxBaseScore, remainingScore)
 	}
-	return b.results, err
+	return nil
 }
 
 // runRound offers at least the nearest neighborCount matches in tier, or among all rows if that is nil. It returns
@@ -70,7 +99,7 @@ func (x *Index) searchWithBoosts(ctx context.Context, request *SearchRequest) ([
 func (b *boostedSearch) runRound(ctx context.Context, tier *factorTier, neighborCount int) (maxBaseScore float64, _ error) {
 	request := *b.request
 	if request.tier = tier; tier != nil {
-		request.Filter = slices.Concat(request.Filter, tier.filter)
+		request.Filter = intersectFilters(request.Filter, tier.filter)
 	}
 	if request.Exact || request.IsExhaustive || neighborCount > maxNeighborCount {
 		neighborCount = 0
@@ -89,6 +118,10 @@ func (b *boostedSearch) runRound(ctx context.Context, tier *factorTier, neighbor
 		s.results.Add(candidate)
 	}
 	s.results.Compact()
+	if tier != nil {
+		// The conditions of a tier correlate, so the matcher's estimate can be far too low.
+		s.plan.MatchCount = max(s.plan.MatchCount, int(tier.sampledShare*float64(b.matchCount)))
+	}
 	s.plan.ListingNanoseconds += s.plan.MatchCount * len(request.Boosts) * factorNanoseconds
 	neighbors, err := s.findUnboostedNeighbors(neighborCount)
 	if tier != nil {
