@@ -43,11 +43,19 @@ func (p *planner) findDownZones() {
 }
 
 // updateAwaitedNodes restarts the downtime of the nodes whose zone has begun to return, because they usually follow.
+// A spare has nothing to load, so it returns first, and would otherwise succeed one of them.
 func (p *planner) updateAwaitedNodes() (hasChanged bool) {
+	hasReturnedSpare := map[string]bool{}
+	for _, node := range p.Nodes {
+		if node.IsSpare && node.IsAwaited && node.isLive() {
+			hasReturnedSpare[node.Zone] = true
+		}
+	}
 	for i := range p.Nodes {
 		node := &p.Nodes[i]
-		isAwaited := p.isAwaited(node)
-		if node.IsAwaited && !isAwaited && node.Downtime > minOutageDuration {
+		isAwaited := p.isAwaited(node) || node.IsSpare && !node.isLive() && p.isZoneAwaited[node.Zone]
+		isZoneReturning := !isAwaited || hasReturnedSpare[node.Zone]
+		if node.IsAwaited && isZoneReturning && node.Downtime > minOutageDuration {
 			node.Downtime, hasChanged = minOutageDuration, true
 		}
 		node.IsAwaited = isAwaited

@@ -128,6 +128,37 @@ func TestSpareTakesALostNodesWholePlace(t *testing.T) {
 	require.Len(t, s.listShardsOn(s.Nodes[spare].ID), 3)
 }
 
+func TestSpareThatReturnsWithItsZoneWaitsForTheOtherNodes(t *testing.T) {
+	for _, isLastNodeLost := range []bool{false, true} {
+		s := newLargeSimulation(t, threeZones, 12)
+		s.addNodes(1, threeZones[:1])
+		spare := &s.Nodes[12]
+		spare.IsSpare, spare.Weight, spare.Capacity = true, s.Nodes[0].Weight, s.Nodes[0].Capacity
+		s.ReplaceAfter = time.Minute
+		var zoneNodes []*Node
+		for i := range s.Nodes {
+			if s.Nodes[i].Zone == spare.Zone {
+				s.Nodes[i].Downtime, zoneNodes = time.Hour, append(zoneNodes, &s.Nodes[i])
+			}
+		}
+		require.Zero(t, s.converge())
+
+		spare.Downtime = 0
+		for _, node := range zoneNodes[1:] {
+			s.step()
+			node.Downtime = 0
+		}
+		require.Zero(t, s.moveCount, "moves while the zone returns")
+
+		expectedMoveCount := 0
+		if zoneNodes[0].Downtime = 0; isLastNodeLost {
+			zoneNodes[0].Downtime, expectedMoveCount = s.ReplaceAfter, 3
+		}
+		require.Equal(t, expectedMoveCount, s.converge())
+		require.Len(t, s.listShardsOn(spare.ID), expectedMoveCount)
+	}
+}
+
 func TestLayoutThatOneZoneStopsHasAWarning(t *testing.T) {
 	for _, zones := range [][]string{{"a"}, {"a", "b"}} {
 		require.Contains(t, newSimulation(t, 1, zones, 6, 3).initialize(6, 0).joinWarnings(), "the loss of zone a would stop")
