@@ -24,9 +24,11 @@ const (
 	maxProbeInterval = time.Second
 	// clockRateMargin shortens the lag bound to allow for a slow local clock.
 	clockRateMargin = 0.98
-	// A replica begins to serve only with a backlog below resumeLagShare of the bound. It would
-	// otherwise take its share of the reads while it still needs the processors to catch up.
+	// A replica begins to serve only with a backlog below resumeLagShare of the bound.
 	resumeLagShare = 0.4
+	// It also waits for as long as its lag falls by progressLagShare of the bound in each progressTimeoutShare of it.
+	// Its reads and leaderships would take the processors that end its catch-up. See journal/zone-recovery.md.
+	progressLagShare, progressTimeoutShare = 0.05, 0.2
 )
 
 // barrier says that every write acknowledged before sentAt has a sequence of at
@@ -52,6 +54,9 @@ type freshness struct {
 	coveredAt time.Time
 	pending   []barrier
 	latestAt  time.Time
+	// progressLag is the lag at progressAt, when a replica that is about to serve last made progress.
+	progressLag time.Duration
+	progressAt  time.Time
 }
 
 // add keeps a barrier if it is at least spacing newer than the previous one.
@@ -90,12 +95,28 @@ func (f *freshness) getTimes(watermark uint64) (coveredAt, latestAt time.Time) {
 	return f.coveredAt, f.latestAt
 }
 
-// updateServing takes whether the index is within lagBound, and the age of its backlog.
-func (f *freshness) updateServing(isFresh bool, lag, lagBound time.Duration) (isServing bool) {
-	isServing = isFresh && (f.wasServing.Load() || lag.Seconds() <= resumeLagShare*lagBound.Seconds())
-	if f.wasServing.Load() != isServing {
-		f.wasServing.Store(isServing)
+// updateServing takes whether the index is within lagBound, the age of its backlog, and IndexStatus.Lag.
+func (f *freshness) updateServing(now time.Time, isFresh bool, backlogAge, lag, lagBound time.Duration) bool {
+	if isFresh && f.wasServing.Load() {
+		return true
 	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	progressStep, isServing := progressLagShare*lagBound.Seconds(), false
+	switch {
+	case !isFresh || backlogAge.Seconds() > resumeLagShare*lagBound.Seconds():
+	case f.wasServing.Load() || lag.Seconds() <= progressStep:
+		isServing = true
+	case f.progressAt.IsZero() || (f.progressLag-lag).Seconds() >= progressStep:
+		f.progressLag, f.progressAt = lag, now
+		return false
+	case now.Sub(f.progressAt).Seconds() < progressTimeoutShare*lagBound.Seconds():
+		return false
+	default:
+		isServing = true
+	}
+	f.progressAt = time.Time{}
+	f.wasServing.Store(isServing)
 	return isServing
 }
 
@@ -145,11 +166,12 @@ func (r *Replica) GetIndexStatus() IndexStatus {
 		return status
 	}
 	coveredAt, latestAt := r.freshness.getTimes(status.Watermark)
-	isFresh := isWithinBound(coveredAt, time.Now(), r.set.config.LagBound) && r.checkContent() == nil
-	status.Serving = r.freshness.updateServing(isFresh, status.Lag, r.set.config.LagBound)
+	now, backlogAge := time.Now(), status.Lag
+	isFresh := isWithinBound(coveredAt, now, r.set.config.LagBound) && r.checkContent() == nil
 	if !latestAt.IsZero() {
-		status.Lag = max(status.Lag, time.Since(latestAt)-r.getBarrierInterval()-barrierRetryDelay)
+		status.Lag = max(status.Lag, now.Sub(latestAt)-r.getBarrierInterval()-barrierRetryDelay)
 	}
+	status.Serving = r.freshness.updateServing(now, isFresh, backlogAge, status.Lag, r.set.config.LagBound)
 	return status
 }
 

@@ -64,11 +64,34 @@ func TestReplicaServesOnlyAfterABarrierThatFollowsASuspend(t *testing.T) {
 	require.True(t, replica.GetIndexStatus().Serving)
 }
 
-func TestReplicaResumesServingWellWithinTheBound(t *testing.T) {
+func TestReplicaResumesServingOnceItsCatchUpHasEnded(t *testing.T) {
+	const lagBound, interval = 5 * time.Second, 500 * time.Millisecond
+	// Each sample follows its predecessor by interval. The replica must serve from the last one on.
+	for name, lagsMs := range map[string][]int{
+		"without a backlog":            {0},
+		"a lag that falls":             {6000, 4000, 2000, 1700, 1400, 1100, 800, 500, 200},
+		"a lag that stops falling":     {2000, 1500, 1400, 1600},
+		"a lag that stays high":        {4000, 4000, 4000, 4000, 0},
+		"a relapse restarts the count": {1500, 1500, 2500, 1500, 1500, 1500},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var f freshness
+			now := time.Now()
+			for i, lagMs := range lagsMs {
+				lag := time.Duration(lagMs) * time.Millisecond
+				now = now.Add(interval)
+				require.Equal(t, i == len(lagsMs)-1, f.updateServing(now, lag < lagBound, lag, lag, lagBound), "sample %d", i)
+			}
+			require.True(t, f.updateServing(now, true, 4*time.Second, 4*time.Second, lagBound))
+			require.False(t, f.updateServing(now, false, 6*time.Second, 6*time.Second, lagBound))
+			require.False(t, f.updateServing(now, true, 4*time.Second, 4*time.Second, lagBound))
+		})
+	}
+}
+
+func TestSlowBarriersOnlyDelayTheReturnToService(t *testing.T) {
 	var f freshness
-	require.True(t, f.updateServing(true, 0, 5*time.Second))
-	require.True(t, f.updateServing(true, 4*time.Second, 5*time.Second))
-	require.False(t, f.updateServing(false, 6*time.Second, 5*time.Second))
-	require.False(t, f.updateServing(true, 4*time.Second, 5*time.Second))
-	require.True(t, f.updateServing(true, time.Second, 5*time.Second))
+	now := time.Now()
+	require.False(t, f.updateServing(now, true, 0, 3*time.Second, 5*time.Second))
+	require.True(t, f.updateServing(now.Add(time.Second), true, 0, 3*time.Second, 5*time.Second))
 }
