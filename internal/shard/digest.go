@@ -157,7 +157,7 @@ func (s *Set) completeDigests() {
 			}
 			s.digestScanStartedAt.Store(new(time.Now()))
 			err := s.config.Store.RecomputeDigest(replica.id, func() error {
-				yielder.YieldIfDue()
+				yielder.YieldAtLowestPriority()
 				return replica.ctx.Err()
 			})
 			s.digestScanStartedAt.Store(nil)

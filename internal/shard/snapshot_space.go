@@ -5,6 +5,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
 const (
@@ -74,14 +76,16 @@ func (s *stagedSnapshot) setAwaitedBytes(byteCount int64) {
 	s.awaitedBytes = max(byteCount, 0)
 }
 
-// spaceCheckingReader ends a snapshot's stream before it fills the disk.
+// spaceCheckingReader ends a snapshot's stream before it fills the disk. It also lets requests precede the staging.
 type spaceCheckingReader struct {
 	source         io.Reader
 	staged         *stagedSnapshot
 	uncheckedBytes int64
+	yielder        concurrent.Yielder
 }
 
 func (r *spaceCheckingReader) Read(data []byte) (int, error) {
+	r.yielder.YieldAtLowestPriority()
 	if r.uncheckedBytes >= spaceCheckBytes {
 		r.staged.setAwaitedBytes(r.staged.awaitedBytes - r.uncheckedBytes)
 		r.uncheckedBytes = 0

@@ -47,22 +47,37 @@ func (y *Yielder) YieldIfDue() { y.YieldUntil(time.Time{}) }
 
 // YieldUntil is YieldIfDue that leaves other goroutines more than half of the time, until dueAt.
 func (y *Yielder) YieldUntil(dueAt time.Time) {
+	if start, hasYielded := y.yield(); hasYielded {
+		y.chargeWait(y.resumedAt.Sub(start), !start.Before(dueAt))
+	}
+}
+
+// YieldAtLowestPriority is YieldUntil for work that is never due, such as a transfer, and has no minRelaxedSlice.
+// Each yielder counts the slices of the others as its wait, so two that take half of the time lengthen each other's.
+func (y *Yielder) YieldAtLowestPriority() {
+	if start, hasYielded := y.yield(); hasYielded {
+		y.credit = max(y.credit-y.resumedAt.Sub(start)/relaxedWaitFactor, -maxYieldCredit)
+	}
+}
+
+// yield waits from start until resumedAt, if the caller has worked for yieldInterval.
+func (y *Yielder) yield() (start time.Time, hasYielded bool) {
 	if YieldHook != nil {
 		YieldHook()
-		return
+		return time.Time{}, false
 	}
 	worked := time.Since(y.resumedAt)
 	if worked < yieldInterval {
-		return
+		return time.Time{}, false
 	}
-	start := time.Now()
+	start = time.Now()
 	// A longer gap between calls was probably idle time.
 	y.credit = min(y.credit+min(worked, 4*yieldInterval), maxYieldCredit)
 	if y.credit > 0 && !schedulerLoad.hasIdleProcessor(start) && waitInPoller() != nil {
 		runtime.Gosched()
 	}
 	y.resumedAt = time.Now()
-	y.chargeWait(y.resumedAt.Sub(start), !start.Before(dueAt))
+	return start, true
 }
 
 func (y *Yielder) chargeWait(waited time.Duration, isDue bool) {

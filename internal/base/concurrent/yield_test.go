@@ -68,6 +68,23 @@ func TestYieldUntilChargesOnlyAPartOfAWaitBeforeItsDueTime(t *testing.T) {
 	<-done
 }
 
+func TestLowestPriorityEarnsNoMinimumSlice(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const requestTime = 4 * time.Millisecond
+	yielder, done := Yielder{}, make(chan struct{})
+	schedulerLoad.sampledAt = time.Time{}
+	go func() {
+		defer close(done)
+		for start, elapsed := time.Now(), time.Duration(0); elapsed < requestTime; {
+			elapsed = time.Since(start)
+		}
+	}()
+	start := time.Now()
+	yielder.YieldAtLowestPriority()
+	require.LessOrEqual(t, 4*yieldInterval-yielder.credit, time.Since(start)/relaxedWaitFactor)
+	<-done
+}
+
 func TestWorkThatIsNotDueIsChargedOnlyAPartOfALongWait(t *testing.T) {
 	const credit = yieldInterval
 	for _, test := range []struct {

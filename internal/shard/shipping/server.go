@@ -107,7 +107,7 @@ type chunkWriter struct {
 
 func (w *chunkWriter) Write(data []byte) (byteCount int, err error) {
 	for chunk := range slices.Chunk(data, maxChunkBytes) {
-		w.yielder.YieldIfDue()
+		w.yielder.YieldAtLowestPriority()
 		if err := w.limiter.WaitN(w.ctx, len(chunk)); err != nil {
 			return byteCount, err
 		}

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/base/safefile"
@@ -149,7 +150,9 @@ func (s *Store) writeCheckpoint(writer io.Writer, base *edit, position datalog.P
 	size, err := writeCheckpointBase(writer, base, position)
 	var entries []keydir.Entry
 	var buffer []byte
+	var yielder concurrent.Yielder
 	for first, covered := uint64(0), uint64(0); err == nil && covered != math.MaxUint64; first = covered + 1 {
+		s.maintenance.yieldUnlessUrgent(&yielder)
 		s.directoryMutex.RLock()
 		entries, covered = s.directory.AppendRange(entries[:0], first, math.MaxUint64, scanEntryCount)
 		s.directoryMutex.RUnlock()

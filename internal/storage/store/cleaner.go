@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/storage/datalog"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
@@ -58,10 +59,12 @@ type relocation struct {
 	edit    edit
 	entries []keydir.Entry
 	buffer  []byte
+	yielder concurrent.Yielder
 }
 
 func (r *relocation) addFrame(frame *datalog.Frame) error {
 	s := r.store
+	s.maintenance.yieldUnlessUrgent(&r.yielder)
 	if err := cmp.Or(s.ctx.Err(), r.edit.decode(frame.GetMetadata())); err != nil {
 		return err
 	}
@@ -81,6 +84,7 @@ func (r *relocation) addFrame(frame *datalog.Frame) error {
 	s.directoryMutex.RUnlock()
 	failpoint.Reach("store/after-liveness-check")
 	for i, entry := range r.entries {
+		s.maintenance.yieldUnlessUrgent(&r.yielder)
 		var err error
 		if i < itemCount {
 			err = r.addItem(frame.GetValue(entry.Location), entry.Location)

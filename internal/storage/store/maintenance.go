@@ -21,6 +21,15 @@ type maintenance struct {
 	// recordBytes is the mean live size of a record, as of the last step.
 	recordBytes atomic.Uint64
 	behindSince atomic.Pointer[time.Time]
+	// isShortage says that the segment being cleaned was selected for a lack of disk space.
+	isShortage atomic.Bool
+}
+
+// yieldUnlessUrgent lets requests precede a checkpoint or the cleaner. The caller must hold no lock.
+func (m *maintenance) yieldUnlessUrgent(yielder *concurrent.Yielder) {
+	if m.behindSince.Load() == nil && !m.isShortage.Load() {
+		yielder.YieldAtLowestPriority()
+	}
 }
 
 func (m *maintenance) getDebt() float64 {
@@ -54,6 +63,7 @@ func (s *Store) runMaintenanceStep() (hasCleaned bool, err error) {
 	s.reserveCheckpointSpace(0)
 	var cleanError error
 	segment, hasCleaned, isShortage := s.selectSegment()
+	s.maintenance.isShortage.Store(isShortage)
 	if hasCleaned {
 		if cleanError = s.cleanSegment(segment); cleanError == nil && isShortage {
 			cleanError = s.Flush() // The next copy waits for the segment's removal.
