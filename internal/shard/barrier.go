@@ -27,7 +27,7 @@ func (r *Replica) ReadBarrier(ctx context.Context) (uint64, error) {
 
 // BarrierResult is the outcome of one replica's read barrier.
 type BarrierResult struct {
-	// Sequence is at or above the writes that the barrier covers.
+	// Sequence is at or above the writes that the barrier covers. It may be 0 for a request with Keys.
 	Sequence uint64
 	Err      error
 	joined   host.Barrier
@@ -39,6 +39,8 @@ type BarrierRequest struct {
 	Since time.Time
 	// IsDeferrable lets a busy node delay the barriers briefly, which saves CPU.
 	IsDeferrable bool
+	// Keys, unless nil, are the concatenated keys of the only records that the request reads.
+	Keys []byte
 	// isProbe includes replicas that are not connected.
 	isProbe bool
 }
@@ -86,8 +88,8 @@ func PassBarriers(ctx context.Context, replicas []*Replica, request BarrierReque
 		if result.Err != nil {
 			continue
 		}
-		if _, err := result.joined.Wait(ctx); err != nil {
-			result.Err = fmt.Errorf("shard %d: %w: %w", replica.id, errBehind, err)
+		var isComplete bool
+		if isComplete, result.Err = replica.waitForBarrier(ctx, result.joined, request); !isComplete {
 			continue
 		}
 		result.Sequence = replica.GetState().Sequence
@@ -99,4 +101,19 @@ func PassBarriers(ctx context.Context, replicas []*Replica, request BarrierReque
 		replica.freshness.add(barrier{request.Since, result.Sequence}, spacing)
 	}
 	return results
+}
+
+// waitForBarrier returns without an error if the store is current for request, and isComplete if it is for all records.
+func (r *Replica) waitForBarrier(ctx context.Context, joined host.Barrier, request BarrierRequest) (isComplete bool, err error) {
+	if _, err = joined.Wait(ctx); err == nil {
+		return true, nil
+	}
+	undecided, isStalled := errors.AsType[*host.UndecidedError](err)
+	if !isStalled {
+		return false, fmt.Errorf("shard %d: %w: %w", r.id, errBehind, err)
+	}
+	if isComplete, err = r.checkUndecided(undecided.Undecided, request); err != nil {
+		return false, fmt.Errorf("shard %d: %w: %w", r.id, undecided, err)
+	}
+	return isComplete, nil
 }

@@ -132,15 +132,16 @@ func (r *Replica) runBarriers() {
 		now, delay := time.Now(), concurrent.GetTickDelay(r.getProbeInterval())
 		r.checksums.expire(now)
 		err := PassBarriers(r.ctx, []*Replica{r}, BarrierRequest{Since: now, IsDeferrable: true, isProbe: true})[0].Err
+		isConnected := err == nil || errors.Is(err, errUndecided)
 		if !errors.Is(err, errNoGroup) {
-			r.freshness.isConnected.Store(err == nil)
+			r.freshness.isConnected.Store(isConnected)
 			r.feed.SetReadable(err == nil)
 		}
-		if err == nil && r.digest.needsComparison.Load() {
+		if isConnected && r.digest.needsComparison.Load() {
 			r.waitForVerdict()
 			r.digest.needsComparison.Store(false)
 		}
-		if delay -= time.Since(now); err != nil {
+		if delay -= time.Since(now); !isConnected {
 			delay = barrierRetryDelay
 		}
 		if !concurrent.Sleep(r.ctx, delay) {

@@ -39,6 +39,7 @@ type Replica struct {
 	checksums  checksumSnapshots
 	digest     digestState
 	shortage   spaceShortage
+	undecided  undecidedKeys
 }
 
 func newReplica(set *Set, state *store.ShardState, feed *builder.Feed) *Replica {

@@ -1,6 +1,6 @@
 # H84: with one node down and another full and far behind, reads stop
 
-**Status:** open. **Found by** the model developer who fixed [H11](H11-full-disks-stop-reads.md).
+**Status:** fixed for all records but those of the last writes. **Found by** the model developer who fixed [H11](H11-full-disks-stop-reads.md).
 
 **Symptom.** A node missed 30 MB of writes, and another program filled its disk. With a second node down, the third restarted. Its key reads
 failed until the space was freed. Nothing was lost.
@@ -18,7 +18,16 @@ a second path for linearizable reads, and fails under any ordinary load. The att
 **What no leader can answer.** It cannot tell whether the absent node has stored such an entry. If so, the write may be acknowledged, and the old value is wrong.
 If not, the new value is on one disk, and the other two nodes lose it once this one fails.
 
-**Not tried.** Serving the keys that those entries do not touch. It needs a read barrier that decodes unapplied commands.
-The full node could instead store only the entries after the leader's commit index, and so commit them. Its log would then have a gap, which is a new format and a new kind of voter.
+**Fix.** The prototype's mistake was to decide for the whole shard. A leader that has been unable to commit for an election timeout, because its majority needs a full follower, now confirms its term with heartbeats of its own.
+The read barrier then ends with the range of *undecided* entries, from the commit index to the first entry of the term. The shard decodes them once, and a key read passes unless it names one of their keys.
+If they change no record, queries pass too. Every other caller of a barrier sees an error, so the default is safe. A split, a restore or a membership change among them refuses all reads, as do over 16,384 keys.
+No format changes, because a follower of any release echoes a heartbeat's context.
 
-**Test.** `test/knownbugs/scripts/h84_full_lagging_node_stops_reads.py`, an expected failure.
+The first version put the barrier's ID in that context, with the top bit set. IDs are random, so half of the shards stayed unavailable.
+
+**Rejected.** The full node could store only a durable promise not to vote for a log that lacks the undecided entries, which would commit them. Reads would then show writes that are on one disk.
+If that disk failed too, the shard would need `recover`, although its other two replicas are intact.
+
+**What remains.** Reads of the undecided keys, and index queries of their shard, which must cover every write that may have been acknowledged. `h84_undecided_writes_stop_queries.py` shows it.
+
+**Tests.** `TestKeyReadsContinueWhileTheOnlyFollowerIsFullAndBehind` runs under the checked workload. With the comparison of keys removed, its checker found stale reads. `replica/stalled_read_test.go` covers the confirmation.

@@ -3,7 +3,10 @@ package faults
 import (
 	"context"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,4 +41,35 @@ func (c *testCluster) exhaustReserve() {
 func TestFullDiskCausesNoRestart(t *testing.T) {
 	c, _ := startScenario(t, clusterConfig{seed: 7300})
 	c.runSchedule([]fault{{"exhaust-reserve", (*testCluster).exhaustReserve}, findFault(t, "kill-all")})
+}
+
+// H84. The last write before the failure is acknowledged, and the next leader cannot know that.
+func TestKeyReadsContinueWhileTheOnlyFollowerIsFullAndBehind(t *testing.T) {
+	c, nodes := startScenario(t, clusterConfig{seed: 7301})
+	failed, current, full := nodes[0], nodes[1], nodes[2]
+	c.StartWorkload()
+	c.RequireProgress(nodes)
+	full.kill()
+	require.NoError(t, os.RemoveAll(filepath.Join(full.DataDirectory, "reserve")))
+	full.inject(faultinject.Faults{IsDiskReportedFull: true})
+	c.writeNumberedRecords("edited", nodes[:2])
+	var stableIDs []string
+	for _, write := range c.writeNumberedRecords("stable", nodes[:2]) {
+		stableIDs = append(stableIDs, write.ID)
+	}
+	c.RequireProgress(nodes[:2])
+	edits := c.writeNumberedRecords("edited", nodes[:2])
+	forEach(nodes[:2], (*testNode).kill)
+	forEach(nodes[1:], (*testNode).start)
+
+	c.WaitUntil("the records without a recent write can be read", func(ctx context.Context) error {
+		return driver.ConvertCall(current.client.Read(ctx, stableIDs).Call)
+	})
+	for _, edit := range edits {
+		// The checker accepts a failure or the last version.
+		driver.RunWithTimeout(100*time.Millisecond, func(ctx context.Context) { current.client.Read(ctx, []string{edit.ID}) })
+	}
+	full.heal()
+	failed.start()
+	c.Converge()
 }

@@ -38,12 +38,13 @@ func runWithOldReleases(t *testing.T, test func(c *testCluster, currentBinary st
 	}
 }
 
-func (c *testCluster) writeNumberedRecords(prefix string, nodes []*testNode) {
+func (c *testCluster) writeNumberedRecords(prefix string, nodes []*testNode) []*checker.Write {
 	writes := make([]*checker.Write, 100)
 	for i := range writes {
 		writes[i] = newPut(fmt.Sprint(prefix, i), checker.Content{Seller: "s1"})
 	}
 	c.Write(nodes, writes...)
+	return writes
 }
 
 // Whichever side has the majority serves, and the other takes part in nothing until all nodes are upgraded.

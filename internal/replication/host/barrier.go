@@ -26,7 +26,7 @@ type barrier struct {
 // sent yet, or the most advanced one that was sent after the call's request began.
 type barrierState struct {
 	next, inFlight *barrier
-	// completed is the last barrier to succeed.
+	// completed is the last barrier to have been applied.
 	completed *barrier
 	// confirmed have a read index and wait for Apply.
 	confirmed []*barrier
@@ -154,6 +154,9 @@ func (g *Group) confirmBarrier(read replica.ReadIndex) {
 		return
 	}
 	state.inFlight.index = read.Index
+	if read.Undecided != (replica.Undecided{}) {
+		state.inFlight.err = &UndecidedError{read.Undecided}
+	}
 	state.confirmed, state.inFlight = append(state.confirmed, state.inFlight), nil
 	if state.next != nil {
 		g.host.rounds.addGroup(g)

@@ -65,8 +65,15 @@ type Outcome struct {
 	Err    error
 }
 
-// ReadIndex says that no entry after Index was committed when ID was first requested.
-type ReadIndex struct{ ID, Index uint64 }
+// ReadIndex says that no entry after Index was committed when ID was first requested, except perhaps those of Undecided.
+type ReadIndex struct {
+	ID, Index uint64
+	Undecided Undecided
+}
+
+// Undecided names the entries from Low up to High, exclusive, in the log of the leader of Term. An earlier
+// leader may have committed them, and a later one may replace them. The zero value names no entry.
+type Undecided struct{ Low, High, Term uint64 }
 
 // Read asks for the stored entries from Low up to High, exclusive, within MaxBytes.
 // A term after Term may replace them, and an error of the read then means nothing.

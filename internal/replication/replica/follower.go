@@ -31,6 +31,8 @@ type follower struct {
 	// The node answered KindNoReplica from firstMissingTick to lastMissingTick.
 	firstMissingTick, lastMissingTick int64
 	transfer                          transferState
+	// stalledReadContext is that of the last stalledRead for which the follower has confirmed the term.
+	stalledReadContext uint64
 }
 
 func (r *Replica) getFollower(replicaID uint64) *follower {

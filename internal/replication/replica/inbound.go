@@ -93,8 +93,14 @@ func (r *Replica) admitMessage(e Received) bool {
 			return false
 		}
 	case raftpb.MsgHeartbeatResp:
-		return !isForThisLeader || len(m.GetContext()) == 0 ||
-			binary.LittleEndian.Uint64(m.GetContext()) <= r.leadership.lastReadSequence
+		if !isForThisLeader || len(m.GetContext()) == 0 {
+			return true
+		}
+		sequence := binary.LittleEndian.Uint64(m.GetContext())
+		if sequence&stalledReadBit != 0 {
+			r.confirmStalledRead(m.GetFrom(), sequence)
+		}
+		return sequence <= r.leadership.lastReadSequence
 	case raftpb.MsgPreVoteResp:
 		if !m.GetReject() {
 			// The request is sent even below the floor, because it makes a diverged replica campaign.

@@ -21,6 +21,7 @@ type leadershipState struct {
 	earlierCommits [2]uint64
 	// lastReadSequence is the last value that Raft sent in a heartbeat's context.
 	lastReadSequence uint64
+	stalledRead      stalledRead
 	// This replica was the leader from firstTick to lastTick.
 	firstTick, lastTick int64
 

@@ -22,7 +22,7 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 		r.addRetention(m)
 		// Periodic heartbeats leave together at the end of the tick.
 		outgoing.IsDeferrable = len(m.GetContext()) == 0
-		if !outgoing.IsDeferrable {
+		if !outgoing.IsDeferrable && binary.LittleEndian.Uint64(m.GetContext())&stalledReadBit == 0 {
 			r.leadership.lastReadSequence = binary.LittleEndian.Uint64(m.GetContext())
 		}
 	case raftpb.MsgHeartbeatResp:

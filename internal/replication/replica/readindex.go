@@ -8,6 +8,10 @@ import (
 )
 
 func (r *Replica) requestReadIndex(id uint64) {
+	if r.isStalled() {
+		r.requestStalledRead(id)
+		return
+	}
 	r.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, id))
 }
 

@@ -1,8 +1,8 @@
 """One node is down, and another has a full disk and lacks more log than its reserve holds. After an election, the
-third node answers no key read, although it has every record.
+third node cannot tell whether the last writes were acknowledged, so it answers no count.
 
 --control leaves the disk's space free."""
-# Deterministic.
+# The leader's last commit notice races with its kill.
 
 import os
 import shutil
@@ -45,13 +45,13 @@ def run_scenario(cluster: Cluster) -> bool:
     cluster.start_node(2)
     assert wait_until(lambda: all(cluster.send_request("GET", "/metrics", index=i)[0] == 200 for i in (1, 2)), 60)
 
-    def can_read_records() -> bool:
-        return all(cluster.send_request("GET", f"/v1/records/m{i}", index=1, timeout=5)[0] == 200 for i in range(30))
+    def can_count_records() -> bool:
+        return cluster.send_request("POST", "/v1/count", {}, index=1, timeout=5)[0] == 200
 
-    if wait_until(can_read_records, READ_TIMEOUT):
+    if wait_until(can_count_records, READ_TIMEOUT):
         return False
     os.remove(f"{cluster.directory}/n2/filler")
-    assert wait_until(can_read_records, 90), "key reads still fail 90 s after the space was freed"
+    assert wait_until(can_count_records, 90), "counts still fail 90 s after the space was freed"
     return True
 
 
@@ -61,5 +61,5 @@ if __name__ == "__main__":
             has_bug = run_scenario(cluster)
         finally:
             subprocess.run(["umount", "--lazy", f"{cluster.directory}/n2"], check=True)
-    print(f"BUG: key reads failed for {READ_TIMEOUT} s on a full disk" if has_bug else "OK: key reads succeeded")
+    print(f"BUG: counts failed for {READ_TIMEOUT} s on a full disk" if has_bug else "OK: counts succeeded")
     exit_with_verdict(has_bug)
