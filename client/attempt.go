@@ -45,7 +45,9 @@ var (
 )
 
 // method is a method expression of lagboundv1.LagboundClient.
-type method[Request, Response any] func(lagboundv1.LagboundClient, context.Context, Request, ...grpc.CallOption) (Response, error)
+type method[Request, Response any] func(
+	lagboundv1.LagboundClient, context.Context, Request, ...grpc.CallOption,
+) (Response, error)
 
 // rpc is one sequence of attempts. A copy continues independently.
 type rpc[Request, Response any] struct {
@@ -115,7 +117,8 @@ func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint, opt
 	if err != nil {
 		failure = findServerError(err)
 	} else if count := len(outcome[Response]{response: response}.getResults()); count != len(r.operations) {
-		failure = newError(OutcomeUnknown, "endpoint %s returned %d results for %d operations", target.address, count, len(r.operations))
+		failure = newError(OutcomeUnknown, "endpoint %s returned %d results for %d operations",
+			target.address, count, len(r.operations))
 	}
 	if err == nil || failure != nil {
 		target.recordResponse(trailer)

@@ -16,7 +16,9 @@ var repeatablePolicy = callPolicy{isLongRunning: true, kind: mutationCall}
 // ReadBackup opens a snapshot of one shard, or returns the next page of one. It
 // fails with NotFound if the snapshot is lost, and the caller then starts that
 // key range again.
-func (c *Client) ReadBackup(ctx context.Context, request *lagboundv1.ReadBackupRequest) (*lagboundv1.ReadBackupResponse, error) {
+func (c *Client) ReadBackup(
+	ctx context.Context, request *lagboundv1.ReadBackupRequest,
+) (*lagboundv1.ReadBackupResponse, error) {
 	// Another endpoint may be cut off from the snapshot's node, and would report the snapshot as lost.
 	policy := callPolicy{isLongRunning: true}
 	policy.findEndpoint = func(*router) *endpoint { return c.backupEndpoints.findEndpoint(request.GetCursor()) }
@@ -62,22 +64,30 @@ func (c *cursorEndpoints) findEndpoint(cursor string) *endpoint {
 }
 
 // BeginRestore reserves an empty cluster for one backup.
-func (c *Client) BeginRestore(ctx context.Context, request *lagboundv1.BeginRestoreRequest) (*lagboundv1.BeginRestoreResponse, error) {
+func (c *Client) BeginRestore(
+	ctx context.Context, request *lagboundv1.BeginRestoreRequest,
+) (*lagboundv1.BeginRestoreResponse, error) {
 	return call(ctx, c, repeatablePolicy, lagboundv1.LagboundClient.BeginRestore, request)
 }
 
 // RestoreRecords creates those of the records that are absent, with their versions.
 // A version that is not above all those that the cluster gave out before the restore is raised.
-func (c *Client) RestoreRecords(ctx context.Context, request *lagboundv1.RestoreRecordsRequest) (*lagboundv1.RestoreRecordsResponse, error) {
+func (c *Client) RestoreRecords(
+	ctx context.Context, request *lagboundv1.RestoreRecordsRequest,
+) (*lagboundv1.RestoreRecordsResponse, error) {
 	return call(ctx, c, repeatablePolicy, lagboundv1.LagboundClient.RestoreRecords, request)
 }
 
 // FinishRestore compares the record count, and opens the cluster for reads and writes.
-func (c *Client) FinishRestore(ctx context.Context, request *lagboundv1.FinishRestoreRequest) (*lagboundv1.FinishRestoreResponse, error) {
+func (c *Client) FinishRestore(
+	ctx context.Context, request *lagboundv1.FinishRestoreRequest,
+) (*lagboundv1.FinishRestoreResponse, error) {
 	return call(ctx, c, repeatablePolicy, lagboundv1.LagboundClient.FinishRestore, request)
 }
 
 // AbortRestore deletes the records of an unfinished restore, and opens the empty cluster.
-func (c *Client) AbortRestore(ctx context.Context, request *lagboundv1.AbortRestoreRequest) (*lagboundv1.AbortRestoreResponse, error) {
+func (c *Client) AbortRestore(
+	ctx context.Context, request *lagboundv1.AbortRestoreRequest,
+) (*lagboundv1.AbortRestoreResponse, error) {
 	return call(ctx, c, repeatablePolicy, lagboundv1.LagboundClient.AbortRestore, request)
 }

@@ -70,7 +70,8 @@ type queuedOperation struct {
 // NewBatcher returns a batcher that writes through c.
 func (c *Client) NewBatcher(config BatcherConfig) (*Batcher, error) {
 	if config.MaxPendingBytes < 0 || config.MaxConcurrency < 0 {
-		return nil, fmt.Errorf("MaxPendingBytes is %d and MaxConcurrency is %d, expected no negative value", config.MaxPendingBytes, config.MaxConcurrency)
+		return nil, fmt.Errorf("MaxPendingBytes is %d and MaxConcurrency is %d, expected no negative value",
+			config.MaxPendingBytes, config.MaxConcurrency)
 	}
 	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, 32<<20)
 	config.MaxConcurrency = cmp.Or(config.MaxConcurrency, 4)
@@ -83,7 +84,9 @@ func (c *Client) NewBatcher(config BatcherConfig) (*Batcher, error) {
 // Submit queues operation, blocking while MaxPendingBytes is in use. If it returns
 // nil, callback is later called once with the result, and operation must not be
 // modified until then. callback must not block or call the Batcher.
-func (b *Batcher) Submit(ctx context.Context, operation *lagboundv1.Operation, callback func(*lagboundv1.OperationResult)) error {
+func (b *Batcher) Submit(
+	ctx context.Context, operation *lagboundv1.Operation, callback func(*lagboundv1.OperationResult),
+) error {
 	if callback == nil {
 		return newError(InvalidArgument, "callback is nil, so a failure would be lost")
 	}
@@ -195,7 +198,9 @@ func (r *runningBatch) run() (isReplaced bool) {
 		operations[i] = queued.operation
 	}
 	// During an outage any number of requests wait.
-	write := &writeCall{client: r.batcher.client, onAttempt: r.handleAttempt, options: newLowMemoryOptions(), retrySlots: &r.batcher.retrySlots}
+	write := &writeCall{
+		client: r.batcher.client, onAttempt: r.handleAttempt, options: newLowMemoryOptions(), retrySlots: &r.batcher.retrySlots,
+	}
 	write.run(context.Background(), operations, "")
 	var remaining []*operationState
 	for i, queued := range r.queued {

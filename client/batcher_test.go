@@ -20,7 +20,9 @@ import (
 // startGatedNode returns a node that holds writes until gate is closed, and
 // refuses the payload "conflict".
 func startGatedNode(t *testing.T, store *fakeStore, gate chan struct{}) *fakeNode {
-	return (&fakeNode{store: store, onWrite: func(_ context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+	return (&fakeNode{store: store, onWrite: func(
+		_ context.Context, _ int64, request *lagboundv1.WriteRequest,
+	) (*lagboundv1.WriteResponse, error) {
 		<-gate
 		return store.applyWrite(request, func(operation *lagboundv1.Operation) *apierror.Error {
 			if operation.Payload == "conflict" {
@@ -39,11 +41,12 @@ func TestBatcherGroupsOperationsInPerIDOrder(t *testing.T) {
 	var failureCount atomic.Int64
 	for _, payload := range []string{"1", "conflict", "2", "3"} {
 		for id := range 1500 {
-			require.NoError(t, batcher.Submit(t.Context(), newPut(strconv.Itoa(id), payload), func(result *lagboundv1.OperationResult) {
-				if result.Error != nil {
-					failureCount.Add(1)
-				}
-			}))
+			require.NoError(t,
+				batcher.Submit(t.Context(), newPut(strconv.Itoa(id), payload), func(result *lagboundv1.OperationResult) {
+					if result.Error != nil {
+						failureCount.Add(1)
+					}
+				}))
 		}
 	}
 	close(gate)
@@ -60,7 +63,8 @@ func TestBatcherGroupsOperationsInPerIDOrder(t *testing.T) {
 
 func TestBatcherBlocksAtMemoryLimit(t *testing.T) {
 	store, gate := newFakeStore(), make(chan struct{})
-	batcher, err := newTestClient(t, Config{}, startGatedNode(t, store, gate).address).NewBatcher(BatcherConfig{MaxPendingBytes: 1})
+	batcher, err := newTestClient(t, Config{}, startGatedNode(t, store, gate).address).NewBatcher(
+		BatcherConfig{MaxPendingBytes: 1})
 	require.NoError(t, err)
 	require.NoError(t, batcher.Submit(t.Context(), newPut("a", "1"), func(*lagboundv1.OperationResult) {}))
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
@@ -77,7 +81,9 @@ func TestBatcherBlocksAtMemoryLimit(t *testing.T) {
 func TestWaitingBatchesKeepNoEncodedRequests(t *testing.T) {
 	const batchCount, payloadBytes, maxPendingBytes = 64, 40 << 10, 24 << 20
 	store, received, gate := newFakeStore(), make(chan struct{}, batchCount), make(chan struct{})
-	node := (&fakeNode{store: store, onWrite: func(ctx context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+	node := (&fakeNode{store: store, onWrite: func(
+		ctx context.Context, _ int64, request *lagboundv1.WriteRequest,
+	) (*lagboundv1.WriteResponse, error) {
 		received <- struct{}{}
 		select {
 		case <-gate:
@@ -113,7 +119,9 @@ func TestBatcherLimitsTheRetriesOfAShard(t *testing.T) {
 	var retryCount atomic.Int64
 	var refusedKeys sync.Map
 	refused := make(chan struct{}, batchCount)
-	node := (&fakeNode{store: store, onWrite: func(ctx context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+	node := (&fakeNode{store: store, onWrite: func(
+		ctx context.Context, _ int64, request *lagboundv1.WriteRequest,
+	) (*lagboundv1.WriteResponse, error) {
 		if _, isRetry := refusedKeys.LoadOrStore(request.IdempotencyKey, true); !isRetry {
 			refused <- struct{}{}
 			return store.applyWrite(request, func(*lagboundv1.Operation) *apierror.Error {
@@ -154,7 +162,9 @@ func checkBlockedShard(t *testing.T, disableRouting bool) {
 		idsByShard[shard] = append(idsByShard[shard], strconv.Itoa(i))
 	}
 	retriedID, queuedID, availableID := idsByShard[0][0], idsByShard[0][1], idsByShard[1][0]
-	node := (&fakeNode{store: store, onWrite: func(ctx context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+	node := (&fakeNode{store: store, onWrite: func(
+		ctx context.Context, _ int64, request *lagboundv1.WriteRequest,
+	) (*lagboundv1.WriteResponse, error) {
 		if request.Operations[0].Id == retriedID {
 			received <- struct{}{}
 			if len(received) == 1 {
@@ -192,7 +202,9 @@ func checkBlockedShard(t *testing.T, disableRouting bool) {
 func TestUnavailableShardDoesNotStopTheBatcher(t *testing.T) {
 	store := newFakeStore()
 	var isAvailable atomic.Bool
-	node := (&fakeNode{store: store, onWrite: func(_ context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+	node := (&fakeNode{store: store, onWrite: func(
+		_ context.Context, _ int64, request *lagboundv1.WriteRequest,
+	) (*lagboundv1.WriteResponse, error) {
 		return store.applyWrite(request, func(operation *lagboundv1.Operation) *apierror.Error {
 			if strings.HasPrefix(operation.Id, "unavailable") && !isAvailable.Load() {
 				return apierror.New(apierror.Unavailable, "the shard has no leader")

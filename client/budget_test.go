@@ -22,7 +22,9 @@ func TestBudgetEndsExcessCallsAndNoBulkWork(t *testing.T) {
 		}
 		return apierror.New(Overloaded, "injected failure")
 	}
-	node := (&fakeNode{store: newFakeStore(), onWrite: func(context.Context, int64, *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+	node := (&fakeNode{store: newFakeStore(), onWrite: func(
+		context.Context, int64, *lagboundv1.WriteRequest,
+	) (*lagboundv1.WriteResponse, error) {
 		return &lagboundv1.WriteResponse{Results: []*lagboundv1.OperationResult{{Version: 1}}}, getRefusal()
 	}}).start(t)
 	client := newTestClient(t, Config{RetryBudget: 1, Timeout: MaxWriteTimeout}, node.address)
@@ -37,7 +39,9 @@ func TestBudgetEndsExcessCallsAndNoBulkWork(t *testing.T) {
 		return err
 	}
 	writeRecord := func(isElastic bool) error {
-		response, _ := client.Write(ctx, &lagboundv1.WriteRequest{Operations: []*lagboundv1.Operation{newPut("a", "1")}, Elastic: isElastic})
+		response, _ := client.Write(ctx, &lagboundv1.WriteRequest{
+			Operations: []*lagboundv1.Operation{newPut("a", "1")}, Elastic: isElastic,
+		})
 		return GetFirstError(response)
 	}
 	batcher, err := client.NewBatcher(BatcherConfig{})

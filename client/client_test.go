@@ -78,7 +78,9 @@ func TestDownEndpointThatRespondsIsPreferredToASilentOne(t *testing.T) {
 	silent, slow := pool.configured[0], pool.configured[1]
 	silent.markDown()
 	slow.markDown()
-	remote := rpc[*lagboundv1.GetRequest, *lagboundv1.GetResponse]{method: lagboundv1.LagboundClient.Get, request: &lagboundv1.GetRequest{Id: "a"}}
+	remote := rpc[*lagboundv1.GetRequest, *lagboundv1.GetResponse]{
+		method: lagboundv1.LagboundClient.Get, request: &lagboundv1.GetRequest{Id: "a"},
+	}
 	require.Equal(t, NotFound, remote.send(t.Context(), slow).failure.Code)
 	for range pool.configured {
 		require.Same(t, slow, pool.selectEndpoint(readCall, nil))
@@ -86,7 +88,9 @@ func TestDownEndpointThatRespondsIsPreferredToASilentOne(t *testing.T) {
 	require.Same(t, slow, routeTable{{leader: slow}}.findLeader("a"))
 	require.Nil(t, routeTable{{leader: silent}}.findLeader("a"))
 
-	remote.method = func(lagboundv1.LagboundClient, context.Context, *lagboundv1.GetRequest, ...grpc.CallOption) (*lagboundv1.GetResponse, error) {
+	remote.method = func(
+		lagboundv1.LagboundClient, context.Context, *lagboundv1.GetRequest, ...grpc.CallOption,
+	) (*lagboundv1.GetResponse, error) {
 		return nil, apierror.New(Unavailable, "injected failure")
 	}
 	remote.send(t.Context(), slow)
@@ -97,7 +101,9 @@ func TestDownEndpointThatRespondsIsPreferredToASilentOne(t *testing.T) {
 func TestDownEndpointIsRestoredWhileItAnswersUnavailable(t *testing.T) {
 	target := newTestClient(t, Config{}, (&fakeNode{store: newFakeStore()}).start(t).address).pool.configured[0]
 	remote := rpc[*lagboundv1.GetRequest, *lagboundv1.GetResponse]{
-		method: func(lagboundv1.LagboundClient, context.Context, *lagboundv1.GetRequest, ...grpc.CallOption) (*lagboundv1.GetResponse, error) {
+		method: func(
+			lagboundv1.LagboundClient, context.Context, *lagboundv1.GetRequest, ...grpc.CallOption,
+		) (*lagboundv1.GetResponse, error) {
 			return nil, apierror.New(Unavailable, "injected failure")
 		},
 	}
@@ -156,7 +162,8 @@ func TestErrorCarriesRetryDelayAndRequestCarriesToken(t *testing.T) {
 	node := (&fakeNode{store: newFakeStore(), onVerify: func(ctx context.Context) error {
 		return apierror.NewOverloaded(120*time.Millisecond, "%s", metadata.ValueFromIncomingContext(ctx, "authorization"))
 	}}).start(t)
-	_, err := newTestClient(t, Config{DisableRetries: true, Token: "t1"}, node.address).Verify(t.Context(), &lagboundv1.VerifyRequest{})
+	_, err := newTestClient(t, Config{DisableRetries: true, Token: "t1"}, node.address).Verify(t.Context(),
+		&lagboundv1.VerifyRequest{})
 	require.Equal(t, &Error{Code: Overloaded, Message: "[Bearer t1]", RetryAfter: 120 * time.Millisecond}, err)
 }
 
@@ -175,11 +182,13 @@ func TestTokenLeavesMachineOnlyEncrypted(t *testing.T) {
 func TestUnreachableClusterEndsRetries(t *testing.T) {
 	node := (&fakeNode{store: newFakeStore()}).start(t)
 	node.server.Stop()
-	_, err := newTestClient(t, Config{Timeout: time.Hour, ConnectTimeout: time.Millisecond}, node.address).Put(t.Context(), &lagboundv1.PutRequest{Id: "a"})
+	_, err := newTestClient(t, Config{Timeout: time.Hour, ConnectTimeout: time.Millisecond}, node.address).Put(t.Context(),
+		&lagboundv1.PutRequest{Id: "a"})
 	require.Equal(t, Unavailable, GetCode(err))
 	require.ErrorContains(t, err, node.address)
 
-	_, err = newTestClient(t, Config{Timeout: 100 * time.Millisecond}, node.address).Get(t.Context(), &lagboundv1.GetRequest{Id: "a"})
+	_, err = newTestClient(t, Config{Timeout: 100 * time.Millisecond}, node.address).Get(t.Context(),
+		&lagboundv1.GetRequest{Id: "a"})
 	require.Equal(t, Unavailable, GetCode(err))
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }

@@ -70,7 +70,9 @@ func (w *writeCall) getTable(maxAge time.Duration) routeTable {
 
 // divertBlockedGroups queues the groups of each shard that has no free retry slot as if they had been refused,
 // in goroutines of shards. It returns the others.
-func (w *writeCall) divertBlockedGroups(ctx context.Context, key string, table routeTable, groups []*idGroup, shards *sync.WaitGroup) []*idGroup {
+func (w *writeCall) divertBlockedGroups(
+	ctx context.Context, key string, table routeTable, groups []*idGroup, shards *sync.WaitGroup,
+) []*idGroup {
 	// Without routes, the available shards share their slots with the others.
 	if len(table) == 0 || !w.retrySlots.hasBlockedShard() {
 		return groups
@@ -193,7 +195,9 @@ func (w *writeCall) removeFinished(groups []*idGroup) (remaining []*idGroup, com
 }
 
 // attemptInSlots calls attemptBatch, or returns false if the call ends before it has the slots that it needs.
-func (w *writeCall) attemptInSlots(ctx context.Context, key string, groups []*idGroup, remote *writeRPC, shardSlots chan struct{}) bool {
+func (w *writeCall) attemptInSlots(
+	ctx context.Context, key string, groups []*idGroup, remote *writeRPC, shardSlots chan struct{},
+) bool {
 	semaphores := [2]chan struct{}{shardSlots}
 	if remote.state.IsUploadSerial {
 		semaphores[1] = w.client.uploadSlot
@@ -219,7 +223,9 @@ func (w *writeCall) attemptInSlots(ctx context.Context, key string, groups []*id
 
 // attemptBatch makes one attempt and records its outcome in each operation's state.
 func (w *writeCall) attemptBatch(ctx context.Context, key string, groups []*idGroup, remote *writeRPC) {
-	request := &lagboundv1.WriteRequest{IdempotencyKey: key, Elastic: w.isElastic, Operations: make([]*lagboundv1.Operation, 0, len(groups))}
+	request := &lagboundv1.WriteRequest{
+		IdempotencyKey: key, Elastic: w.isElastic, Operations: make([]*lagboundv1.Operation, 0, len(groups)),
+	}
 	remote.request, remote.operations = request, make([]*operationState, 0, len(groups))
 	isPacked := w.client.pool.binding.acceptsPackedEmbeddings.Load()
 	for _, group := range groups {

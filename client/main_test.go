@@ -43,7 +43,9 @@ func startExampleCluster() (err error) {
 	if exampleDirectory, err = os.MkdirTemp("", "lagbound-example-"); err != nil {
 		return err
 	}
-	if exampleCluster, err = localcluster.Start(localcluster.Config{Binary: os.Args[0], Directory: exampleDirectory, NodeCount: 3}); err != nil {
+	if exampleCluster, err = localcluster.Start(localcluster.Config{
+		Binary: os.Args[0], Directory: exampleDirectory, NodeCount: 3,
+	}); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)

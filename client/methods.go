@@ -55,7 +55,9 @@ func (c *Client) Suggest(ctx context.Context, request *lagboundv1.SuggestRequest
 // CreatePurge starts a durable job that deletes the records matching a filter. On expires_at or the
 // scheduled expiry field, a range without a lower bound keeps the values of 0 or less, which never expire.
 // It is not retried after OutcomeUnknown, which could start a second job.
-func (c *Client) CreatePurge(ctx context.Context, request *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
+func (c *Client) CreatePurge(
+	ctx context.Context, request *lagboundv1.CreatePurgeRequest,
+) (*lagboundv1.CreatePurgeResponse, error) {
 	return call(ctx, c, getJobPolicy(request.GetDryRun()), lagboundv1.LagboundClient.CreatePurge, request)
 }
 
@@ -72,7 +74,9 @@ func (c *Client) GetPurge(ctx context.Context, request *lagboundv1.GetPurgeReque
 }
 
 // CancelPurge stops a purge. Records that it has deleted stay deleted.
-func (c *Client) CancelPurge(ctx context.Context, request *lagboundv1.CancelPurgeRequest) (*lagboundv1.CancelPurgeResponse, error) {
+func (c *Client) CancelPurge(
+	ctx context.Context, request *lagboundv1.CancelPurgeRequest,
+) (*lagboundv1.CancelPurgeResponse, error) {
 	return call(ctx, c, callPolicy{kind: mutationCall}, lagboundv1.LagboundClient.CancelPurge, request)
 }
 
@@ -106,7 +110,9 @@ func (c *Client) Resume(ctx context.Context, request *lagboundv1.ResumeRequest) 
 }
 
 // Decommission moves every replica off a node, and returns when none is left.
-func (c *Client) Decommission(ctx context.Context, request *lagboundv1.DecommissionRequest) (*lagboundv1.DecommissionResponse, error) {
+func (c *Client) Decommission(
+	ctx context.Context, request *lagboundv1.DecommissionRequest,
+) (*lagboundv1.DecommissionResponse, error) {
 	return call(ctx, c, callPolicy{isLongRunning: true, kind: mutationCall}, lagboundv1.LagboundClient.Decommission, request)
 }
 

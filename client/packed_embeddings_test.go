@@ -16,7 +16,9 @@ import (
 func TestExactEmbeddingsArePackedOnceTheClusterAcceptsThat(t *testing.T) {
 	received := make(chan *lagboundv1.Operation, 1)
 	node := &fakeNode{store: newFakeStore()}
-	node.onWrite = func(ctx context.Context, attempt int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+	node.onWrite = func(
+		ctx context.Context, attempt int64, request *lagboundv1.WriteRequest,
+	) (*lagboundv1.WriteResponse, error) {
 		received <- request.Operations[0]
 		var trailer metadata.MD
 		if attempt > 1 {

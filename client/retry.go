@@ -98,7 +98,9 @@ func (c *Client) routeAttempt(policy callPolicy, previous *endpoint) *endpoint {
 }
 
 // call sends request until it succeeds, fails permanently or times out.
-func call[Request, Response any](ctx context.Context, c *Client, policy callPolicy, method method[Request, Response], request Request) (Response, error) {
+func call[Request, Response any](
+	ctx context.Context, c *Client, policy callPolicy, method method[Request, Response], request Request,
+) (Response, error) {
 	response, _, err := callEndpoints(ctx, c, policy, method, request)
 	return response, err
 }

@@ -85,8 +85,9 @@ func TestStateMachinePassesTheSharedScenarios(t *testing.T) {
 				var action retry.Action
 				failure := step.buildFailure()
 				state, action = retry.NextAction(state, retry.Outcome{
-					Code: failure.Code, Reason: failure.Reason, RetryAfter: failure.RetryAfter, Jitter: step.Jitter, CallCount: step.CallCount,
-					Duration: step.Duration.toDuration(), Elapsed: step.Elapsed.toDuration(), IsUnreachable: step.IsUnreachable,
+					Code: failure.Code, Reason: failure.Reason, RetryAfter: failure.RetryAfter, Jitter: step.Jitter,
+					CallCount: step.CallCount, Duration: step.Duration.toDuration(), Elapsed: step.Elapsed.toDuration(),
+					IsUnreachable: step.IsUnreachable,
 				})
 				expected := retry.Action{
 					ShouldRetry: step.Action != "fail", KeepsEndpoint: step.Action == "retry_same_endpoint",

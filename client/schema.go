@@ -42,6 +42,8 @@ func (c *Client) SetExpiry(ctx context.Context, request *lagboundv1.SetExpiryReq
 }
 
 // ClearExpiry removes the expiry schedule.
-func (c *Client) ClearExpiry(ctx context.Context, request *lagboundv1.ClearExpiryRequest) (*lagboundv1.ClearExpiryResponse, error) {
+func (c *Client) ClearExpiry(
+	ctx context.Context, request *lagboundv1.ClearExpiryRequest,
+) (*lagboundv1.ClearExpiryResponse, error) {
 	return call(ctx, c, callPolicy{kind: mutationCall}, lagboundv1.LagboundClient.ClearExpiry, request)
 }

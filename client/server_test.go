@@ -36,7 +36,9 @@ func newFakeStore() *fakeStore {
 }
 
 // applyWrite applies each operation unless refuse, which may be nil, returns an error for it.
-func (s *fakeStore) applyWrite(request *lagboundv1.WriteRequest, refuse func(*lagboundv1.Operation) *apierror.Error) *lagboundv1.WriteResponse {
+func (s *fakeStore) applyWrite(
+	request *lagboundv1.WriteRequest, refuse func(*lagboundv1.Operation) *apierror.Error,
+) *lagboundv1.WriteResponse {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	response := &lagboundv1.WriteResponse{}
@@ -67,7 +69,9 @@ func (s *fakeStore) getPayloads(id string) []string {
 	return s.payloads[id]
 }
 
-type writeHandler func(ctx context.Context, attempt int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error)
+type writeHandler func(
+	ctx context.Context, attempt int64, request *lagboundv1.WriteRequest,
+) (*lagboundv1.WriteResponse, error)
 
 // fakeNode is a gRPC server. Its handlers are optional.
 type fakeNode struct {

@@ -28,7 +28,8 @@ func TestCreatePurgeOutlastsAShortPauseOfItsEndpoint(t *testing.T) {
 	listener := porttest.Listen(t)
 	go server.Serve(listener) //nolint:errcheck // A failure fails the client's call.
 	t.Cleanup(server.Stop)
-	response, err := newTestClient(t, Config{}, listener.Addr().String()).CreatePurge(t.Context(), &lagboundv1.CreatePurgeRequest{})
+	response, err := newTestClient(t, Config{}, listener.Addr().String()).CreatePurge(t.Context(),
+		&lagboundv1.CreatePurgeRequest{})
 	require.NoError(t, err)
 	require.Equal(t, "7", response.PurgeId)
 }

@@ -41,7 +41,8 @@ const (
 func (c *Client) Write(ctx context.Context, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
 	key := request.GetIdempotencyKey()
 	if len(key) > record.MaxIdempotencyKeyBytes || !utf8.ValidString(key) {
-		return nil, newError(InvalidArgument, "idempotency_key has %d bytes, expected at most %d bytes of UTF-8", len(key), record.MaxIdempotencyKeyBytes)
+		return nil, newError(InvalidArgument, "idempotency_key has %d bytes, expected at most %d bytes of UTF-8",
+			len(key), record.MaxIdempotencyKeyBytes)
 	}
 	write := &writeCall{client: c, isElastic: request.GetElastic()}
 	write.run(ctx, request.GetOperations(), key)
@@ -142,7 +143,8 @@ func (w *writeCall) planStages(operations []*lagboundv1.Operation) [][]*idGroup 
 		state.operation, state.failure = operation, checkEncodable(operation, byteCount)
 		byteCount = computeBatchBytes(operation, byteCount)
 		group := lastGroups[operation.GetId()]
-		if group == nil || state.failure != nil || len(group.operations) == MaxBatchSize || group.byteCount+byteCount > maxBatchBytes {
+		if group == nil || state.failure != nil || len(group.operations) == MaxBatchSize ||
+			group.byteCount+byteCount > maxBatchBytes {
 			group = &idGroup{previous: group}
 			if group.previous != nil {
 				group.stageIndex = group.previous.stageIndex + 1
@@ -246,7 +248,9 @@ func (w *writeCall) buildResponse() *lagboundv1.WriteResponse {
 }
 
 // writeOne applies one operation, and returns its failure as the error.
-func (c *Client) writeOne(ctx context.Context, operation *lagboundv1.Operation, key string) (*lagboundv1.OperationResult, error) {
+func (c *Client) writeOne(
+	ctx context.Context, operation *lagboundv1.Operation, key string,
+) (*lagboundv1.OperationResult, error) {
 	response, err := c.Write(ctx, &lagboundv1.WriteRequest{Operations: []*lagboundv1.Operation{operation}, IdempotencyKey: key})
 	if err != nil {
 		return nil, err

@@ -91,7 +91,9 @@ func TestWriteSplitsByDecodedSize(t *testing.T) {
 func TestRetryResendsEveryOperationOfAffectedIDOnly(t *testing.T) {
 	store := newFakeStore()
 	requests := make(chan *lagboundv1.WriteRequest, 8)
-	node := (&fakeNode{store: store, onWrite: func(_ context.Context, attempt int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+	node := (&fakeNode{store: store, onWrite: func(
+		_ context.Context, attempt int64, request *lagboundv1.WriteRequest,
+	) (*lagboundv1.WriteResponse, error) {
 		requests <- request
 		return store.applyWrite(request, func(operation *lagboundv1.Operation) *apierror.Error {
 			if operation.Id == "conflict" {
@@ -104,7 +106,8 @@ func TestRetryResendsEveryOperationOfAffectedIDOnly(t *testing.T) {
 		}), nil
 	}}).start(t)
 	start := time.Now()
-	response := writeOperations(t, newTestClient(t, Config{}, node.address), newPut("a", "1"), newPut("b", "1"), newPut("a", "2"), newPut("conflict", "1"))
+	response := writeOperations(t, newTestClient(t, Config{}, node.address), newPut("a", "1"), newPut("b", "1"),
+		newPut("a", "2"), newPut("conflict", "1"))
 	require.GreaterOrEqual(t, time.Since(start), 200*time.Millisecond)
 	require.Equal(t, []Code{0, 0, 0, VersionConflict}, getCodes(response))
 	first, retry := <-requests, <-requests
@@ -116,7 +119,9 @@ func TestRetryResendsEveryOperationOfAffectedIDOnly(t *testing.T) {
 func TestRefusalAfterUnknownOutcomeStaysUnknown(t *testing.T) {
 	testtier.RequireIntegration(t)
 	for _, code := range []Code{Overloaded, VersionConflict, CapacityExceeded} {
-		node := (&fakeNode{store: newFakeStore(), onWrite: func(_ context.Context, attempt int64, _ *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+		node := (&fakeNode{store: newFakeStore(), onWrite: func(
+			_ context.Context, attempt int64, _ *lagboundv1.WriteRequest,
+		) (*lagboundv1.WriteResponse, error) {
 			if attempt == 1 {
 				return nil, apierror.New(apierror.OutcomeUnknown, "leadership was lost")
 			}
@@ -137,7 +142,8 @@ func TestLostConnectionIsUnknownOnlyAfterSending(t *testing.T) {
 	}
 	node.start(t)
 	for _, expected := range []Code{OutcomeUnknown, Unavailable} {
-		_, err := newTestClient(t, Config{DisableRetries: true}, node.address).Delete(t.Context(), &lagboundv1.DeleteRequest{Id: "a"})
+		_, err := newTestClient(t, Config{DisableRetries: true}, node.address).Delete(t.Context(),
+			&lagboundv1.DeleteRequest{Id: "a"})
 		require.Equal(t, expected, GetCode(err), err)
 	}
 }
@@ -146,7 +152,8 @@ func TestUnencodableOperationFailsAlone(t *testing.T) {
 	store := newFakeStore()
 	client := newTestClient(t, Config{}, (&fakeNode{store: store}).start(t).address)
 	response := writeOperations(t, client,
-		newPut("a", "1"), newPut("a", "\xff"), newPut("a", "3"), newPut("b", "1"), newPut("c", strings.Repeat("1", record.MaxRequestBytes)))
+		newPut("a", "1"), newPut("a", "\xff"), newPut("a", "3"), newPut("b", "1"),
+		newPut("c", strings.Repeat("1", record.MaxRequestBytes)))
 	require.Equal(t, []Code{0, InvalidArgument, InvalidArgument, 0, InvalidArgument}, getCodes(response))
 	require.Equal(t, []string{"1"}, store.getPayloads("a"))
 }
@@ -159,7 +166,9 @@ func TestOperationAboveTheNodesLimitIsNotSent(t *testing.T) {
 
 func TestWriteBypassesNodeThatHoldsIt(t *testing.T) {
 	store := newFakeStore()
-	partitioned := (&fakeNode{store: store, onWrite: func(ctx context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+	partitioned := (&fakeNode{store: store, onWrite: func(
+		ctx context.Context, _ int64, request *lagboundv1.WriteRequest,
+	) (*lagboundv1.WriteResponse, error) {
 		store.applyWrite(request, nil)
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -182,7 +191,9 @@ func TestWritesAvoidLeaderOnlyIfItFailsWholeRequestsAsUnavailable(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			store, failure := newFakeStore(), apierror.New(test.code, "injected failure")
-			leader := (&fakeNode{store: store, onWrite: func(_ context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+			leader := (&fakeNode{store: store, onWrite: func(
+				_ context.Context, _ int64, request *lagboundv1.WriteRequest,
+			) (*lagboundv1.WriteResponse, error) {
 				if test.isPerOperation {
 					return store.applyWrite(request, func(*lagboundv1.Operation) *apierror.Error { return failure }), nil
 				}
@@ -206,7 +217,9 @@ func TestWriteGoesToLeadersAndSurvivesTheirLoss(t *testing.T) {
 	var nodes []*fakeNode
 	var routes []*lagboundv1.Route
 	for _, keyRange := range record.FullRange.Divide(3) {
-		node := (&fakeNode{store: store, onWrite: func(_ context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+		node := (&fakeNode{store: store, onWrite: func(
+			_ context.Context, _ int64, request *lagboundv1.WriteRequest,
+		) (*lagboundv1.WriteResponse, error) {
 			for _, operation := range request.Operations {
 				if !keyRange.Contains(record.NewKey(operation.Id).Hash()) {
 					misroutedCount.Add(1)
@@ -252,9 +265,13 @@ func TestSmallBatchOverManyLeadersIsOneRequest(t *testing.T) {
 
 // BenchmarkWrite includes the cost of a server that only decodes and answers.
 func BenchmarkWrite(b *testing.B) {
-	node := (&fakeNode{store: newFakeStore(), onWrite: func(_ context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+	node := (&fakeNode{store: newFakeStore(), onWrite: func(
+		_ context.Context, _ int64, request *lagboundv1.WriteRequest,
+	) (*lagboundv1.WriteResponse, error) {
 		result := &lagboundv1.OperationResult{Version: 1}
-		return &lagboundv1.WriteResponse{Results: slices.Repeat([]*lagboundv1.OperationResult{result}, len(request.Operations))}, nil
+		return &lagboundv1.WriteResponse{
+			Results: slices.Repeat([]*lagboundv1.OperationResult{result}, len(request.Operations)),
+		}, nil
 	}}).start(b)
 	client := newTestClient(b, Config{}, node.address)
 	for _, operationCount := range []int{1, 4, 16, 1000} {

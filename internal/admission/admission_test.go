@@ -341,15 +341,20 @@ func TestWriteCannotOvershootTheKeywordWindow(t *testing.T) {
 			Report{Serving: true, IndexedWeight: 100, Window: 1 << 20, Memory: capacity.ShardLimits{KeywordWindow: 1000}},
 			Report{Serving: true, IndexedWeight: 100, Window: 1 << 20, Memory: capacity.ShardLimits{KeywordWindow: 5000}},
 		)
-		require.Equal(t, test.expected, controller.Decide(testStart, LeaderState{AppliedWeight: test.admittedWeight}, test.request), "%+v", test)
+		require.Equal(t, test.expected,
+			controller.Decide(testStart, LeaderState{AppliedWeight: test.admittedWeight}, test.request), "%+v", test)
 	}
 }
 
 func TestWriteBeyondTheKeywordWindowIsJudgedByItsKeywords(t *testing.T) {
 	const keywordBytes = 1000 * capacity.BytesPerWeight
 	reports := []Report{
-		{Serving: true, IndexedWeight: 100, Window: 1 << 20, Memory: capacity.ShardLimits{KeywordWindow: 5000, KeywordBytes: 5 * keywordBytes}},
-		{Serving: true, IndexedWeight: 100, Window: 1 << 20, Memory: capacity.ShardLimits{KeywordWindow: 1000, KeywordBytes: keywordBytes}},
+		{Serving: true, IndexedWeight: 100, Window: 1 << 20, Memory: capacity.ShardLimits{
+			KeywordWindow: 5000, KeywordBytes: 5 * keywordBytes,
+		}},
+		{Serving: true, IndexedWeight: 100, Window: 1 << 20, Memory: capacity.ShardLimits{
+			KeywordWindow: 1000, KeywordBytes: keywordBytes,
+		}},
 	}
 	for name, test := range map[string]struct {
 		backlogWeight, keywordBytes uint64
@@ -361,7 +366,9 @@ func TestWriteBeyondTheKeywordWindowIsJudgedByItsKeywords(t *testing.T) {
 		"keywords fit after the backlog":  {501, keywordBytes / 2, Wait, true},
 		"keywords do not fit":             {501, keywordBytes + 1, Admit, false},
 	} {
-		leader, request := LeaderState{AppliedWeight: 100 + test.backlogWeight}, Request{Cost: Cost{Weight: 10_000, MemoryBytes: test.keywordBytes}}
+		leader, request := LeaderState{AppliedWeight: 100 + test.backlogWeight}, Request{Cost: Cost{
+			Weight: 10_000, MemoryBytes: test.keywordBytes,
+		}}
 		decision := newController(reports...).Decide(testStart, leader, request)
 		require.Equal(t, test.expectedAction, decision.Action, name)
 		require.Equal(t, test.allowsKeywords, !decision.Shortage.KeywordsFull, name)

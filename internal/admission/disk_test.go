@@ -33,7 +33,8 @@ func TestUnreportedWritesCountAgainstTheDiskWindow(t *testing.T) {
 		report := newDiskReport(diskWindow)
 		report.IndexedWeight = indexedWeight
 		controller.Update(testStart, leader, []Report{report}, 1)
-		for ; controller.Decide(testStart, leader, Request{Cost: Cost{Weight: 1, DiskBytes: 100}}).Reason != DiskBacklog && count < 100; count++ {
+		for ; controller.Decide(testStart, leader, Request{Cost: Cost{Weight: 1, DiskBytes: 100}}).Reason != DiskBacklog &&
+			count < 100; count++ {
 			leader.AppliedWeight++
 		}
 		return count

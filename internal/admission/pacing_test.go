@@ -39,7 +39,9 @@ func TestBulkDeletesAreDelayedOnlyBesideOtherRequests(t *testing.T) {
 	paced, unpaced := []int64{0, 50, 50, 50}, make([]int64, 4)
 	require.Equal(t, unpaced, sendDeletes(time.Time{}))
 	require.Equal(t, paced, sendDeletes(now))
-	controller.Decide(now, LeaderState{}, Request{Cost: Cost{Weight: ComputeWeight(true, false, 0)}, HasDelete: true, IsDeleteOnly: true})
+	controller.Decide(now, LeaderState{}, Request{
+		Cost: Cost{Weight: ComputeWeight(true, false, 0)}, HasDelete: true, IsDeleteOnly: true,
+	})
 	require.Equal(t, paced, sendDeletes(time.Time{}))
 	require.Equal(t, unpaced, sendDeletes(time.Time{}))
 

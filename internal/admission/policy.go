@@ -85,7 +85,8 @@ func newPolicy(reports []Report, voterCount int) Policy {
 		if report.Learner {
 			continue
 		}
-		if report.Memory.RecordLimit > 0 && (policy.Memory.RecordLimit == 0 || report.Memory.RecordLimit < policy.Memory.RecordLimit) {
+		if report.Memory.RecordLimit > 0 &&
+			(policy.Memory.RecordLimit == 0 || report.Memory.RecordLimit < policy.Memory.RecordLimit) {
 			policy.Memory.RecordLimit = report.Memory.RecordLimit
 		}
 		if report.Age >= ReportLifetime {

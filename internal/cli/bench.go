@@ -167,8 +167,9 @@ func (c *benchCommand) buildConfig(streams *streams) (bench.Config, error) {
 		return config, err
 	}
 	switch local := c.Local; {
-	case local.Nodes == 0 && (c.initFlags != initFlags{} || local.DataDir != "" || local.MemoryLimit != 0 || local.CPUsPerNode != 0 ||
-		local.Secure || local.Zones != 0 || local.ReplaceAfter != 0 || len(config.Faults) > 0):
+	case local.Nodes == 0 &&
+		(c.initFlags != initFlags{} || local.DataDir != "" || local.MemoryLimit != 0 || local.CPUsPerNode != 0 ||
+			local.Secure || local.Zones != 0 || local.ReplaceAfter != 0 || len(config.Faults) > 0):
 		return config, errors.New("--data-dir, --memory-limit, --cpus-per-node, --secure, --zones, --replace-after, " +
 			"the faults and the flags of a new cluster require --nodes")
 	case local.Nodes != 0 && config.ModelFile != "":
@@ -195,9 +196,13 @@ func (f *benchTrafficFlags) buildTraffic(defaultDuration time.Duration) (bench.T
 	}, err
 }
 
-func (f *benchEventFlags) buildEvents(duration time.Duration, defaultFraction float64) (burst bench.Burst, purge bench.PurgeSchedule, err error) {
+func (f *benchEventFlags) buildEvents(
+	duration time.Duration, defaultFraction float64,
+) (burst bench.Burst, purge bench.PurgeSchedule, err error) {
 	if f.BurstFactor != 0 {
-		burst = bench.Burst{Factor: f.BurstFactor, Start: getOrDefault(f.BurstStart, duration/3), Length: getOrDefault(f.BurstLength, duration/3)}
+		burst = bench.Burst{
+			Factor: f.BurstFactor, Start: getOrDefault(f.BurstStart, duration/3), Length: getOrDefault(f.BurstLength, duration/3),
+		}
 	} else if f.BurstStart != nil || f.BurstLength != nil {
 		return burst, purge, errors.New("--burst-start and --burst-length require --burst-factor")
 	}

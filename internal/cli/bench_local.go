@@ -50,7 +50,9 @@ func (f *benchLocalFlags) parseFaults() (faults []bench.Fault, err error) {
 }
 
 // runWithLocalCluster calls run with a new cluster. A node that exits by itself cancels it.
-func (c *benchCommand) runWithLocalCluster(ctx context.Context, streams *streams, config bench.Config, run func(context.Context, bench.Config) error) error {
+func (c *benchCommand) runWithLocalCluster(
+	ctx context.Context, streams *streams, config bench.Config, run func(context.Context, bench.Config) error,
+) error {
 	request, err := c.buildLocalRequest(streams, c.Local.Nodes)
 	if err != nil {
 		return err

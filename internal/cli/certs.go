@@ -31,7 +31,8 @@ func (c *certsCommand) Run(streams *streams) error {
 	}
 	getPath := func(name string) string { return filepath.Join(c.Dir, name) }
 	name, authority := subjects[0].Name, getPath(certificates.AuthorityFile)
-	_, err = fmt.Fprintf(streams.stdout, "Created:\n  %s\n\nFlags of node %s:\n  %s\nFlags of a client:\n  %s\n\nNo node or client needs %s. Keep it offline.\n",
+	_, err = fmt.Fprintf(streams.stdout,
+		"Created:\n  %s\n\nFlags of node %s:\n  %s\nFlags of a client:\n  %s\n\nNo node or client needs %s. Keep it offline.\n",
 		strings.Join(paths, "\n  "), name,
 		formatCommand("--tls-ca", authority, "--tls-cert", getPath(name+certificates.CertificateSuffix),
 			"--tls-key", getPath(name+certificates.KeySuffix), "--tokens-file", getPath(certificates.TokensFile)),

@@ -88,7 +88,8 @@ func (c *changesCommand) Run(ctx context.Context, streams *streams) error {
 		return err
 	}
 	err = c.printChanges(ctx, streams, connection, request)
-	if request.Cursor != "" && c.CursorFile == "" && (err == nil || ctx.Err() != nil || client.GetCode(err) == client.Unavailable) {
+	if request.Cursor != "" && c.CursorFile == "" &&
+		(err == nil || ctx.Err() != nil || client.GetCode(err) == client.Unavailable) {
 		fmt.Fprintf(streams.stderr, "Continue with: --cursor %s\n", request.Cursor)
 	}
 	if ctx.Err() != nil && client.GetCode(err) != 0 {
@@ -98,7 +99,9 @@ func (c *changesCommand) Run(ctx context.Context, streams *streams) error {
 }
 
 // printChanges advances request.Cursor past every page that it has printed.
-func (c *changesCommand) printChanges(ctx context.Context, streams *streams, connection *client.Client, request *lagboundv1.ReadChangesRequest) error {
+func (c *changesCommand) printChanges(
+	ctx context.Context, streams *streams, connection *client.Client, request *lagboundv1.ReadChangesRequest,
+) error {
 	var savedCursor string
 	if c.Cursor == nil {
 		savedCursor = request.Cursor
@@ -193,7 +196,8 @@ func (c *changesCommand) formatChanges(changes []*lagboundv1.Change) []byte {
 		case change.GetDeleted():
 			lines = fmt.Appendf(lines, "delete %s version %d", escapeText(changed.GetId()), changed.GetVersion())
 		default:
-			lines = fmt.Appendf(lines, "set    %s version %d%s", escapeText(changed.GetId()), changed.GetVersion(), formatChangedContent(changed))
+			lines = fmt.Appendf(lines, "set    %s version %d%s",
+				escapeText(changed.GetId()), changed.GetVersion(), formatChangedContent(changed))
 		}
 		lines = append(lines, '\n')
 	}

@@ -82,7 +82,9 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	hasPrintedHelp := false
 	parser := kong.Must(&commands{},
 		kong.Name("lagbound"),
-		kong.Description("A replicated store whose field and vector indexes stay within a lag bound and a memory cap.\n\nTo try it: lagbound dev --sample"),
+		kong.Description(
+			"A replicated store whose field and vector indexes stay within a lag bound and a memory cap.\n\nTo "+
+				"try it: lagbound dev --sample"),
 		kong.Writers(stdout, stderr),
 		kong.Exit(func(int) { hasPrintedHelp = true }),
 		kong.DefaultEnvars("LAGBOUND"),

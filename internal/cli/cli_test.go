@@ -40,7 +40,9 @@ func runCommand(stdin string, arguments ...string) commandResult {
 // schema, records every other request, and answers it with response or failure.
 func startFakeNode(t *testing.T, response proto.Message, failure error) (*grpc.Server, <-chan proto.Message) {
 	requests := make(chan proto.Message, 16)
-	server := grpc.NewServer(grpc.UnaryInterceptor(func(_ context.Context, request any, _ *grpc.UnaryServerInfo, _ grpc.UnaryHandler) (any, error) {
+	server := grpc.NewServer(grpc.UnaryInterceptor(func(
+		_ context.Context, request any, _ *grpc.UnaryServerInfo, _ grpc.UnaryHandler,
+	) (any, error) {
 		if _, ok := request.(*lagboundv1.StatusRequest); ok {
 			return &lagboundv1.StatusResponse{Schema: &lagboundv1.Schema{Fields: record.DefaultFieldTypes}, Linearizable: true}, nil
 		}
@@ -98,7 +100,8 @@ func TestArgumentsBecomeRequests(t *testing.T) {
 		{`facets {"allow_partial":true} --allow-partial=false --values a`, "", `facets{key:"a" value{}}`},
 		{
 			`query - --descending=false --allow-partial=false --with-embedding=false`,
-			`{"order_by": {"field": "price", "descending": true}, "allow_partial": true, "with_embedding": true}`, `order_by{field:"price"}`,
+			`{"order_by": {"field": "price", "descending": true}, "allow_partial": true, "with_embedding": true}`,
+			`order_by{field:"price"}`,
 		},
 		{
 			`search - --exact=false --allow-partial=false --with-embedding=false`,
@@ -113,7 +116,8 @@ func TestArgumentsBecomeRequests(t *testing.T) {
 	} {
 		_, requests := startFakeNode(t, nil, apierror.New(apierror.PermissionDenied, "token is read-only"))
 		result := runCommand(test.stdin, strings.Fields(test.commandLine)...)
-		require.Equal(t, commandResult{exitFailure, "", "lagbound: PERMISSION_DENIED: token is read-only\n"}, result, test.commandLine)
+		require.Equal(t, commandResult{exitFailure, "", "lagbound: PERMISSION_DENIED: token is read-only\n"},
+			result, test.commandLine)
 		actual := <-requests
 		expected := actual.ProtoReflect().New().Interface()
 		require.NoError(t, prototext.Unmarshal([]byte(test.expected), expected))
@@ -169,7 +173,9 @@ func TestInvalidInputSendsNothing(t *testing.T) {
 
 func TestTablesEscapeControlCharacters(t *testing.T) {
 	startFakeNode(t, &lagboundv1.QueryResponse{
-		Records:       []*lagboundv1.Record{{Id: "a\x1b[2J\n", Version: 3, Fields: client.Fields{"seller": client.Keyword("é\t\u202e")}}, {Id: "b", Version: 4}},
+		Records: []*lagboundv1.Record{
+			{Id: "a\x1b[2J\n", Version: 3, Fields: client.Fields{"seller": client.Keyword("é\t\u202e")}}, {Id: "b", Version: 4},
+		},
 		MissingShards: []uint64{2}, MissingRanges: []*lagboundv1.HashRange{{LastHash: 1<<63 - 1}},
 	}, nil)
 	result := runCommand("", "query")
@@ -239,7 +245,9 @@ func TestNearestSampleListingIsSameProduct(t *testing.T) {
 			}
 			return sum
 		}
-		nearest := slices.MinFunc(listings[i+1:], func(a, b sampleListing) int { return cmp.Compare(measureDistance(a), measureDistance(b)) })
+		nearest := slices.MinFunc(listings[i+1:], func(a, b sampleListing) int {
+			return cmp.Compare(measureDistance(a), measureDistance(b))
+		})
 		require.Equal(t, getProduct(listing), getProduct(nearest))
 	}
 }
@@ -256,12 +264,15 @@ func TestAmbiguousArgumentsSendNothing(t *testing.T) {
 		assert.Equal(t, exitUsage, result.status, commandLine)
 		assert.Contains(t, result.stderr, expected, commandLine)
 	}
-	assert.Contains(t, runCommand("", "purge", `{"filter":{"seller":"s"}}`, "--filter", `{"price":1}`).stderr, "both have a filter")
+	assert.Contains(t, runCommand("", "purge", `{"filter":{"seller":"s"}}`, "--filter", `{"price":1}`).stderr,
+		"both have a filter")
 	t.Setenv("LAGBOUND_FILTER", `{"price":1}`)
 	assert.Contains(t, runCommand("", "purge", `{"filter":{"seller":"s"}}`).stderr, "LAGBOUND_FILTER")
 	require.Empty(t, requests)
 
-	for commandLine, expected := range map[string]string{`delete a --idempotency-key=--json`: "--json", `delete a --idempotency-key --x7`: "--x7"} {
+	for commandLine, expected := range map[string]string{
+		`delete a --idempotency-key=--json`: "--json", `delete a --idempotency-key --x7`: "--x7",
+	} {
 		require.Equal(t, exitFailure, runCommand("", strings.Fields(commandLine)...).status)
 		require.Equal(t, expected, (<-requests).(*lagboundv1.WriteRequest).GetIdempotencyKey())
 	}

@@ -45,7 +45,9 @@ func (f *credentialFlags) readToken() (string, error) {
 	}
 	words := strings.Fields(strings.TrimPrefix(string(content), "\ufeff"))
 	if len(words) != 1 {
-		return "", fmt.Errorf("--token-file %s has %d words, expected one token, as in the admin.token that `lagbound certs` creates", f.TokenFile, len(words))
+		return "", fmt.Errorf(
+			"--token-file %s has %d words, expected one token, as in the admin.token that `lagbound certs` creates",
+			f.TokenFile, len(words))
 	}
 	return words[0], nil
 }

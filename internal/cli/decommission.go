@@ -14,7 +14,8 @@ type decommissionCommand struct {
 }
 
 func (c *decommissionCommand) Run(ctx context.Context, streams *streams) error {
-	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Decommission, &lagboundv1.DecommissionRequest{Name: c.Name})
+	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Decommission,
+		&lagboundv1.DecommissionRequest{Name: c.Name})
 	if err != nil {
 		return err
 	}

@@ -77,7 +77,9 @@ func (c *devCommand) Run(ctx context.Context, streams *streams) (err error) {
 }
 
 // prepareCluster initializes the cluster if it is new, loads the sample, and prints the instructions.
-func (c *devCommand) prepareCluster(ctx context.Context, streams *streams, cluster *localcluster.Cluster, request *lagboundv1.InitRequest) error {
+func (c *devCommand) prepareCluster(
+	ctx context.Context, streams *streams, cluster *localcluster.Cluster, request *lagboundv1.InitRequest,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, devStartTimeout)
 	defer cancel()
 	connection, err := client.New(client.Config{Endpoints: cluster.GetEndpoints()})
@@ -92,7 +94,8 @@ func (c *devCommand) prepareCluster(ctx context.Context, streams *streams, clust
 	if err != nil {
 		return err
 	}
-	if _, isDeclared := status.GetSchema().GetFields()[sampleTitleField]; c.Sample && c.Schema == "" && !isDeclared && status.GetRecordCount() == 0 {
+	if _, isDeclared := status.GetSchema().GetFields()[sampleTitleField]; c.Sample && c.Schema == "" && !isDeclared &&
+		status.GetRecordCount() == 0 {
 		if err := addSampleTitles(ctx, streams, connection); err != nil {
 			return fmt.Errorf("add the sample's titles: %w", err)
 		}
@@ -108,7 +111,9 @@ func (c *devCommand) prepareCluster(ctx context.Context, streams *streams, clust
 }
 
 // initializeCluster creates the cluster if it is new, and otherwise compares it with the flags.
-func (c *devCommand) initializeCluster(ctx context.Context, cluster *localcluster.Cluster, request *lagboundv1.InitRequest) error {
+func (c *devCommand) initializeCluster(
+	ctx context.Context, cluster *localcluster.Cluster, request *lagboundv1.InitRequest,
+) error {
 	_, err := cluster.Init(ctx, request)
 	if client.GetCode(err) == client.InvalidArgument && c.Replicas == nil && request.ExpectNodes >= request.Replicas {
 		// The replica count that --nodes implies applies only to a new cluster.
@@ -126,11 +131,13 @@ func (c *devCommand) formatInstructions(cluster *localcluster.Cluster, schema *l
 	var rows table
 	rows.addRow("NODE", "PID", "HTTP", "GRPC", "PEER", "LOG")
 	for _, member := range cluster.GetNodes() {
-		rows.addRow(member.Name, member.GetPID(), "http://"+member.HTTPAddress, member.GRPCAddress, member.PeerAddress, member.LogPath)
+		rows.addRow(member.Name, member.GetPID(), "http://"+member.HTTPAddress, member.GRPCAddress,
+			member.PeerAddress, member.LogPath)
 	}
 	first := cluster.GetNodes()[0]
 	formatCurl := func(method, path, body string) string {
-		return formatCommand("curl", "-s", "-X", method, "http://"+first.HTTPAddress+path, "-H", "Content-Type: application/json", "-d", body)
+		return formatCommand("curl", "-s", "-X", method, "http://"+first.HTTPAddress+path,
+			"-H", "Content-Type: application/json", "-d", body)
 	}
 	formatClientCommand := func(words ...string) string {
 		if first.GRPCAddress != client.DefaultEndpoint {
@@ -144,10 +151,12 @@ func (c *devCommand) formatInstructions(cluster *localcluster.Cluster, schema *l
 		text += fmt.Sprintf("Loaded %d listings. ", sampleListingCount)
 		if hasSampleTitles(schema) {
 			text += fmt.Sprintf("Search their titles, with a typo:\n\n  %s\n  %s\n\n",
-				formatCurl("POST", "/v1/search", fmt.Sprintf(`{"text": %q, "k": 5}`, sampleText)), formatClientCommand("search", "--text", sampleText))
+				formatCurl("POST", "/v1/search", fmt.Sprintf(`{"text": %q, "k": 5}`, sampleText)),
+				formatClientCommand("search", "--text", sampleText))
 		}
 		text += fmt.Sprintf("Find those similar to %s, %q:\n\n  %s\n  %s\n", listing.id, listing.title,
-			formatCurl("POST", "/v1/search", fmt.Sprintf(`{"like_id": %q, "k": 5}`, listing.id)), formatClientCommand("search", "--like-id", listing.id))
+			formatCurl("POST", "/v1/search", fmt.Sprintf(`{"like_id": %q, "k": 5}`, listing.id)),
+			formatClientCommand("search", "--like-id", listing.id))
 	} else {
 		text += fmt.Sprintf("Write a record and read it:\n\n  %s\n  %s\n",
 			formatCurl("PUT", "/v1/records/m1", `{"payload": {"title": "Trail runners, size 42"}}`), formatClientCommand("get", "m1"))

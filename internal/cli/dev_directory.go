@@ -34,7 +34,9 @@ func (c *devCommand) checkStoredNodes() error {
 	for _, group := range append(state.Shards, state.Metadata) {
 		remaining := slices.DeleteFunc(slices.Clone(group.Members), func(id transport.NodeID) bool { return isOmitted[id] })
 		if 2*len(remaining) <= len(group.Members) {
-			return newInvalidArgument("--nodes is %d, which leaves the cluster in --data-dir %s without a majority; expected --nodes %d", c.Nodes, c.DataDir, len(state.Nodes))
+			return newInvalidArgument(
+				"--nodes is %d, which leaves the cluster in --data-dir %s without a majority; expected --nodes %d",
+				c.Nodes, c.DataDir, len(state.Nodes))
 		}
 	}
 	return nil

@@ -16,7 +16,9 @@ import (
 func printError(stderr io.Writer, err error, asJSON bool) {
 	coded, _ := errors.AsType[*apierror.Error](err)
 	if failure, ok := errors.AsType[*client.Error](err); ok {
-		coded = &apierror.Error{Code: failure.Code, Reason: failure.Reason, Message: failure.Message, RetryAfter: failure.RetryAfter}
+		coded = &apierror.Error{
+			Code: failure.Code, Reason: failure.Reason, Message: failure.Message, RetryAfter: failure.RetryAfter,
+		}
 	}
 	if asJSON && coded != nil {
 		fmt.Fprintf(stderr, "%s\n", jsonapi.AppendError(nil, coded))

@@ -28,7 +28,8 @@ func (c *expirySetCommand) Run(ctx context.Context, streams *streams, parent *ex
 		return newInvalidArgument("--every is %s, expected a positive number of whole seconds", c.Every)
 	}
 	request := &lagboundv1.SetExpiryRequest{
-		Field: c.Field, IntervalSeconds: uint64(c.Every / time.Second), DailyAt: c.DailyAt, AllowExpiredMajority: c.AllowExpiredMajority,
+		Field: c.Field, IntervalSeconds: uint64(c.Every / time.Second), DailyAt: c.DailyAt,
+		AllowExpiredMajority: c.AllowExpiredMajority,
 	}
 	response, err := callCluster(ctx, &parent.clientFlags, (*client.Client).SetExpiry, request)
 	if err != nil {

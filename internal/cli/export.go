@@ -44,7 +44,8 @@ func (c *exportCommand) Run(ctx context.Context, streams *streams) (err error) {
 	}
 	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema, status clusterStatus) (err error) {
 		if id := status.GetRestoringBackupId(); id != "" {
-			return apierror.New(apierror.Unavailable, "the export would be incomplete: backup %s is being restored; finish `lagbound restore` first", id)
+			return apierror.New(apierror.Unavailable,
+				"the export would be incomplete: backup %s is being restored; finish `lagbound restore` first", id)
 		}
 		config.Cluster, config.Schema = connection, schema
 		if status.GetHasSourceVersions() {
@@ -59,7 +60,9 @@ func (c *exportCommand) Run(ctx context.Context, streams *streams) (err error) {
 	})
 }
 
-func (c *exportCommand) exportRecords(ctx context.Context, streams *streams, config transfer.ExportConfig, totalCount uint64) (err error) {
+func (c *exportCommand) exportRecords(
+	ctx context.Context, streams *streams, config transfer.ExportConfig, totalCount uint64,
+) (err error) {
 	bar := newProgressBar(streams.stderr)
 	config.OnProgress = func(count int64) { bar.drawProgress(count, float64(count)/float64(max(totalCount, 1))) }
 	var summary exportSummary
@@ -72,7 +75,8 @@ func (c *exportCommand) exportRecords(ctx context.Context, streams *streams, con
 	}
 	bar.clearProgress()
 	if err != nil {
-		return fmt.Errorf("the export is incomplete after %d records: %w", summary.ExportedCount, explainStop(ctx, err, c.File != standardStream))
+		return fmt.Errorf("the export is incomplete after %d records: %w",
+			summary.ExportedCount, explainStop(ctx, err, c.File != standardStream))
 	}
 	return c.printSummary(summaryOutput, summary, fmt.Sprintf("Exported records: %d.", summary.ExportedCount))
 }

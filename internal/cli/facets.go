@@ -100,7 +100,8 @@ func parseRangesFlag(argument string) (*lagboundv1.Facet, error) {
 	for text := range strings.SplitSeq(list, ",") {
 		boundary := parseBoundary(strings.TrimSpace(text))
 		if boundary == nil {
-			return nil, newInvalidArgument("--ranges is %.100q, expected a field and its boundaries, such as price=1000,5000", argument)
+			return nil, newInvalidArgument("--ranges is %.100q, expected a field and its boundaries, such as price=1000,5000",
+				argument)
 		}
 		boundaries = append(boundaries, boundary)
 	}

@@ -120,7 +120,9 @@ func (c *importCommand) selectInputFormat(isDirectory bool) (rowformat.Format, e
 	return rowformat.Parquet, nil
 }
 
-func (c *importCommand) importRows(ctx context.Context, streams *streams, config transfer.ImportConfig, name, unit string) error {
+func (c *importCommand) importRows(
+	ctx context.Context, streams *streams, config transfer.ImportConfig, name, unit string,
+) error {
 	bar := newProgressBar(streams.stderr)
 	config.OnProgress = bar.drawProgress
 	config.OnRejection = func(rejection transfer.Rejection) {
@@ -147,7 +149,8 @@ func (c *importCommand) importRows(ctx context.Context, streams *streams, config
 	case err != nil:
 		return errors.Join(fmt.Errorf("%s: %w", name, explainStop(ctx, err, config.CheckpointPath != "")), outputError)
 	case summary.RejectedCount > 0:
-		return errors.Join(fmt.Errorf("%s: %d of %d rows were rejected", name, summary.RejectedCount, summary.RejectedCount+summary.ImportedCount), outputError)
+		return errors.Join(fmt.Errorf("%s: %d of %d rows were rejected",
+			name, summary.RejectedCount, summary.RejectedCount+summary.ImportedCount), outputError)
 	}
 	return outputError
 }
@@ -182,12 +185,14 @@ func createCheckpointPath(inputPath string, endpoints []string) (string, error) 
 	if inputPath, err = filepath.Abs(inputPath); err != nil {
 		return "", err
 	}
-	directory, digest := filepath.Join(cacheDirectory, "lagbound"), sha256.Sum256(fmt.Appendf(nil, "%q %q", inputPath, endpoints))
+	directory, digest := filepath.Join(cacheDirectory, "lagbound"), sha256.Sum256(fmt.Appendf(nil,
+		"%q %q", inputPath, endpoints))
 	return filepath.Join(directory, fmt.Sprintf("import-%x", digest[:16])), os.MkdirAll(directory, 0o700)
 }
 
 func (c *importCommand) formatSummary(summary transfer.ImportSummary, unit string, elapsed time.Duration) string {
-	text := fmt.Sprintf("Imported rows: %d. Rejected rows: %d. Time: %s.", summary.ImportedCount, summary.RejectedCount, elapsed.Round(10*time.Millisecond))
+	text := fmt.Sprintf("Imported rows: %d. Rejected rows: %d. Time: %s.",
+		summary.ImportedCount, summary.RejectedCount, elapsed.Round(10*time.Millisecond))
 	if c.DryRun {
 		text = fmt.Sprintf("Valid rows: %d. Rejected rows: %d. Nothing was written.", summary.ImportedCount, summary.RejectedCount)
 	}
@@ -201,7 +206,9 @@ func (c *importCommand) formatSummary(summary transfer.ImportSummary, unit strin
 	switch {
 	case summary.IsComplete:
 	case summary.UncertainCount > 0:
-		text += fmt.Sprintf("\nIncomplete: the next %d rows after %s %d may be imported in part, and later rows are not imported.", summary.UncertainCount, unit, summary.LastPosition)
+		text += fmt.Sprintf(
+			"\nIncomplete: the next %d rows after %s %d may be imported in part, and later rows are not imported.",
+			summary.UncertainCount, unit, summary.LastPosition)
 	case summary.LastPosition > 0:
 		text += fmt.Sprintf("\nIncomplete: the rows after %s %d are not imported.", unit, summary.LastPosition)
 	default:

@@ -47,7 +47,10 @@ func TestImportModes(t *testing.T) {
 			"patch never creates", "--format csv --mode patch",
 			prices, []string{repriced}, `(?s)line 3: record "b" does not exist.*2 of 3 rows`,
 		},
-		{"replace", "--format csv --mode replace --clear-embeddings", prices, []string{`"fields":{"price":2}`, `"fields":{"price":4}`}, ""},
+		{
+			"replace", "--format csv --mode replace --clear-embeddings", prices,
+			[]string{`"fields":{"price":2}`, `"fields":{"price":4}`}, "",
+		},
 		{"empty cells keep values", "--format csv", "id,seller,price,embedding,payload\na,,2,,\n", []string{repriced}, ""},
 		{
 			"JSON null clears", "", `{"id":"a","seller":null,"embedding":null,"payload":null,"fields":null}`,

@@ -33,7 +33,8 @@ func (c *indexAddCommand) Run(ctx context.Context, streams *streams, parent *ind
 		return err
 	}
 	if !c.Wait {
-		return parent.printResponse(streams, response, fmt.Sprintf("Building the index on %s. `lagbound status` shows the progress.\n", c.Name))
+		return parent.printResponse(streams, response,
+			fmt.Sprintf("Building the index on %s. `lagbound status` shows the progress.\n", c.Name))
 	}
 	connection, err := parent.connect()
 	if err != nil {
@@ -86,7 +87,8 @@ type indexDropCommand struct {
 }
 
 func (c *indexDropCommand) Run(ctx context.Context, streams *streams, parent *indexCommand) error {
-	response, err := callCluster(ctx, &parent.clientFlags, (*client.Client).DropIndex, &lagboundv1.DropIndexRequest{Field: c.Name})
+	response, err := callCluster(ctx, &parent.clientFlags, (*client.Client).DropIndex,
+		&lagboundv1.DropIndexRequest{Field: c.Name})
 	if err != nil {
 		return err
 	}

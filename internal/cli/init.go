@@ -69,7 +69,8 @@ func (f *initFlags) buildLocalRequest(streams *streams, nodeCount int) (*lagboun
 	}
 	request.Replicas = cmp.Or(request.Replicas, uint32(min(nodeCount, defaultReplicaCount)))
 	if int(max(request.Replicas, request.ExpectNodes)) > nodeCount {
-		return nil, newInvalidArgument("--nodes is %d, expected at least --replicas and --expect-nodes: %d", nodeCount, max(request.Replicas, request.ExpectNodes))
+		return nil, newInvalidArgument("--nodes is %d, expected at least --replicas and --expect-nodes: %d",
+			nodeCount, max(request.Replicas, request.ExpectNodes))
 	}
 	return request, nil
 }
@@ -98,7 +99,8 @@ func (c *initCommand) Run(ctx context.Context, streams *streams) error {
 	}
 	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Init, request)
 	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("%w; check that %d nodes are running, and their --join", err, cmp.Or(request.ExpectNodes, request.Replicas, defaultReplicaCount))
+		return fmt.Errorf("%w; check that %d nodes are running, and their --join",
+			err, cmp.Or(request.ExpectNodes, request.Replicas, defaultReplicaCount))
 	}
 	if err != nil {
 		return err

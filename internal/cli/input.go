@@ -45,7 +45,9 @@ func (s *streams) readInput(name, source string) ([]byte, error) {
 }
 
 // decodeBody decodes a command's optional BODY argument.
-func decodeBody[Request any](streams *streams, source string, decode func(jsonapi.Input) (*Request, error)) (*Request, error) {
+func decodeBody[Request any](
+	streams *streams, source string, decode func(jsonapi.Input) (*Request, error),
+) (*Request, error) {
 	if source == "" {
 		return new(Request), nil
 	}

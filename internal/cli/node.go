@@ -91,8 +91,9 @@ func (c *nodeCommand) Run(ctx context.Context, streams *streams) error {
 		HTTPAddress:            c.HTTPAddr, GRPCAddress: c.GRPCAddr,
 		PeerAddress: c.PeerAddr, AdvertisePeerAddress: c.AdvertisePeerAddr, MovedFrom: c.MovedFrom,
 		PostponeFinalization: c.PostponeFinalization,
-		Join:                 c.Join, Insecure: c.Insecure, ReplaceAfter: c.ReplaceAfter, ShutdownDelay: c.ShutdownDelay, Version: version, Logger: logger,
-		TLS: certificates.Paths{Authority: c.TLSCA, Certificate: c.TLSCert, Key: c.TLSKey}, TokensPath: c.TokensFile,
+		Join:                 c.Join, Insecure: c.Insecure, ReplaceAfter: c.ReplaceAfter, ShutdownDelay: c.ShutdownDelay,
+		Version: version, Logger: logger, TLS: certificates.Paths{Authority: c.TLSCA, Certificate: c.TLSCert, Key: c.TLSKey},
+		TokensPath: c.TokensFile,
 	})
 	if !errors.Is(err, node.ErrRestart) {
 		return err

@@ -95,7 +95,8 @@ func (s *streams) reportQualifications(response summaryResponse) {
 	s.warnIfPartial(response)
 	var notes []string
 	for _, typed := range slices.Sorted(maps.Keys(response.GetCorrections())) {
-		notes = append(notes, fmt.Sprintf("%q also matches %s", typed, strings.Join(response.GetCorrections()[typed].GetKeywords(), ", ")))
+		notes = append(notes,
+			fmt.Sprintf("%q also matches %s", typed, strings.Join(response.GetCorrections()[typed].GetKeywords(), ", ")))
 	}
 	if response.GetTextMatch() == lagboundv1.TextMatch_TEXT_MATCH_ANY {
 		notes = append(notes, "a record needs only one of the terms")

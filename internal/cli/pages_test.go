@@ -13,12 +13,13 @@ import (
 )
 
 func TestFacetsArePrintedAsEscapedText(t *testing.T) {
-	startFakeNode(t, &lagboundv1.FacetsResponse{Count: 6, IncompleteFacets: []string{"seller"}, Facets: map[string]*lagboundv1.FacetBuckets{
-		"seller": {Buckets: []*lagboundv1.FacetBucket{{Value: new("a\nb"), Count: 4}}},
-		"price": {Buckets: []*lagboundv1.FacetBucket{
-			{Lt: new(int64(0)), Count: 1}, {Gte: new(int64(0)), Lt: new(int64(9)), Count: 2}, {Gte: new(int64(9)), Count: 3},
-		}},
-	}}, nil)
+	startFakeNode(t,
+		&lagboundv1.FacetsResponse{Count: 6, IncompleteFacets: []string{"seller"}, Facets: map[string]*lagboundv1.FacetBuckets{
+			"seller": {Buckets: []*lagboundv1.FacetBucket{{Value: new("a\nb"), Count: 4}}},
+			"price": {Buckets: []*lagboundv1.FacetBucket{
+				{Lt: new(int64(0)), Count: 1}, {Gte: new(int64(0)), Lt: new(int64(9)), Count: 2}, {Gte: new(int64(9)), Count: 3},
+			}},
+		}}, nil)
 	result := runCommand("", "facets", "--values", "seller", "--ranges", "price=0,9")
 	require.Equal(t, `Matches: 6 FIELD VALUE COUNT price < 0 1 price >= 0, < 9 2 price >= 9 3 seller a\nb 4`,
 		strings.Join(strings.Fields(result.stdout), " "))

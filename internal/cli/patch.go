@@ -20,7 +20,9 @@ type patchCommand struct {
 
 func (c *patchCommand) Run(ctx context.Context, streams *streams) error {
 	if c.isEmpty() && len(c.ClearField)+len(c.Increment) == 0 {
-		return newInvalidArgument("the patch is empty, expected a body (- reads standard input), --field, --clear-field, --increment, --embedding or --payload")
+		return newInvalidArgument(
+			"the patch is empty, expected a body (- reads standard input), --field, --clear-field, --increment, " +
+				"--embedding or --payload")
 	}
 	request, err := decodeBody(streams, c.Body, jsonapi.DecodePatchRequest)
 	if err != nil {

@@ -53,7 +53,8 @@ func startDev(t *testing.T, arguments ...string) *devProcess {
 		_ = dev.command.Wait()
 	})
 	var endpoints []string
-	for _, row := range regexp.MustCompile(`(?m)^n\d+ +(\d+) +http://(\S+) +(\S+)`).FindAllStringSubmatch(dev.waitForOutput(t, "The cluster is ready."), -1) {
+	for _, row := range regexp.MustCompile(`(?m)^n\d+ +(\d+) +http://(\S+) +(\S+)`).FindAllStringSubmatch(
+		dev.waitForOutput(t, "The cluster is ready."), -1) {
 		pid, err := strconv.Atoi(row[1])
 		require.NoError(t, err)
 		dev.pids, dev.httpAddresses, endpoints = append(dev.pids, pid), append(dev.httpAddresses, row[2]), append(endpoints, row[3])
@@ -127,8 +128,10 @@ func TestDevSampleServesCommandsAndSurvivesNodeLoss(t *testing.T) {
 
 // checkTextCommands needs the cluster of dev --sample.
 func checkTextCommands(t *testing.T) {
-	page := requireSuccess(t, `search --text parkka -k 1 --count --values category --with-fields title --no-with-payload --profile`)
-	require.Regexp(t, `(?s)^ID +SCORE +VERSION +title\n.* down parka.*Matches: \d+.*category +jackets.*text postings.*Next page`, page)
+	page := requireSuccess(t,
+		`search --text parkka -k 1 --count --values category --with-fields title --no-with-payload --profile`)
+	require.Regexp(t,
+		`(?s)^ID +SCORE +VERSION +title\n.* down parka.*Matches: \d+.*category +jackets.*text postings.*Next page`, page)
 	require.Equal(t, "No records match.\n", requireSuccess(t, `search --text parkka --no-typos`))
 	require.Contains(t, requireSuccess(t, `search --text turnt --prefix --like-id m1 --max-distance 0`), "turntable")
 	require.Regexp(t, `^ID +SCORE +DISTANCE .*\nm7 `,
@@ -200,7 +203,8 @@ func TestRestartedDevComparesOnlyAnExplicitReplicaCount(t *testing.T) {
 	const expectedMessage = "replicas is 2, but the cluster exists already with 1"
 	require.Contains(t, runCommand("", "init", "--dimensions", "2", "--replicas", "2").stderr, expectedMessage)
 	dev.stop(t, syscall.SIGTERM)
-	result := runCommand("", "dev", "--base-port", "0", "--data-dir", directory, "--nodes", "2", "--dimensions", "2", "--replicas", "2")
+	result := runCommand("", "dev", "--base-port", "0", "--data-dir", directory,
+		"--nodes", "2", "--dimensions", "2", "--replicas", "2")
 	require.Equal(t, exitFailure, result.status)
 	require.Contains(t, result.stderr, expectedMessage)
 }
@@ -213,7 +217,8 @@ func TestRestoreComparesOnlyAnExplicitLagBound(t *testing.T) {
 	source.stop(t, syscall.SIGTERM)
 
 	startDev(t, "--nodes", "1", "--lag-bound", "7s")
-	require.Contains(t, runCommand("", "restore", directory, "--lag-bound", "5s").stderr, "lag_bound_ms is 5000, but the cluster exists already with 7000")
+	require.Contains(t, runCommand("", "restore", directory, "--lag-bound", "5s").stderr,
+		"lag_bound_ms is 5000, but the cluster exists already with 7000")
 	require.Contains(t, requireSuccess(t, "restore "+directory), "Restored the backup.")
 }
 

@@ -49,10 +49,12 @@ func (b *progressBar) drawProgress(rowCount int64, fraction float64) {
 	}
 	b.lastDraw, fraction = now, min(fraction, 1)
 	elapsed := now.Sub(b.start)
-	text := fmt.Sprintf("%s rows, %s/s", humanize.Comma(rowCount), humanize.Comma(int64(float64(rowCount-b.startCount)/elapsed.Seconds())))
+	text := fmt.Sprintf("%s rows, %s/s",
+		humanize.Comma(rowCount), humanize.Comma(int64(float64(rowCount-b.startCount)/elapsed.Seconds())))
 	if fraction > b.startFraction {
 		remaining := time.Duration(float64(elapsed) * (1 - fraction) / (fraction - b.startFraction))
-		text = fmt.Sprintf("[%-*s] %3.0f%% %s, %s left", progressBarWidth, strings.Repeat("=", int(fraction*progressBarWidth)), 100*fraction, text, remaining.Round(time.Second))
+		text = fmt.Sprintf("[%-*s] %3.0f%% %s, %s left", progressBarWidth,
+			strings.Repeat("=", int(fraction*progressBarWidth)), 100*fraction, text, remaining.Round(time.Second))
 	}
 	fmt.Fprint(b.output, clearLine+text)
 }

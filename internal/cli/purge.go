@@ -41,7 +41,8 @@ func (c *purgeStartCommand) Run(ctx context.Context, streams *streams, parent *p
 		return err
 	}
 	if request.DryRun {
-		return parent.printResponse(streams, response, fmt.Sprintf("Matching records: %d. Nothing was deleted.\n", response.GetCount()))
+		return parent.printResponse(streams, response,
+			fmt.Sprintf("Matching records: %d. Nothing was deleted.\n", response.GetCount()))
 	}
 	return parent.newJob(response.GetPurgeId()).printStart(ctx, streams, response, c.Wait)
 }
@@ -60,7 +61,8 @@ type purgeCancelCommand struct {
 }
 
 func (c *purgeCancelCommand) Run(ctx context.Context, streams *streams, parent *purgeCommand) error {
-	response, err := callCluster(ctx, &parent.clientFlags, (*client.Client).CancelPurge, &lagboundv1.CancelPurgeRequest{PurgeId: c.PurgeID})
+	response, err := callCluster(ctx, &parent.clientFlags, (*client.Client).CancelPurge,
+		&lagboundv1.CancelPurgeRequest{PurgeId: c.PurgeID})
 	if err != nil {
 		return err
 	}
@@ -68,10 +70,11 @@ func (c *purgeCancelCommand) Run(ctx context.Context, streams *streams, parent *
 }
 
 func (c *purgeCommand) newJob(purgeID string) job {
-	return job{"purge", purgeID, &c.clientFlags, func(ctx context.Context, connection *client.Client) (jobStatus, string, error) {
-		response, err := connection.GetPurge(ctx, &lagboundv1.GetPurgeRequest{PurgeId: purgeID})
-		return response, formatPurge(purgeID, response), err
-	}}
+	return job{"purge", purgeID, &c.clientFlags,
+		func(ctx context.Context, connection *client.Client) (jobStatus, string, error) {
+			response, err := connection.GetPurge(ctx, &lagboundv1.GetPurgeRequest{PurgeId: purgeID})
+			return response, formatPurge(purgeID, response), err
+		}}
 }
 
 type purgeStatus interface {

@@ -16,7 +16,8 @@ type putCommand struct {
 
 func (c *putCommand) Run(ctx context.Context, streams *streams) error {
 	if c.isEmpty() {
-		return newInvalidArgument("the record is empty, expected a body (- reads standard input, {} is an empty record), --field, --embedding or --payload")
+		return newInvalidArgument(
+			"the record is empty, expected a body (- reads standard input, {} is an empty record), --field, --embedding or --payload")
 	}
 	body, err := decodeBody(streams, c.Body, jsonapi.DecodePutRequest)
 	if err != nil {

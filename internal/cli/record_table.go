@@ -40,7 +40,9 @@ func selectColumns(records []*lagboundv1.Record) []recordColumn {
 		})
 	}
 	if hasEmbedding {
-		columns = append(columns, recordColumn{"EMBEDDING", func(r *lagboundv1.Record) any { return truncateCell(formatEmbedding(r.GetEmbedding())) }})
+		columns = append(columns, recordColumn{
+			"EMBEDDING", func(r *lagboundv1.Record) any { return truncateCell(formatEmbedding(r.GetEmbedding())) },
+		})
 	}
 	for _, name := range listEmbeddingNames(records...) {
 		columns = append(columns, recordColumn{"EMBEDDING " + name, func(r *lagboundv1.Record) any {

@@ -21,7 +21,9 @@ type interruptedSurvivor struct {
 	wasInterrupted atomic.Bool
 }
 
-func (s *interruptedSurvivor) Recover(_ context.Context, request *lagboundv1.RecoverRequest) (*lagboundv1.RecoverResponse, error) {
+func (s *interruptedSurvivor) Recover(
+	_ context.Context, request *lagboundv1.RecoverRequest,
+) (*lagboundv1.RecoverResponse, error) {
 	shards := []*lagboundv1.RecoveredShard{{Id: 1, SourceNode: "first-source"}, {Id: 2, SourceNode: "second-source"}}
 	switch {
 	case !request.AcceptDataLoss:

@@ -25,7 +25,8 @@ func (c *resumeCommand) Run(ctx context.Context, streams *streams) error {
 		text = fmt.Sprintf("Resumed %s without %s.\n", formatNames(resumed), formatNames(c.Without))
 	}
 	if unreachable := response.GetUnreachableNodes(); len(unreachable) > 0 {
-		text += fmt.Sprintf("Could not reach %s. Repeat the command if `lagbound status` still shows a wait.\n", formatNames(unreachable))
+		text += fmt.Sprintf("Could not reach %s. Repeat the command if `lagbound status` still shows a wait.\n",
+			formatNames(unreachable))
 	}
 	return c.printResponse(streams, response, text)
 }

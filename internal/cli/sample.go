@@ -31,14 +31,36 @@ type sampleCategory struct {
 
 var (
 	sampleCategories = []sampleCategory{
-		{"shoes", 4500, []string{"trail runners", "canvas sneakers", "leather loafers", "tennis shoes", "sandals"}, []string{"size 38", "size 40", "size 42", "size 44"}},
-		{"boots", 7000, []string{"hiking boots", "Chelsea boots", "rain boots", "snow boots"}, []string{"size 38", "size 40", "size 42", "size 44"}},
-		{"jackets", 6000, []string{"denim jacket", "down parka", "rain shell", "wool coat", "fleece jacket"}, []string{"size S", "size M", "size L", "size XL"}},
-		{"bags", 3800, []string{"hiking backpack", "canvas tote", "messenger bag", "carry-on suitcase"}, []string{"small", "medium", "large"}},
-		{"bikes", 32000, []string{"road bike", "mountain bike", "city bike", "gravel bike"}, []string{"52 cm frame", "54 cm frame", "56 cm frame"}},
-		{"cameras", 24000, []string{"film camera", "mirrorless camera", "instant camera", "action camera"}, []string{"with case", "with strap", "in original box"}},
-		{"audio", 9000, []string{"wireless headphones", "turntable", "bookshelf speakers", "guitar amplifier"}, []string{"with cables", "with manual", "in original box"}},
-		{"furniture", 12000, []string{"armchair", "writing desk", "bookcase", "coffee table", "floor lamp"}, []string{"vintage", "mid-century", "modern"}},
+		{
+			"shoes", 4500, []string{"trail runners", "canvas sneakers", "leather loafers", "tennis shoes", "sandals"},
+			[]string{"size 38", "size 40", "size 42", "size 44"},
+		},
+		{
+			"boots", 7000, []string{"hiking boots", "Chelsea boots", "rain boots", "snow boots"},
+			[]string{"size 38", "size 40", "size 42", "size 44"},
+		},
+		{
+			"jackets", 6000, []string{"denim jacket", "down parka", "rain shell", "wool coat", "fleece jacket"},
+			[]string{"size S", "size M", "size L", "size XL"},
+		},
+		{
+			"bags", 3800, []string{"hiking backpack", "canvas tote", "messenger bag", "carry-on suitcase"},
+			[]string{"small", "medium", "large"},
+		},
+		{
+			"bikes", 32000, []string{"road bike", "mountain bike", "city bike", "gravel bike"},
+			[]string{"52 cm frame", "54 cm frame", "56 cm frame"},
+		},
+		{"cameras", 24000, []string{"film camera", "mirrorless camera", "instant camera", "action camera"}, []string{
+			"with case", "with strap", "in original box",
+		}},
+		{"audio", 9000, []string{"wireless headphones", "turntable", "bookshelf speakers", "guitar amplifier"}, []string{
+			"with cables", "with manual", "in original box",
+		}},
+		{
+			"furniture", 12000, []string{"armchair", "writing desk", "bookcase", "coffee table", "floor lamp"},
+			[]string{"vintage", "mid-century", "modern"},
+		},
 	}
 	sampleColors     = []string{"Black", "White", "Red", "Blue", "Green", "Gray", "Brown", "Yellow"}
 	sampleConditions = []string{"like new", "good condition", "well used"}
@@ -99,7 +121,9 @@ func hasSampleTitles(schema *lagboundv1.Schema) bool {
 
 // addSampleTitles declares the titles, and returns when they are indexed.
 func addSampleTitles(ctx context.Context, streams *streams, connection *client.Client) error {
-	request := &lagboundv1.AddIndexRequest{Field: sampleTitleField, Type: string(record.Text), MeanLength: new(sampleTitleLength)}
+	request := &lagboundv1.AddIndexRequest{
+		Field: sampleTitleField, Type: string(record.Text), MeanLength: new(sampleTitleLength),
+	}
 	if _, err := connection.AddIndex(ctx, request); err != nil {
 		return err
 	}

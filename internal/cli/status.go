@@ -68,7 +68,8 @@ func formatSchema(schema *lagboundv1.Schema) string {
 	}
 	text := embedding + "; " + cmp.Or(strings.Join(fields, ", "), "no fields")
 	if settings := schema.GetText(); settings != nil {
-		text += fmt.Sprintf("; language %s, synonym groups: %d", cmp.Or(settings.GetLanguage(), "none"), len(settings.GetSynonyms()))
+		text += fmt.Sprintf("; language %s, synonym groups: %d",
+			cmp.Or(settings.GetLanguage(), "none"), len(settings.GetSynonyms()))
 	}
 	return text
 }

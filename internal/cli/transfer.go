@@ -36,7 +36,9 @@ func (f *transferFlags) selectFormat(path string) (rowformat.Format, error) {
 }
 
 // withCluster connects, fetches the status and its schema, calls run and closes the connection.
-func (f *transferFlags) withCluster(ctx context.Context, run func(*client.Client, *record.Schema, clusterStatus) error) error {
+func (f *transferFlags) withCluster(
+	ctx context.Context, run func(*client.Client, *record.Schema, clusterStatus) error,
+) error {
 	connection, err := f.connect()
 	if err != nil {
 		return err

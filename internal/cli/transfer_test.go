@@ -21,7 +21,8 @@ func TestExportThenImportRestoresRecords(t *testing.T) {
 	startDev(t, "--nodes", "1", "--dimensions", "2")
 	directory := t.TempDir()
 	t.Setenv("XDG_CACHE_HOME", directory)
-	input := `{"id":"=a","fields":{"seller":"","price":-9223372036854775808},"embedding":[1e-45,-0],"payload":{"n":1.50}}` + "\n" +
+	input := `{"id":"=a","fields":{"seller":"","price":-9223372036854775808},"embedding":[1e-45,-0],"payload":{"n":1.50}}` +
+		"\n" +
 		`{"id":"b","price":19.99}` + "\n" + `{"id":"007"}` + "\n"
 	for index := range 1200 {
 		input += fmt.Sprintf(`{"id":"m%d","price":%d,"embedding":[%d.1,1]}`+"\n", index%1100, index, index)

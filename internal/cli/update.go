@@ -48,7 +48,8 @@ func (c *updateStartCommand) Run(ctx context.Context, streams *streams, parent *
 		return err
 	}
 	if request.DryRun {
-		return parent.printResponse(streams, response, fmt.Sprintf("Matching records: %d. Nothing was changed.\n", response.GetCount()))
+		return parent.printResponse(streams, response,
+			fmt.Sprintf("Matching records: %d. Nothing was changed.\n", response.GetCount()))
 	}
 	return parent.newJob(response.GetUpdateId()).printStart(ctx, streams, response, c.Wait)
 }
@@ -76,10 +77,11 @@ func (c *updateCancelCommand) Run(ctx context.Context, streams *streams, parent 
 }
 
 func (c *updateCommand) newJob(updateID string) job {
-	return job{"update", updateID, &c.clientFlags, func(ctx context.Context, connection *client.Client) (jobStatus, string, error) {
-		response, err := connection.GetUpdate(ctx, &lagboundv1.GetUpdateRequest{UpdateId: updateID})
-		return response, formatUpdate(updateID, response), err
-	}}
+	return job{"update", updateID, &c.clientFlags,
+		func(ctx context.Context, connection *client.Client) (jobStatus, string, error) {
+			response, err := connection.GetUpdate(ctx, &lagboundv1.GetUpdateRequest{UpdateId: updateID})
+			return response, formatUpdate(updateID, response), err
+		}}
 }
 
 type updateStatus interface {

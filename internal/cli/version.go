@@ -29,6 +29,7 @@ func describeCommit() (description string) {
 }
 
 func (*versionCommand) Run(streams *streams) error {
-	_, err := fmt.Fprintf(streams.stdout, "lagbound %s %s %s/%s%s\n", version, runtime.Version(), runtime.GOOS, runtime.GOARCH, describeCommit())
+	_, err := fmt.Fprintf(streams.stdout, "lagbound %s %s %s/%s%s\n",
+		version, runtime.Version(), runtime.GOOS, runtime.GOARCH, describeCommit())
 	return err
 }

@@ -141,7 +141,8 @@ func parseFields(assignments []string, fieldTypes map[string]string) (client.Fie
 			}
 			fields[name] = value
 		default:
-			return nil, newInvalidArgument("field %q is not in the schema, expected one of: %s", name, strings.Join(slices.Sorted(maps.Keys(fieldTypes)), ", "))
+			return nil, newInvalidArgument("field %q is not in the schema, expected one of: %s",
+				name, strings.Join(slices.Sorted(maps.Keys(fieldTypes)), ", "))
 		}
 	}
 	return fields, nil

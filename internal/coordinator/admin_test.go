@@ -80,7 +80,8 @@ func TestVerifyComparesReplicasThroughSplit(t *testing.T) {
 		f.change(func(data *fakeData) { data.diverged[2] = true })
 		response, err = f.Verify(t.Context(), &lagboundv1.VerifyRequest{})
 		require.NoError(t, err)
-		require.Equal(t, (&lagboundv1.VerifyResponse{RecordCount: 100, StaleCount: 1, DivergedReplicaCount: 4}).String(), response.String())
+		require.Equal(t, (&lagboundv1.VerifyResponse{RecordCount: 100, StaleCount: 1, DivergedReplicaCount: 4}).String(),
+			response.String())
 	})
 }
 

@@ -32,7 +32,9 @@ func checkRecordFormat(message *lagboundv1.ReadBackupRequest, schema *record.Sch
 }
 
 // ReadBackup opens a snapshot of one shard, or returns the next page of one.
-func (c *Coordinator) ReadBackup(ctx context.Context, message *lagboundv1.ReadBackupRequest) (*lagboundv1.ReadBackupResponse, error) {
+func (c *Coordinator) ReadBackup(
+	ctx context.Context, message *lagboundv1.ReadBackupRequest,
+) (*lagboundv1.ReadBackupResponse, error) {
 	table, err := c.getTable()
 	if err != nil {
 		return nil, err
@@ -75,11 +77,15 @@ func (c *Coordinator) openSnapshot(
 	defer stop()
 	message := &peerpb.OpenSnapshotRequest{Range: peerpb.NewRange(record.Range{First: firstHash, Last: shard.Range.Last})}
 	message.RefusesSourceVersions = refusesSourceVersions
-	failures := c.router.CallAnyReplica(ctx, shard, snapshotOpenTimeout, func(ctx context.Context, node transport.NodeID) (*peerpb.Refusal, error) {
-		response, err := peerpb.NewBackupClient(c.router.GetConnection(node)).OpenSnapshot(ctx, message)
-		cursor = request.BackupCursor{Node: uint64(node), LeaseID: response.GetLeaseId(), LastHash: response.GetRange().GetLast(), MaxVersion: response.GetMaxVersion()}
-		return response.GetRefusal(), err
-	})
+	failures := c.router.CallAnyReplica(ctx, shard, snapshotOpenTimeout,
+		func(ctx context.Context, node transport.NodeID) (*peerpb.Refusal, error) {
+			response, err := peerpb.NewBackupClient(c.router.GetConnection(node)).OpenSnapshot(ctx, message)
+			cursor = request.BackupCursor{
+				Node: uint64(node), LeaseID: response.GetLeaseId(), LastHash: response.GetRange().GetLast(),
+				MaxVersion: response.GetMaxVersion(),
+			}
+			return response.GetRefusal(), err
+		})
 	for _, failure := range failures {
 		if failure.Reason == lagboundv1.ErrorReason_ERROR_REASON_RECORD_FORMAT_REQUIRED {
 			return cursor, failure
@@ -122,7 +128,8 @@ func (c *Coordinator) visitSnapshotPage(
 		cause := apierror.From(err, apierror.Unavailable)
 		if cause.Code == apierror.Unavailable {
 			// No other replica has this snapshot, so the caller must open another.
-			cause = apierror.New(apierror.NotFound, "the snapshot on node %s is unreadable: %s", c.router.GetTable().GetNodeName(transport.NodeID(cursor.Node)), cause.Message)
+			cause = apierror.New(apierror.NotFound, "the snapshot on node %s is unreadable: %s",
+				c.router.GetTable().GetNodeName(transport.NodeID(cursor.Node)), cause.Message)
 		}
 		return false, cause
 	}

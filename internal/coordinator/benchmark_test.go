@@ -32,7 +32,9 @@ type stubNode struct {
 
 func (*stubNode) NodeID() transport.NodeID { return 1 }
 
-func (*stubNode) TryStartCall(context.Context, transport.NodeID, string, any, any, transport.Completion) (transport.Call, bool) {
+func (*stubNode) TryStartCall(
+	context.Context, transport.NodeID, string, any, any, transport.Completion,
+) (transport.Call, bool) {
 	return nil, false
 }
 

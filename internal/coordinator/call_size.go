@@ -20,8 +20,10 @@ const (
 	callSizeLifetime = time.Minute
 )
 
-// callSizeLimit bounds the operations in a call to a leader while the peer links seem slow. Heartbeats wait behind a log entry,
-// so one that takes longer than the election timeout to send deposes each leader before it commits. The zero value has no limit.
+// callSizeLimit bounds the operations in a call to a leader while the peer links seem slow.
+// Heartbeats wait behind a log entry,
+// so one that takes longer than the election timeout to send deposes each leader before it commits.
+// The zero value has no limit.
 type callSizeLimit struct {
 	current atomic.Pointer[timedLimit]
 }

@@ -37,7 +37,9 @@ const (
 )
 
 // ReadChanges returns the changes after a cursor, or a cursor for the present.
-func (c *Coordinator) ReadChanges(ctx context.Context, message *lagboundv1.ReadChangesRequest) (*lagboundv1.ReadChangesResponse, error) {
+func (c *Coordinator) ReadChanges(
+	ctx context.Context, message *lagboundv1.ReadChangesRequest,
+) (*lagboundv1.ReadChangesResponse, error) {
 	table, err := c.getTable()
 	if err != nil {
 		return nil, err
@@ -115,7 +117,8 @@ func (r *changeReader) pollShards(ctx context.Context, deadline time.Time) error
 			isWaiting = true
 			defer c.longPollCount.Add(-1)
 			if c.longPollCount.Add(1) > maxLongPollCount {
-				return apierror.NewOverloaded(time.Second, "%d requests are waiting for changes on this node, which is the limit", maxLongPollCount)
+				return apierror.NewOverloaded(time.Second, "%d requests are waiting for changes on this node, which is the limit",
+					maxLongPollCount)
 			}
 			defer inflight.BeginLongPoll(ctx)()
 		}
@@ -238,10 +241,13 @@ func (r *changeReader) releasePage() {
 }
 
 // scanShard reads one of shareCount equal shares of what the page still takes.
-func (r *changeReader) scanShard(ctx context.Context, table *routing.Table, position request.ChangePosition, shareCount int) (*peerpb.ScanChangesResponse, *apierror.Error) {
+func (r *changeReader) scanShard(
+	ctx context.Context, table *routing.Table, position request.ChangePosition, shareCount int,
+) (*peerpb.ScanChangesResponse, *apierror.Error) {
 	message := &peerpb.ScanChangesRequest{
 		Range: peerpb.NewRange(position.Range), WithEmbedding: r.request.WithEmbedding, WithPayload: r.request.WithPayload,
-		Limit: uint32((r.limit - len(r.changes) + shareCount - 1) / shareCount), MaxBytes: uint32((changePageBytes-r.byteCount)/shareCount + 1),
+		Limit:    uint32((r.limit - len(r.changes) + shareCount - 1) / shareCount),
+		MaxBytes: uint32((changePageBytes-r.byteCount)/shareCount + 1),
 	}
 	if embedding, isDeclared := table.State.Schema.FindEmbedding(record.DefaultEmbeddingName); isDeclared {
 		message.DefaultEmbeddingPart = uint32(embedding.PartID)

@@ -26,12 +26,16 @@ type fakeChangeLog struct {
 	isRefused atomic.Pointer[func(context.Context, *peerpb.ScanChangesRequest) bool]
 }
 
-func (l *fakeChangeLog) ScanChanges(ctx context.Context, request *peerpb.ScanChangesRequest) (*peerpb.ScanChangesResponse, error) {
+func (l *fakeChangeLog) ScanChanges(
+	ctx context.Context, request *peerpb.ScanChangesRequest,
+) (*peerpb.ScanChangesResponse, error) {
 	response := &peerpb.ScanChangesResponse{LastSequence: l.lastSequence.Load()}
 	if isRefused := l.isRefused.Load(); isRefused != nil && (*isRefused)(ctx, request) {
 		response.Refusal = &peerpb.Refusal{Range: request.Range, Error: apierror.New(apierror.Unavailable, "no leader").ToProto()}
 	} else if l.isSplitLost.Load() {
-		response.Refusal = &peerpb.Refusal{Range: request.Range, Error: apierror.New(apierror.CursorExpired, "lost split").ToProto()}
+		response.Refusal = &peerpb.Refusal{
+			Range: request.Range, Error: apierror.New(apierror.CursorExpired, "lost split").ToProto(),
+		}
 	} else if request.AfterSequence != nil {
 		for sequence := *request.AfterSequence + 1; sequence <= response.LastSequence; sequence++ {
 			response.Changes = append(response.Changes, &peerpb.LoggedChange{Sequence: sequence, Id: []byte("a"), Deleted: true})

@@ -48,7 +48,8 @@ func TestStaleSchemaNeverDropsOrMisreportsAField(t *testing.T) {
 
 		stale := &staleCluster{Cluster: f.cluster}
 		service := Service{New(Config{
-			Cluster: stale, Transport: f.transports[2], LocalData: &fakeServer{data: f.data, node: 2}, Budget: f.budget, Logger: slog.New(slog.DiscardHandler),
+			Cluster: stale, Transport: f.transports[2], LocalData: &fakeServer{data: f.data, node: 2}, Budget: f.budget,
+			Logger: slog.New(slog.DiscardHandler),
 		})}
 		defer service.Close()
 		for name, call := range map[string]func() error{
@@ -62,7 +63,9 @@ func TestStaleSchemaNeverDropsOrMisreportsAField(t *testing.T) {
 				return err
 			},
 			"count": func() error {
-				_, err := service.Count(t.Context(), &lagboundv1.CountRequest{Filter: map[string]*lagboundv1.Condition{"size": {Eq: newInt64(42)}}})
+				_, err := service.Count(t.Context(), &lagboundv1.CountRequest{
+					Filter: map[string]*lagboundv1.Condition{"size": {Eq: newInt64(42)}},
+				})
 				return err
 			},
 		} {

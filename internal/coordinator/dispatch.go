@@ -194,7 +194,8 @@ func (d *dispatcher) callLeader(ctx context.Context, batches []shardBatch) (*pee
 	})
 	d.leaderClocks.recordReading(leader, response.GetStartToken())
 	if cause == nil && len(response.Results) != len(batches) {
-		cause = apierror.New(apierror.OutcomeUnknown, "the leader returned %d results, expected %d", len(response.Results), len(batches))
+		cause = apierror.New(apierror.OutcomeUnknown, "the leader returned %d results, expected %d",
+			len(response.Results), len(batches))
 	}
 	return response, cause
 }
@@ -251,7 +252,8 @@ func (d *dispatcher) applyResult(batch *shardBatch, result *peerpb.ShardWriteRes
 func (b *shardBatch) fail(cause *apierror.Error) {
 	for i, pending := range b.operations {
 		if i == b.chunkSize && cause.Code == apierror.OutcomeUnknown {
-			cause = apierror.New(apierror.Unavailable, "not applied, because the outcome of earlier operations is unknown: %s", cause.Message)
+			cause = apierror.New(apierror.Unavailable,
+				"not applied, because the outcome of earlier operations is unknown: %s", cause.Message)
 		}
 		pending.fail(cause)
 	}

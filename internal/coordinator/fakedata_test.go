@@ -107,7 +107,9 @@ func (d *fakeData) splitShard(index int) {
 func (s *fakeShard) electLeader(node transport.NodeID) { s.leader, s.term = node, s.term+1 }
 
 func (s *fakeShard) describe() *peerpb.ShardInfo {
-	info := &peerpb.ShardInfo{Id: s.id, Range: peerpb.NewRange(s.keyRange), Leader: uint64(s.leader), Term: s.term, AppliedIndex: s.term}
+	info := &peerpb.ShardInfo{
+		Id: s.id, Range: peerpb.NewRange(s.keyRange), Leader: uint64(s.leader), Term: s.term, AppliedIndex: s.term,
+	}
 	for _, node := range s.members {
 		info.Members = append(info.Members, &peerpb.Member{Node: uint64(node)})
 	}
@@ -197,7 +199,9 @@ func (s *fakeServer) checkRange(keyRange record.Range, needsLeader bool) *peerpb
 }
 
 func (s *fakeServer) GetReport(ctx context.Context, message *peerpb.GetReportRequest) (*peerpb.NodeReport, error) {
-	return serveCall(ctx, s, message, func(response *peerpb.NodeReport) { response.Replicas = s.data.newReport(s.node).Replicas })
+	return serveCall(ctx, s, message, func(response *peerpb.NodeReport) {
+		response.Replicas = s.data.newReport(s.node).Replicas
+	})
 }
 
 func (s *fakeServer) Write(ctx context.Context, message *peerpb.WriteRequest) (*peerpb.WriteResponse, error) {
@@ -232,7 +236,9 @@ func (s *fakeServer) applyWrite(write *peerpb.ShardWrite) *peerpb.ShardWriteResu
 		switch {
 		case hasFailed[decoded.Key] || decoded.HasIfVersion && decoded.IfVersion != row.base.Version && !isRepeated:
 			hasFailed[decoded.Key] = true
-			result.Errors = append(result.Errors, &peerpb.OperationError{Index: uint32(i), Error: apierror.New(apierror.VersionConflict, "conflict").ToProto()})
+			result.Errors = append(result.Errors, &peerpb.OperationError{
+				Index: uint32(i), Error: apierror.New(apierror.VersionConflict, "conflict").ToProto(),
+			})
 		case decoded.ProtectEmbedding && row.base.HasEmbedding && !isRepeated:
 			hasFailed[decoded.Key] = true
 			result.Errors = append(result.Errors,
@@ -256,7 +262,8 @@ func (d *fakeData) applyOperation(decoded record.Operation) uint64 {
 		return d.version
 	}
 	d.rows[decoded.Key] = fakeRow{embedding: decoded.Embedding, base: record.Record{
-		Version: d.version, HasEmbedding: len(decoded.Embedding) > 0, ID: decoded.ID, Fields: decoded.Fields, Payload: decoded.Payload,
+		Version: d.version, HasEmbedding: len(decoded.Embedding) > 0, ID: decoded.ID, Fields: decoded.Fields,
+		Payload: decoded.Payload,
 	}}
 	return d.version
 }
@@ -298,7 +305,9 @@ func (s *fakeServer) StepPurge(ctx context.Context, message *peerpb.StepPurgeReq
 	})
 }
 
-func (s *fakeServer) StartChecksum(ctx context.Context, message *peerpb.StartChecksumRequest) (*peerpb.StartChecksumResponse, error) {
+func (s *fakeServer) StartChecksum(
+	ctx context.Context, message *peerpb.StartChecksumRequest,
+) (*peerpb.StartChecksumResponse, error) {
 	return serveCall(ctx, s, message, func(response *peerpb.StartChecksumResponse) {
 		shard, refusal := s.checkShardRange(message.Range)
 		response.Shard, response.Refusal = shard.describe(), refusal

@@ -42,7 +42,9 @@ func (s *fakeServer) Read(ctx context.Context, message *peerpb.ReadRequest) (*pe
 }
 
 // scanIndex visits the matching index rows of the ranges that the node serves.
-func (s *fakeServer) scanIndex(scope *peerpb.Scope, visit func(record.Key, fakeRow)) (served []record.Range, refusals []*peerpb.Refusal) {
+func (s *fakeServer) scanIndex(
+	scope *peerpb.Scope, visit func(record.Key, fakeRow),
+) (served []record.Range, refusals []*peerpb.Refusal) {
 	for _, keyRange := range scope.Ranges {
 		if refusal := s.checkRange(keyRange.ToRange(), false); refusal != nil {
 			refusals = append(refusals, refusal)
@@ -118,7 +120,9 @@ func (s *fakeServer) Search(ctx context.Context, message *peerpb.SearchRequest) 
 
 func (s *fakeServer) Query(ctx context.Context, message *peerpb.QueryRequest) (*peerpb.QueryResponse, error) {
 	return serveCall(ctx, s, message, func(response *peerpb.QueryResponse) {
-		order := record.Order{HasField: message.OrderField != nil, Field: record.FieldID(message.GetOrderField()), Descending: message.Descending}
+		order := record.Order{
+			HasField: message.OrderField != nil, Field: record.FieldID(message.GetOrderField()), Descending: message.Descending,
+		}
 		decoder := wire.NewDecoder(message.After)
 		after := record.ReadPosition(&decoder)
 		var positions []record.Position
@@ -133,7 +137,9 @@ func (s *fakeServer) Query(ctx context.Context, message *peerpb.QueryRequest) (*
 			response.Positions = position.Append(response.Positions)
 		}
 		for _, keyRange := range served {
-			response.Watermarks = append(response.Watermarks, &peerpb.Watermark{Range: peerpb.NewRange(keyRange), Sequence: s.data.version})
+			response.Watermarks = append(response.Watermarks, &peerpb.Watermark{
+				Range: peerpb.NewRange(keyRange), Sequence: s.data.version,
+			})
 		}
 	})
 }

@@ -33,7 +33,9 @@ type fanOutLimiters struct{ bounded, strong *fanOutLimiter }
 
 func newFanOutLimiter() *fanOutLimiter {
 	limit := int64(callsPerProcessor * min(runtime.GOMAXPROCS(0), 8))
-	return &fanOutLimiter{limit: limit, available: semaphore.NewWeighted(limit), longScanShares: semaphore.NewWeighted(longScanShareCount)}
+	return &fanOutLimiter{
+		limit: limit, available: semaphore.NewWeighted(limit), longScanShares: semaphore.NewWeighted(longScanShareCount),
+	}
 }
 
 // run calls query once there is room for its calls to nodeCount nodes.
@@ -43,7 +45,8 @@ func (l *fanOutLimiter) run(ctx context.Context, nodeCount int, isBatched bool, 
 		weight = max(1, weight/batchedCallsPerCall)
 	}
 	if !concurrent.AcquireWithin(ctx, l.available, weight, fanOutTimeout) {
-		return apierror.NewOverloaded(fanOutTimeout/4, "index queries have waited more than %s for one of this node's %d calls", fanOutTimeout, l.limit)
+		return apierror.NewOverloaded(fanOutTimeout/4,
+			"index queries have waited more than %s for one of this node's %d calls", fanOutTimeout, l.limit)
 	}
 	defer l.available.Release(weight)
 	return query()

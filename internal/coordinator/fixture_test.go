@@ -122,8 +122,12 @@ func newFixture(t *testing.T, nodeCount int) *fixture {
 		for j := range min(3, nodeCount) {
 			members = append(members, transport.NodeID((i+j)%nodeCount+1))
 		}
-		state.Nodes = append(state.Nodes, metadata.Node{ID: id, Name: fmt.Sprint("n", i+1), GRPCAddress: fmt.Sprint("address", i+1)})
-		state.Shards = append(state.Shards, metadata.Shard{ID: uint64(id), Range: keyRange, Target: members, Members: members, PreferredLeader: id})
+		state.Nodes = append(state.Nodes, metadata.Node{
+			ID: id, Name: fmt.Sprint("n", i+1), GRPCAddress: fmt.Sprint("address", i+1),
+		})
+		state.Shards = append(state.Shards, metadata.Shard{
+			ID: uint64(id), Range: keyRange, Target: members, Members: members, PreferredLeader: id,
+		})
 		f.data.shards = append(f.data.shards, &fakeShard{id: uint64(id), keyRange: keyRange, leader: id, term: 1, members: members})
 	}
 	f.metadata.state.Store(state)
@@ -145,7 +149,9 @@ func (f *fixture) startTransports(nodes []metadata.Node) {
 	for i, node := range nodes {
 		address := node.Name + ":1"
 		listeners[address] = bufconn.Listen(64 << 10)
-		peer := transport.New(transport.Config{NodeID: node.ID, Listener: listeners[address], AdvertiseAddress: address, Dial: dial})
+		peer := transport.New(transport.Config{
+			NodeID: node.ID, Listener: listeners[address], AdvertiseAddress: address, Dial: dial,
+		})
 		peerpb.RegisterDataServer(peer, &fakeServer{data: f.data, node: node.ID})
 		peerpb.RegisterVerificationServer(peer, &fixtureVerificationServer{fixture: f, node: node.ID})
 		peerpb.RegisterForwardingServer(peer, &fixtureForwardingServer{fixture: f, node: node.ID})

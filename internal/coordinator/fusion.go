@@ -105,7 +105,9 @@ func selectFusedPage(search *request.Search, fused []*fusedRecord) (selected []*
 
 // readFusedRecords returns the validated records of the page. One that has left its rankings since they were read is
 // replaced by the next.
-func (r searchRun) readFusedRecords(ctx context.Context, search *request.Search, fused []*fusedRecord) ([]*fusedRecord, error) {
+func (r searchRun) readFusedRecords(
+	ctx context.Context, search *request.Search, fused []*fusedRecord,
+) ([]*fusedRecord, error) {
 	var rankings [len(fusedSources)]ranking
 	for i, source := range fusedSources {
 		rankings[i] = source.newRanking(r, search)

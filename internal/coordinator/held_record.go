@@ -39,7 +39,9 @@ func (s *session) holdRecord(ctx context.Context, base record.Record, stored *pe
 		base = s.projection.ProjectRecord(base)
 		stored = &peerpb.StoredRecord{Record: base.Append(nil), Embedding: stored.Embedding}
 	}
-	held := heldRecord{stored: stored, listBytes: int32(base.Fields.MeasureListOverhead() + base.Parts.MeasureEmbeddingOverhead())}
+	held := heldRecord{
+		stored: stored, listBytes: int32(base.Fields.MeasureListOverhead() + base.Parts.MeasureEmbeddingOverhead()),
+	}
 	if request.AcceptsEncodedRecords(ctx) {
 		held.fieldBytes = int32(base.MeasureNames(s.schema))
 	} else {

@@ -101,7 +101,8 @@ func (s *session) checkRoomToFinish(size int64) error {
 func (r *reservation) accumulateHeadroom(ctx context.Context, size int) error {
 	for deadline := time.Now().Add(longScanMemoryTimeout); r.reservedBytes-r.getAccountedBytes() < int64(size); {
 		next := min(int64(size), r.reservedBytes-r.getAccountedBytes()+r.budget.Limit()/longScanShareCount)
-		if err := r.reserveHeadroom(int(next)); err != nil && (time.Now().After(deadline) || !concurrent.Sleep(ctx, longScanPollInterval)) {
+		if err := r.reserveHeadroom(int(next)); err != nil &&
+			(time.Now().After(deadline) || !concurrent.Sleep(ctx, longScanPollInterval)) {
 			return err
 		}
 	}

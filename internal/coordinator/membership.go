@@ -31,7 +31,9 @@ func (c *Coordinator) Resume(ctx context.Context, message *lagboundv1.ResumeRequ
 }
 
 // Decommission returns once the named node holds no replica.
-func (c *Coordinator) Decommission(ctx context.Context, message *lagboundv1.DecommissionRequest) (*lagboundv1.DecommissionResponse, error) {
+func (c *Coordinator) Decommission(
+	ctx context.Context, message *lagboundv1.DecommissionRequest,
+) (*lagboundv1.DecommissionResponse, error) {
 	ctx, err := c.newAdminContext(ctx, "node/"+message.Name, message)
 	if err != nil {
 		return nil, err

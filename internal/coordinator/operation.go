@@ -49,7 +49,9 @@ func (o *operation) failIfPreviousFailed() bool {
 	if code == apierror.OutcomeUnknown {
 		code = apierror.Unavailable
 	}
-	o.fail(&apierror.Error{Code: code, RetryAfter: cause.RetryAfter, Message: "not applied, because an earlier operation on the same id failed"})
+	o.fail(&apierror.Error{
+		Code: code, RetryAfter: cause.RetryAfter, Message: "not applied, because an earlier operation on the same id failed",
+	})
 	return true
 }
 
@@ -57,7 +59,9 @@ var encoderPool = sync.Pool{New: func() any { return new(request.OperationEncode
 
 // encodeOperations validates messages. An invalid one gets its error, and the
 // others are encoded into one buffer of about size bytes.
-func encodeOperations(schema *record.Schema, messages []*lagboundv1.Operation, size int, protectsEmbeddings bool) []operation {
+func encodeOperations(
+	schema *record.Schema, messages []*lagboundv1.Operation, size int, protectsEmbeddings bool,
+) []operation {
 	encoder := encoderPool.Get().(*request.OperationEncoder)
 	defer encoderPool.Put(encoder)
 	encoder.ProtectsEmbeddings = protectsEmbeddings

@@ -93,7 +93,9 @@ func (c *Coordinator) newForwardedProfiler(start time.Time, calls []*peerpb.Trac
 	forwarded := &profiler{router: c.router, start: start}
 	for _, call := range calls {
 		end := time.Now().Add(-time.Duration(call.GetAgeUs()) * time.Microsecond)
-		forwarded.calls = append(forwarded.calls, profiledCall{node: transport.NodeID(call.GetNode()), profile: call.GetProfile(), end: end})
+		forwarded.calls = append(forwarded.calls, profiledCall{
+			node: transport.NodeID(call.GetNode()), profile: call.GetProfile(), end: end,
+		})
 	}
 	return forwarded
 }

@@ -10,7 +10,9 @@ import (
 )
 
 // CreatePurge starts a purge, or with dry_run counts what it would delete.
-func (c *Coordinator) CreatePurge(ctx context.Context, message *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
+func (c *Coordinator) CreatePurge(
+	ctx context.Context, message *lagboundv1.CreatePurgeRequest,
+) (*lagboundv1.CreatePurgeResponse, error) {
 	table, err := c.getTable()
 	if err != nil {
 		return nil, err
@@ -42,7 +44,9 @@ func (c *Coordinator) CreatePurge(ctx context.Context, message *lagboundv1.Creat
 }
 
 // GetPurge reports the progress of a purge.
-func (c *Coordinator) GetPurge(ctx context.Context, message *lagboundv1.GetPurgeRequest) (*lagboundv1.GetPurgeResponse, error) {
+func (c *Coordinator) GetPurge(
+	ctx context.Context, message *lagboundv1.GetPurgeRequest,
+) (*lagboundv1.GetPurgeResponse, error) {
 	job, err := c.callJob(ctx, "purge", message.PurgeId, c.purges.GetJob)
 	if err != nil {
 		return nil, err
@@ -54,7 +58,9 @@ func (c *Coordinator) GetPurge(ctx context.Context, message *lagboundv1.GetPurge
 }
 
 // CancelPurge returns once the purge can delete no further record.
-func (c *Coordinator) CancelPurge(ctx context.Context, message *lagboundv1.CancelPurgeRequest) (*lagboundv1.CancelPurgeResponse, error) {
+func (c *Coordinator) CancelPurge(
+	ctx context.Context, message *lagboundv1.CancelPurgeRequest,
+) (*lagboundv1.CancelPurgeResponse, error) {
 	job, err := c.callJob(ctx, "purge", message.PurgeId, c.purges.CancelJob)
 	if err != nil {
 		return nil, err

@@ -19,7 +19,9 @@ func TestPurgeWithALargeFilterStepsFewShardsAtOnce(t *testing.T) {
 		f.data.purgeStepDelay.Store(int64(100 * time.Millisecond))
 		keywords := &lagboundv1.ValueList{}
 		for i := range 1000 {
-			keywords.Values = append(keywords.Values, &lagboundv1.Value{Kind: &lagboundv1.Value_Keyword{Keyword: fmt.Sprintf("%200d", i)}})
+			keywords.Values = append(keywords.Values, &lagboundv1.Value{
+				Kind: &lagboundv1.Value_Keyword{Keyword: fmt.Sprintf("%200d", i)},
+			})
 		}
 		created, err := f.CreatePurge(t.Context(), &lagboundv1.CreatePurgeRequest{
 			Filter: map[string]*lagboundv1.Condition{"seller": {NotIn: keywords}, "category": {NotIn: keywords}},

@@ -19,7 +19,9 @@ func (f *fixture) startPurge(belowPrice int64) string {
 	return response.PurgeId
 }
 
-func (f *fixture) waitForPurge(id string, condition func(*lagboundv1.GetPurgeResponse) bool) (response *lagboundv1.GetPurgeResponse) {
+func (f *fixture) waitForPurge(
+	id string, condition func(*lagboundv1.GetPurgeResponse) bool,
+) (response *lagboundv1.GetPurgeResponse) {
 	f.t.Helper()
 	require.Eventually(f.t, func() bool {
 		var err error

@@ -18,7 +18,9 @@ import (
 type queryRanking struct{ *request.Query }
 
 func (r queryRanking) newRequest(ranges []record.Range, plan scan) *peerpb.QueryRequest {
-	message := &peerpb.QueryRequest{Scope: newScope(&r.Selection, ranges), Descending: r.Order.Descending, Limit: uint32(plan.limit)}
+	message := &peerpb.QueryRequest{
+		Scope: newScope(&r.Selection, ranges), Descending: r.Order.Descending, Limit: uint32(plan.limit),
+	}
 	if r.Order.HasField {
 		message.OrderField, message.OrderExtension = new(uint32(r.Order.Field)), r.Order.EncodeExtension()
 	}

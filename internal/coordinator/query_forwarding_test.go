@@ -39,7 +39,9 @@ func (s *fixtureForwardingServer) getServer(ctx context.Context) peerpb.Forwardi
 	return s.UnimplementedForwardingServer
 }
 
-func (s *fixtureForwardingServer) GetTurns(ctx context.Context, message *peerpb.GetTurnsRequest) (*peerpb.GetTurnsResponse, error) {
+func (s *fixtureForwardingServer) GetTurns(
+	ctx context.Context, message *peerpb.GetTurnsRequest,
+) (*peerpb.GetTurnsResponse, error) {
 	return s.getServer(ctx).GetTurns(ctx, message)
 }
 
@@ -132,7 +134,9 @@ func TestForwardedQueriesHaveEqualResponses(t *testing.T) {
 		requireEqualWhenForwarded(f, f.Query, service.Query, &lagboundv1.QueryRequest{})
 		requireEqualWhenForwarded(f, f.Count, service.Count, &lagboundv1.CountRequest{})
 		f.buildRealIndex()
-		requireEqualWhenForwarded(f, f.Facets, service.Facets, &lagboundv1.FacetsRequest{Facets: map[string]*lagboundv1.Facet{"seller": {}}})
+		requireEqualWhenForwarded(f, f.Facets, service.Facets, &lagboundv1.FacetsRequest{
+			Facets: map[string]*lagboundv1.Facet{"seller": {}},
+		})
 	})
 }
 
@@ -179,7 +183,8 @@ func TestSlowForwardedQueryRunsOnceAndIsTraced(t *testing.T) {
 	runForwardingTest(t, func(t *testing.T, f *fixture, service Service) {
 		f.data.searchDelay = time.Second
 		trace, start := &requesttrace.Trace{MinReportedDuration: time.Second, NeedsEveryProfile: true}, time.Now()
-		response, err := service.Search(requesttrace.WithTrace(t.Context(), trace), &lagboundv1.SearchRequest{Embedding: origin, Profile: true})
+		response, err := service.Search(requesttrace.WithTrace(t.Context(), trace),
+			&lagboundv1.SearchRequest{Embedding: origin, Profile: true})
 		require.NoError(t, err)
 		require.Less(t, time.Since(start), f.data.searchDelay+10*time.Millisecond)
 		require.False(t, f.batcher.finishedAt.After(start), "the forwarding node has coordinated a query")

@@ -61,7 +61,9 @@ func TestFirstOrderedPageIsStrongAndLaterOnesCarryItsWatermarks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1)
 		f.loadListings(30)
-		f.queryAllPages(&lagboundv1.QueryRequest{OrderBy: byPrice, Limit: new(uint32(10))}, func() { f.mustWrite(newDelete("absent")) })
+		f.queryAllPages(&lagboundv1.QueryRequest{OrderBy: byPrice, Limit: new(uint32(10))}, func() {
+			f.mustWrite(newDelete("absent"))
+		})
 		calls := takeCalls[*peerpb.QueryRequest](f)[1]
 		require.Len(t, calls, 3)
 		require.True(t, calls[0].Scope.Strong)

@@ -15,16 +15,17 @@ func (s *session) readMessages(
 	ctx context.Context, keys []record.Key, withEmbedding bool, convert request.RecordConverter,
 ) ([]*lagboundv1.Record, error) {
 	messages := make([]*lagboundv1.Record, len(keys))
-	err := s.readRecords(ctx, baseRead{keys: keys, withEmbedding: withEmbedding}, func(index int, base record.Record, stored *peerpb.StoredRecord) error {
-		held, err := s.holdRecord(ctx, base, stored)
-		if err != nil {
+	err := s.readRecords(ctx, baseRead{keys: keys, withEmbedding: withEmbedding},
+		func(index int, base record.Record, stored *peerpb.StoredRecord) error {
+			held, err := s.holdRecord(ctx, base, stored)
+			if err != nil {
+				return err
+			}
+			if messages[index] = held.placeholder; held.placeholder == nil {
+				messages[index], err = convert(s.schema, base, stored.Embedding)
+			}
 			return err
-		}
-		if messages[index] = held.placeholder; held.placeholder == nil {
-			messages[index], err = convert(s.schema, base, stored.Embedding)
-		}
-		return err
-	})
+		})
 	return messages, err
 }
 

@@ -32,11 +32,15 @@ func TestGetReturnsWhatWasPut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 5)
 		fields := map[string]*lagboundv1.Value{"price": newInt64(-5), "seller": {Kind: &lagboundv1.Value_Keyword{Keyword: "é"}}}
-		put, err := f.Put(t.Context(), &lagboundv1.PutRequest{Id: "..", Fields: fields, Embedding: []float32{1, 2, 3, 0.1}, Payload: `{"a": 1}`})
+		put, err := f.Put(t.Context(), &lagboundv1.PutRequest{
+			Id: "..", Fields: fields, Embedding: []float32{1, 2, 3, 0.1}, Payload: `{"a": 1}`,
+		})
 		require.NoError(t, err)
 		response, err := f.Get(t.Context(), &lagboundv1.GetRequest{Id: ".."})
 		require.NoError(t, err)
-		expected := &lagboundv1.Record{Id: "..", Version: put.Version, Fields: fields, Embedding: []float32{1, 2, 3, 0.1}, Payload: `{"a": 1}`}
+		expected := &lagboundv1.Record{
+			Id: "..", Version: put.Version, Fields: fields, Embedding: []float32{1, 2, 3, 0.1}, Payload: `{"a": 1}`,
+		}
 		require.Equal(t, expected.String(), response.Record.String())
 
 		deleted, err := f.Delete(t.Context(), &lagboundv1.DeleteRequest{Id: ".."})

@@ -87,7 +87,8 @@ func (r *reservation) checkRoomForResponse(size int64) error {
 	if inflight.HasRoomForResponse(r.budget, size, r.reservedBytes) {
 		return nil
 	}
-	return apierror.NewOverloaded(overloadRetryDelay, "the response needs at least %d bytes of request memory, and other requests use %d of %d",
+	return apierror.NewOverloaded(overloadRetryDelay,
+		"the response needs at least %d bytes of request memory, and other requests use %d of %d",
 		size, r.budget.Used()-r.reservedBytes, r.budget.Limit())
 }
 

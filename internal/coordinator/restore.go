@@ -48,7 +48,9 @@ func (c *Coordinator) validateBackupID(backupID string) error {
 
 // updateRestore commits mutate, and returns the restore as mutate left it. For a repeated
 // request of newAdminContext, it returns the current restore.
-func (c *Coordinator) updateRestore(ctx context.Context, mutate func(*metadata.State) error) (restore metadata.Restore, err error) {
+func (c *Coordinator) updateRestore(
+	ctx context.Context, mutate func(*metadata.State) error,
+) (restore metadata.Restore, err error) {
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
 	isRepeated := true
@@ -76,13 +78,16 @@ func (c *Coordinator) findRestore(ctx context.Context, backupID string) (*metada
 		return nil, err
 	}
 	if state.Restore.BackupID != backupID || state.Restore.Unconfirmed || state.Restore.Aborting {
-		return nil, apierror.New(apierror.NotFound, "backup_id %.100q names no restore that has begun and was not aborted", backupID)
+		return nil, apierror.New(apierror.NotFound,
+			"backup_id %.100q names no restore that has begun and was not aborted", backupID)
 	}
 	return state, nil
 }
 
 // RestoreRecords creates those of the records that are absent, with their versions or Restore.MinVersion.
-func (c *Coordinator) RestoreRecords(ctx context.Context, message *lagboundv1.RestoreRecordsRequest) (*lagboundv1.RestoreRecordsResponse, error) {
+func (c *Coordinator) RestoreRecords(
+	ctx context.Context, message *lagboundv1.RestoreRecordsRequest,
+) (*lagboundv1.RestoreRecordsResponse, error) {
 	state, err := c.findRestore(ctx, message.BackupId)
 	if err != nil {
 		return nil, err
@@ -100,7 +105,8 @@ func (c *Coordinator) RestoreRecords(ctx context.Context, message *lagboundv1.Re
 	}
 	if len(records) > 0 {
 		keyRange := record.Range{First: records[0].Hash, Last: records[len(records)-1].Hash}
-		_, err = c.stepRestore(ctx, keyRange, &peerpb.RestoreRequest{VersionFloor: floor, VersionLimit: getVersionLimit(state.Restore)}, records)
+		_, err = c.stepRestore(ctx, keyRange,
+			&peerpb.RestoreRequest{VersionFloor: floor, VersionLimit: getVersionLimit(state.Restore)}, records)
 	}
 	if err != nil {
 		return nil, err
@@ -109,7 +115,9 @@ func (c *Coordinator) RestoreRecords(ctx context.Context, message *lagboundv1.Re
 }
 
 // FinishRestore opens the cluster if it holds the expected records.
-func (c *Coordinator) FinishRestore(ctx context.Context, message *lagboundv1.FinishRestoreRequest) (*lagboundv1.FinishRestoreResponse, error) {
+func (c *Coordinator) FinishRestore(
+	ctx context.Context, message *lagboundv1.FinishRestoreRequest,
+) (*lagboundv1.FinishRestoreResponse, error) {
 	found, err := c.findRestore(ctx, message.BackupId)
 	if err != nil {
 		return nil, err
@@ -195,12 +203,16 @@ func (c *Coordinator) readShardTotals(ctx context.Context) (*peerpb.RestoreRespo
 // stepRestore sends the versions in template to the shards in keyRange, each with
 // its part of records. If there are records, shards without any are left out. It
 // returns the sum of the record counts and the highest version.
-func (c *Coordinator) stepRestore(ctx context.Context, keyRange record.Range, template *peerpb.RestoreRequest, records []request.RestoredRecord) (*peerpb.RestoreResponse, error) {
+func (c *Coordinator) stepRestore(
+	ctx context.Context, keyRange record.Range, template *peerpb.RestoreRequest, records []request.RestoredRecord,
+) (*peerpb.RestoreResponse, error) {
 	var mutex sync.Mutex
 	answeredCount := 0
 	totals, deadline := &peerpb.RestoreResponse{}, time.Now().Add(restoreStepTimeout)
 	step := func(ctx context.Context, _ peerpb.DataClient, shardRange record.Range) (bool, *peerpb.Refusal, error) {
-		message := &peerpb.RestoreRequest{Range: peerpb.NewRange(shardRange), VersionFloor: template.VersionFloor, VersionLimit: template.VersionLimit}
+		message := &peerpb.RestoreRequest{
+			Range: peerpb.NewRange(shardRange), VersionFloor: template.VersionFloor, VersionLimit: template.VersionLimit,
+		}
 		for _, restored := range records {
 			if shardRange.Contains(restored.Hash) {
 				message.Operations = append(message.Operations, restored.Encoded...)

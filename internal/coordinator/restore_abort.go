@@ -14,7 +14,9 @@ import (
 const abortPollInterval = 100 * time.Millisecond
 
 // AbortRestore deletes the records of an unfinished restore, and returns once the empty cluster is open.
-func (c *Coordinator) AbortRestore(ctx context.Context, message *lagboundv1.AbortRestoreRequest) (*lagboundv1.AbortRestoreResponse, error) {
+func (c *Coordinator) AbortRestore(
+	ctx context.Context, message *lagboundv1.AbortRestoreRequest,
+) (*lagboundv1.AbortRestoreResponse, error) {
 	if err := c.validateBackupID(message.BackupId); err != nil {
 		return nil, err
 	}

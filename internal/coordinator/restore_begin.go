@@ -20,7 +20,9 @@ const livenessTimeout = 500 * time.Millisecond
 // BeginRestore reserves an empty cluster for one backup, or reports how far the
 // restore of that backup is. It succeeds only once every node refuses reads and writes.
 // It completes a FinishRestore that was interrupted after its comparison.
-func (c *Coordinator) BeginRestore(ctx context.Context, message *lagboundv1.BeginRestoreRequest) (*lagboundv1.BeginRestoreResponse, error) {
+func (c *Coordinator) BeginRestore(
+	ctx context.Context, message *lagboundv1.BeginRestoreRequest,
+) (*lagboundv1.BeginRestoreResponse, error) {
 	if err := c.validateBackupID(message.BackupId); err != nil {
 		return nil, err
 	}
@@ -103,7 +105,9 @@ func (c *Coordinator) publishRestore(ctx context.Context, timeout time.Duration)
 
 // reserveCluster starts a restore in state, unless that of the same backup is in progress,
 // or has finished and no write has followed it.
-func (c *Coordinator) reserveCluster(ctx context.Context, state *metadata.State, message *lagboundv1.BeginRestoreRequest) error {
+func (c *Coordinator) reserveCluster(
+	ctx context.Context, state *metadata.State, message *lagboundv1.BeginRestoreRequest,
+) error {
 	switch id := state.GetRestoringBackupID(); {
 	case id == "":
 	case state.Restore.Aborting:
@@ -148,7 +152,8 @@ func (c *Coordinator) reserveCluster(ctx context.Context, state *metadata.State,
 }
 
 func newNotEmptyError(recordCount uint64) error {
-	return apierror.New(apierror.InvalidArgument, "the cluster holds %d records, expected an empty cluster to restore into", recordCount)
+	return apierror.New(apierror.InvalidArgument,
+		"the cluster holds %d records, expected an empty cluster to restore into", recordCount)
 }
 
 // confirmRestore makes the shards accept the records of backupID, unless they are known to hold all of them.
@@ -210,7 +215,8 @@ func checkRestoredSchema(existing *record.Schema, restored *lagboundv1.Schema) e
 	}
 	for _, name := range slices.Sorted(maps.Keys(restored.GetFields())) {
 		if field, found := existing.FindField(name); !found || field.GetTypeName() != restored.Fields[name] {
-			return apierror.New(apierror.InvalidArgument, "the backup has the %.16s field %.64q, which the cluster lacks", restored.Fields[name], name)
+			return apierror.New(apierror.InvalidArgument, "the backup has the %.16s field %.64q, which the cluster lacks",
+				restored.Fields[name], name)
 		}
 	}
 	return nil

@@ -33,7 +33,9 @@ func TestCreateBeforeTheConfirmationFailsTheRestoreWithoutAChange(t *testing.T) 
 				f.backups.shardRecordCount.Store(1)
 			}
 		}}
-		_, err := f.BeginRestore(t.Context(), &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: describeSchema(initial.Schema)})
+		_, err := f.BeginRestore(t.Context(), &lagboundv1.BeginRestoreRequest{
+			BackupId: "b1", Schema: describeSchema(initial.Schema),
+		})
 		require.ErrorContains(t, err, "holds 3 records, expected an empty cluster")
 		require.Zero(t, f.metadata.state.Load().Restore)
 	})

@@ -171,7 +171,9 @@ func TestBeginRestoreCompletesAnInterruptedAbort(t *testing.T) {
 func TestRestoreIntoManySlowShards(t *testing.T) {
 	t.Parallel()
 	const shardCount = 4 * maxRestoreCalls
-	for callDuration, expectedError := range map[time.Duration]string{2 * time.Second: "", 4 * time.Second: "only 64 of 128 shards"} {
+	for callDuration, expectedError := range map[time.Duration]string{
+		2 * time.Second: "", 4 * time.Second: "only 64 of 128 shards",
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t, 1)
 			state := f.metadata.state.Load().Clone()
@@ -189,7 +191,9 @@ func TestRestoreIntoManySlowShards(t *testing.T) {
 				time.Sleep(callDuration)
 				callCount.Add(-1)
 			}))
-			_, err := f.BeginRestore(t.Context(), &lagboundv1.BeginRestoreRequest{BackupId: "b1", Schema: describeSchema(state.Schema)})
+			_, err := f.BeginRestore(t.Context(), &lagboundv1.BeginRestoreRequest{
+				BackupId: "b1", Schema: describeSchema(state.Schema),
+			})
 			if expectedError == "" {
 				require.NoError(t, err)
 			} else {

@@ -14,7 +14,9 @@ import (
 )
 
 // AddIndex declares a field if it is new, and starts building its index.
-func (c *Coordinator) AddIndex(ctx context.Context, message *lagboundv1.AddIndexRequest) (*lagboundv1.AddIndexResponse, error) {
+func (c *Coordinator) AddIndex(
+	ctx context.Context, message *lagboundv1.AddIndexRequest,
+) (*lagboundv1.AddIndexResponse, error) {
 	ctx, err := c.newAdminContext(ctx, "index/"+message.Field, message)
 	if err != nil {
 		return nil, err
@@ -23,7 +25,8 @@ func (c *Coordinator) AddIndex(ctx context.Context, message *lagboundv1.AddIndex
 	case message.Type == string(record.Text):
 		err = c.schemaChanges.AddTextIndex(ctx, message.Field, options)
 	case options != textschema.FieldOptions{}:
-		err = apierror.New(apierror.InvalidArgument, "type is %.16q, but only a text field takes weight and mean_length", message.Type)
+		err = apierror.New(apierror.InvalidArgument,
+			"type is %.16q, but only a text field takes weight and mean_length", message.Type)
 	default:
 		err = c.schemaChanges.AddIndex(ctx, message.Field, message.Type)
 	}
@@ -47,7 +50,9 @@ func (c *Coordinator) SetText(ctx context.Context, message *lagboundv1.SetTextRe
 }
 
 // DropIndex frees a field's index.
-func (c *Coordinator) DropIndex(ctx context.Context, message *lagboundv1.DropIndexRequest) (*lagboundv1.DropIndexResponse, error) {
+func (c *Coordinator) DropIndex(
+	ctx context.Context, message *lagboundv1.DropIndexRequest,
+) (*lagboundv1.DropIndexResponse, error) {
 	ctx, err := c.newAdminContext(ctx, "index/"+message.Field, message)
 	if err != nil {
 		return nil, err
@@ -91,7 +96,9 @@ func (c *Coordinator) DropEmbedding(
 }
 
 // SetExpiry replaces the expiry schedule.
-func (c *Coordinator) SetExpiry(ctx context.Context, message *lagboundv1.SetExpiryRequest) (*lagboundv1.SetExpiryResponse, error) {
+func (c *Coordinator) SetExpiry(
+	ctx context.Context, message *lagboundv1.SetExpiryRequest,
+) (*lagboundv1.SetExpiryResponse, error) {
 	ctx, err := c.newAdminContext(ctx, "expiry", message)
 	if err != nil {
 		return nil, err
@@ -109,7 +116,9 @@ func (c *Coordinator) SetExpiry(ctx context.Context, message *lagboundv1.SetExpi
 }
 
 // ClearExpiry removes the expiry schedule.
-func (c *Coordinator) ClearExpiry(ctx context.Context, message *lagboundv1.ClearExpiryRequest) (*lagboundv1.ClearExpiryResponse, error) {
+func (c *Coordinator) ClearExpiry(
+	ctx context.Context, message *lagboundv1.ClearExpiryRequest,
+) (*lagboundv1.ClearExpiryResponse, error) {
 	ctx, err := c.newAdminContext(ctx, "expiry", message)
 	if err != nil {
 		return nil, err
@@ -141,5 +150,6 @@ func (c *Coordinator) addSchemaStatus(ctx context.Context, state *metadata.State
 	indexes, warnings := c.schemaChanges.DescribeIndexes(ctx, state)
 	// The nodes' reports may have given the same warnings.
 	warnings = slices.DeleteFunc(warnings, func(warning string) bool { return slices.Contains(response.Warnings, warning) })
-	response.Indexes, response.Expiry, response.Warnings = indexes, describeExpiry(state.Expiry), append(response.Warnings, warnings...)
+	response.Indexes, response.Expiry, response.Warnings =
+		indexes, describeExpiry(state.Expiry), append(response.Warnings, warnings...)
 }

@@ -93,16 +93,22 @@ func (s Service) CreateUpdate(
 }
 
 // CreatePurge implements lagboundv1.LagboundServer.
-func (s Service) CreatePurge(ctx context.Context, message *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
+func (s Service) CreatePurge(
+	ctx context.Context, message *lagboundv1.CreatePurgeRequest,
+) (*lagboundv1.CreatePurgeResponse, error) {
 	return callWithCurrentSchema(ctx, s.Coordinator, (*Coordinator).CreatePurge, message)
 }
 
 // ReadChanges implements lagboundv1.LagboundServer.
-func (s Service) ReadChanges(ctx context.Context, message *lagboundv1.ReadChangesRequest) (*lagboundv1.ReadChangesResponse, error) {
+func (s Service) ReadChanges(
+	ctx context.Context, message *lagboundv1.ReadChangesRequest,
+) (*lagboundv1.ReadChangesResponse, error) {
 	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).ReadChanges, message)
 }
 
 // ReadBackup implements lagboundv1.LagboundServer.
-func (s Service) ReadBackup(ctx context.Context, message *lagboundv1.ReadBackupRequest) (*lagboundv1.ReadBackupResponse, error) {
+func (s Service) ReadBackup(
+	ctx context.Context, message *lagboundv1.ReadBackupRequest,
+) (*lagboundv1.ReadBackupResponse, error) {
 	return callWithCurrentSchema(ctx, s.Coordinator, (*Coordinator).ReadBackup, message)
 }

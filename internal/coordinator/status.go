@@ -110,8 +110,8 @@ func describeNode(member metadata.Node, report *peerpb.NodeReport) *lagboundv1.N
 		State:            lagboundv1.NodeState_NODE_STATE_LIVE,
 		MemoryLimitBytes: cmp.Or(report.GetMemoryLimitBytes(), uint64(member.MemoryLimit)),
 		MemoryBytes:      report.GetMemoryBytes(), PeakMemoryBytes: report.GetPeakMemoryBytes(), CpuSeconds: report.GetCpuSeconds(),
-		RecordCapacity: report.EstimateCapacity(report), TombstoneCount: report.GetTombstoneCount(), DiskBytes: report.GetDiskBytes(),
-		RefusalCounts: report.GetRefusalCounts(), WrittenBytes: report.GetWrittenBytes(),
+		RecordCapacity: report.EstimateCapacity(report), TombstoneCount: report.GetTombstoneCount(),
+		DiskBytes: report.GetDiskBytes(), RefusalCounts: report.GetRefusalCounts(), WrittenBytes: report.GetWrittenBytes(),
 		DiskCapacityBytes: report.GetDiskCapacityBytes(),
 	}
 	if report != nil {
@@ -168,5 +168,7 @@ func listMemberNodes(shard *peerpb.ShardInfo) []transport.NodeID {
 // isVoter reports whether node counts toward the shard's majority. Until then,
 // losing another replica is not safe, so the replica is reported as recovering.
 func isVoter(shard *peerpb.ShardInfo, node transport.NodeID) bool {
-	return slices.ContainsFunc(shard.GetMembers(), func(member *peerpb.Member) bool { return member.GetNode() == uint64(node) && !member.GetLearner() })
+	return slices.ContainsFunc(shard.GetMembers(), func(member *peerpb.Member) bool {
+		return member.GetNode() == uint64(node) && !member.GetLearner()
+	})
 }

@@ -89,7 +89,9 @@ func addIndexLag(response *lagboundv1.StatusResponse) {
 			"%d of %d shards have no serving replica, and may lag by more than max_index_lag_ms", unservedCount, len(response.Shards)))
 	}
 	if len(lateReplicas) > 0 {
-		worst := slices.MaxFunc(lateReplicas, func(a, b *lagboundv1.ReplicaStatus) int { return cmp.Compare(a.IndexLagMs, b.IndexLagMs) })
+		worst := slices.MaxFunc(lateReplicas, func(a, b *lagboundv1.ReplicaStatus) int {
+			return cmp.Compare(a.IndexLagMs, b.IndexLagMs)
+		})
 		response.Warnings = append(response.Warnings, fmt.Sprintf(
 			"replicas that exceed the lag bound: %d, with up to %d ms on %s", len(lateReplicas), worst.IndexLagMs, worst.Node))
 	}

@@ -126,7 +126,9 @@ func (f *suggestionFinder) confirmWithRetry(ctx context.Context, candidates []*s
 	if err := f.confirmCandidates(ctx, candidates); err != nil {
 		return err
 	}
-	retried := slices.DeleteFunc(slices.Clone(candidates), func(candidate *suggestionCandidate) bool { return candidate.isConfirmed })
+	retried := slices.DeleteFunc(slices.Clone(candidates), func(candidate *suggestionCandidate) bool {
+		return candidate.isConfirmed
+	})
 	retried = retried[:min(len(retried), maxRetriedCandidates-f.retriedCount)]
 	f.retriedCount += len(retried)
 	if err := f.findMatches(ctx, retried, retryMatchCount); err != nil {

@@ -37,7 +37,8 @@ type textResources struct {
 func (r *textResources) getAnalysis(schema *record.Schema) (*textAnalysis, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if cached := r.analysis; cached != nil && cached.schemaVersion == schema.Version && cached.componentID == schema.Text.Index.ID {
+	if cached := r.analysis; cached != nil && cached.schemaVersion == schema.Version &&
+		cached.componentID == schema.Text.Index.ID {
 		return cached, nil
 	}
 	kind, err := textschema.NewKind(schema.Text.Index)

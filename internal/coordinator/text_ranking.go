@@ -27,7 +27,9 @@ func (r textRanking) newScanCall(ranges []record.Range, plan scan) routing.Call[
 			return scanReply{}, newMalformedResponseError("text candidates")
 		}
 		scores := response.Scores[:min(len(response.Scores), plan.maxLength)]
-		reply := scanReply{scan: plan, startToken: response.StartToken, profile: response.Profile, candidates: make([]rank, len(scores))}
+		reply := scanReply{
+			scan: plan, startToken: response.StartToken, profile: response.Profile, candidates: make([]rank, len(scores)),
+		}
 		for i, score := range scores {
 			reply.candidates[i].Key, reply.candidates[i].distance = record.Key(response.Keys[i*record.KeySize:]), -score
 		}

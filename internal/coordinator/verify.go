@@ -49,7 +49,8 @@ func (c *Coordinator) verifyWithRetries(ctx context.Context) (*lagboundv1.Verify
 			return response, nil
 		}
 		if attemptCount >= minVerifyAttempts && time.Now().After(deadline) || !concurrent.Sleep(ctx, c.retryTimeout/3) {
-			return nil, apierror.New(apierror.Unavailable, "verify could not check every replica: %s", apierror.From(err, apierror.Unavailable).Message)
+			return nil, apierror.New(apierror.Unavailable, "verify could not check every replica: %s",
+				apierror.From(err, apierror.Unavailable).Message)
 		}
 	}
 }
@@ -91,7 +92,9 @@ func (c *Coordinator) startChecksums(
 		if hasFailed.Load() {
 			return true, nil, nil // The attempt ends with another shard's error, and would not claim this snapshot.
 		}
-		response, err := client.StartChecksum(ctx, &peerpb.StartChecksumRequest{Range: peerpb.NewRange(keyRange), ChecksumId: checksumID})
+		response, err := client.StartChecksum(ctx, &peerpb.StartChecksumRequest{
+			Range: peerpb.NewRange(keyRange), ChecksumId: checksumID,
+		})
 		if err != nil || response.Refusal != nil {
 			return false, response.GetRefusal(), err
 		}
@@ -121,7 +124,9 @@ func (c *Coordinator) startChecksums(
 
 // verifyNode waits for as long as node responds to probes, since the duration
 // grows with its data.
-func (c *Coordinator) verifyNode(ctx context.Context, node transport.NodeID, message *peerpb.VerifyRequest) (*peerpb.VerifyResponse, error) {
+func (c *Coordinator) verifyNode(
+	ctx context.Context, node transport.NodeID, message *peerpb.VerifyRequest,
+) (*peerpb.VerifyResponse, error) {
 	name := c.router.GetTable().GetNodeName(node)
 	var response *peerpb.VerifyResponse
 	send := func(ctx context.Context, client peerpb.DataClient) (err error) {
@@ -169,6 +174,7 @@ func summarizeVerification(responses []*peerpb.VerifyResponse) *lagboundv1.Verif
 		summary.RecordCount += common.recordCount
 		summary.DivergedReplicaCount -= counts[common]
 	}
-	summary.Consistent = summary.MissingCount+summary.StaleCount+summary.DuplicateCount+summary.UnreachableCount+summary.DivergedReplicaCount == 0
+	summary.Consistent = summary.MissingCount+summary.StaleCount+summary.DuplicateCount+summary.UnreachableCount+
+		summary.DivergedReplicaCount == 0
 	return summary
 }

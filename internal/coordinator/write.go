@@ -28,7 +28,9 @@ var errUnverifiedResults = apierror.New(apierror.Unavailable,
 ).WithReason(lagboundv1.ErrorReason_ERROR_REASON_UNVERIFIED_RESULTS)
 
 // applyOperations returns one finished operation for each message.
-func (c *Coordinator) applyOperations(ctx context.Context, messages []*lagboundv1.Operation, idempotencyKey string, isElastic bool) ([]operation, error) {
+func (c *Coordinator) applyOperations(
+	ctx context.Context, messages []*lagboundv1.Operation, idempotencyKey string, isElastic bool,
+) ([]operation, error) {
 	table, err := c.getTable()
 	if err != nil {
 		return nil, err
@@ -132,7 +134,9 @@ func getMemoryClass(messages []*lagboundv1.Operation, isElastic bool) memory.Cla
 	return memory.Deletes
 }
 
-func (c *Coordinator) applyOperation(ctx context.Context, message *lagboundv1.Operation, idempotencyKey string) (*lagboundv1.OperationResult, error) {
+func (c *Coordinator) applyOperation(
+	ctx context.Context, message *lagboundv1.Operation, idempotencyKey string,
+) (*lagboundv1.OperationResult, error) {
 	operations, err := c.applyOperations(ctx, []*lagboundv1.Operation{message}, idempotencyKey, false)
 	if err != nil {
 		return nil, err

@@ -185,7 +185,8 @@ func BenchmarkFields(b *testing.B) {
 		applyBatches(b, func() Change {
 			next++
 			edit := edits[next%len(edits)]
-			edit.Fields = record.Fields{}.AppendPatched(edit.Fields, record.Fields{}.Append(priceField, record.NewInt64(c.Int64N(priceLimit))))
+			edit.Fields = record.Fields{}.AppendPatched(edit.Fields,
+				record.Fields{}.Append(priceField, record.NewInt64(c.Int64N(priceLimit))))
 			return edit
 		})
 	})
@@ -212,7 +213,9 @@ func benchmarkReads(b *testing.B, x *Index) {
 		{"all-by-price", QueryRequest{Scope: fullScope, Order: byPrice, Limit: 100}},
 		{"seller-by-price", QueryRequest{Scope: newScope(seller), Order: byPrice, Limit: 100}},
 		{"category-and-price-by-price", QueryRequest{Scope: newScope(category, prices), Order: byPrice, Limit: 100}},
-		{"two-broad-ranges-by-price", QueryRequest{Scope: newScope(prices, newRangeCondition(expiresField, 0, benchmarkRowCount/2)), Order: byPrice, Limit: 100}},
+		{"two-broad-ranges-by-price", QueryRequest{
+			Scope: newScope(prices, newRangeCondition(expiresField, 0, benchmarkRowCount/2)), Order: byPrice, Limit: 100,
+		}},
 		{"page-all", QueryRequest{Scope: fullScope, After: middle, Limit: 1000}},
 		{"page-category", QueryRequest{Scope: newScope(category), After: middle, Limit: 1000}},
 		{"page-expired-8%", QueryRequest{Scope: newScope(newRangeCondition(expiresField, 0, 80_000)), After: middle, Limit: 1000}},

@@ -32,7 +32,10 @@ func (f *workloadFixture) listBoostCases() []boostCase {
 	newBoosts := func(scale float64) boost.List {
 		return boost.List{
 			{Kind: boost.Filter, Filter: record.Filter{newRangeCondition(priceField, prices[500], prices[520])}, Weight: 0.5 * scale},
-			{Kind: boost.Decay, Field: expiresField, Origin: expiries[999], Scale: float64(expiries[999]-expiries[0]) / 30, Weight: scale},
+			{
+				Kind: boost.Decay, Field: expiresField, Origin: expiries[999],
+				Scale: float64(expiries[999]-expiries[0]) / 30, Weight: scale,
+			},
 			{Kind: boost.Saturate, Field: priceField, Scale: float64(prices[900]), Weight: 0.2 * scale},
 		}
 	}
@@ -46,7 +49,9 @@ func (f *workloadFixture) listBoostCases() []boostCase {
 		{"three_weak", newBoosts(0.1)},
 		{"three_strong", newBoosts(100)},
 		{"demoted", newBoosts(-0.9)},
-		{"category", boost.List{{Kind: boost.Filter, Filter: record.Filter{{Field: categoryField, HasIn: true, In: category}}, Weight: 1}}},
+		{"category", boost.List{
+			{Kind: boost.Filter, Filter: record.Filter{{Field: categoryField, HasIn: true, In: category}}, Weight: 1},
+		}},
 	}
 }
 

@@ -47,7 +47,8 @@ func TestBoostedSearchesFollowTheModel(t *testing.T) {
 		for _, row := range m.getMatches(request.Scope) {
 			if len(row.Embedding) > 0 {
 				score := scorer.ComputeBaseScore(float64(vector.ComputeDistance(vector.L2, request.Embedding, row.Embedding.Decode(nil))))
-				distances[row.Key] = scorer.ConvertToDistance(score * request.Boosts.ComputeFactor(row.Key, &record.Record{Fields: row.Fields}))
+				distances[row.Key] = scorer.ConvertToDistance(score * request.Boosts.ComputeFactor(row.Key,
+					&record.Record{Fields: row.Fields}))
 				sorted = append(sorted, distances[row.Key])
 			}
 		}

@@ -68,11 +68,14 @@ func TestIndexThatKeywordsFillOffersNoMissingMemoryAndHasACapacity(t *testing.T)
 		for i := range record.MaxListLength {
 			keywords = append(keywords, fmt.Sprintf("%200d %d", number, i))
 		}
-		change := Change{Key: record.NewKey(fmt.Sprint(number)), Version: 1, Fields: record.Fields{}.Append(0, record.NewKeywordList(keywords...))}
+		change := Change{
+			Key: record.NewKey(fmt.Sprint(number)), Version: 1, Fields: record.Fields{}.Append(0, record.NewKeywordList(keywords...)),
+		}
 		require.NoError(t, x.Apply([]Change{change}), "row %d", number)
 	}
 	_, freeBytes := x.table.GetKeywordBytes()
-	require.Positive(t, freeBytes+x.getMemoryModel().ComputeUnassignedBytes(capacity.NoCaches), "the loan exceeds the tombstone slots of so few rows")
+	require.Positive(t, freeBytes+x.getMemoryModel().ComputeUnassignedBytes(capacity.NoCaches),
+		"the loan exceeds the tombstone slots of so few rows")
 	require.Positive(t, x.GetStats().RecordCapacity)
 	require.Less(t, x.GetStats().RecordCapacity, x.GetStats().RowCount)
 }

@@ -215,7 +215,8 @@ func TestCellsAreDroppedOnlyAboveTheCapacityAndReturn(t *testing.T) {
 	// Without its cells, a full index would measure every match for many searches (H127, H159).
 	require.False(t, x.GetStats().LacksCells)
 	// A restore may exceed the capacity.
-	for ; rowCount+100 <= x.getMemoryModel().ComputeRecordCapacity(capacity.NoCaches, x.GetStats().KeywordReserveBytes); rowCount += 50 {
+	for ; rowCount+
+		100 <= x.getMemoryModel().ComputeRecordCapacity(capacity.NoCaches, x.GetStats().KeywordReserveBytes); rowCount += 50 {
 		createRows(rowCount, rowCount+50)
 	}
 	require.True(t, x.GetStats().LacksCells)

@@ -123,7 +123,9 @@ func BenchmarkChurn(b *testing.B) {
 		}
 	}
 	sweep.measureCall(b, "sweep", func() { reclaimAll(f.index) })
-	f.measureSearches(b, SearchRequest{Limit: rerankCount, Ef: 24}, 10, func(*rand.Rand) workload.Filter { return workload.Filter{} })
+	f.measureSearches(b, SearchRequest{Limit: rerankCount, Ef: 24}, 10, func(*rand.Rand) workload.Filter {
+		return workload.Filter{}
+	})
 	apply.reportMetrics(b, "apply")
 	sweep.reportMetrics(b, "sweep")
 }

@@ -69,7 +69,8 @@ func BenchmarkCodeFormats(b *testing.B) {
 		for i := range requests {
 			drawn, limit := f.drawMixedSearch(random), searchShapes[0].limit
 			requests[i] = SearchRequest{
-				Scope: convertFilter(drawn.Filter), Embedding: drawn.Embedding, Limit: limit, ExtraLimit: vectorindex.ComputeExtraLimit(limit),
+				Scope: convertFilter(drawn.Filter), Embedding: drawn.Embedding, Limit: limit,
+				ExtraLimit: vectorindex.ComputeExtraLimit(limit),
 			}
 		}
 		pair.runInTurn(func(x *Index) {

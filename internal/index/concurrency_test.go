@@ -35,7 +35,9 @@ const (
 	editedOffset = 20
 )
 
-var editedScope = newScope(record.Condition{Field: categoryField, HasIn: true, In: []record.Value{record.NewKeyword("edited")}})
+var editedScope = newScope(record.Condition{
+	Field: categoryField, HasIn: true, In: []record.Value{record.NewKeyword("edited")},
+})
 
 // editFixture is an index whose edited rows always match the reads of checkReads.
 type editFixture struct {
@@ -55,10 +57,13 @@ func (f editFixture) generateEdits(changeEmbeddings bool) []Change {
 	changes := make([]Change, editedCount)
 	for i := range changes {
 		changes[i] = f.generateListing(i, false)
-		changes[i].Fields = record.Fields{}.AppendPatched(changes[i].Fields, record.Fields{}.Append(categoryField, record.NewKeyword("edited")).
+		changes[i].Fields = record.Fields{}.AppendPatched(changes[i].Fields, record.Fields{}.Append(categoryField,
+			record.NewKeyword("edited")).
 			Append(priceField, record.NewInt64(f.Int64N(priceLimit/8))))
 		changes[i].EmbeddingChanged = changeEmbeddings
-		changes[i].Embedding = record.Embedding{}.AppendValues([]float32{editedOffset + f.Float32(), f.Float32(), f.Float32(), f.Float32()})
+		changes[i].Embedding = record.Embedding{}.AppendValues([]float32{
+			editedOffset + f.Float32(), f.Float32(), f.Float32(), f.Float32(),
+		})
 	}
 	return changes
 }
@@ -67,7 +72,8 @@ func assertEditedKeysOnce(t *testing.T, keys []record.Key) {
 	for i := range editedCount {
 		key := getKey(i)
 		first := slices.Index(keys, key)
-		assert.True(t, first >= 0 && !slices.Contains(keys[first+1:], key), "listing %d is at index %d of %d results", i, first, len(keys))
+		assert.True(t, first >= 0 && !slices.Contains(keys[first+1:], key), "listing %d is at index %d of %d results",
+			i, first, len(keys))
 	}
 }
 
@@ -103,7 +109,8 @@ func (f editFixture) checkReads(ctx context.Context, t *testing.T) {
 		assert.NoError(t, err)
 		assert.Equal(t, editedCount, count)
 	}
-	count, err := f.index.Count(ctx, newScope(newRangeCondition(priceField, 0, priceLimit), newRangeCondition(expiresField, 0, stableCount)))
+	count, err := f.index.Count(ctx,
+		newScope(newRangeCondition(priceField, 0, priceLimit), newRangeCondition(expiresField, 0, stableCount)))
 	assert.NoError(t, err)
 	assert.Equal(t, stableCount, count)
 }
@@ -148,7 +155,9 @@ func TestConcurrentEditsAndClose(t *testing.T) {
 			var err error
 			for err == nil {
 				f.index.GetStats()
-				_, err = f.index.Search(t.Context(), SearchRequest{Scope: fullScope, Embedding: make([]float32, 4), Limit: 1, Exact: true})
+				_, err = f.index.Search(t.Context(), SearchRequest{
+					Scope: fullScope, Embedding: make([]float32, 4), Limit: 1, Exact: true,
+				})
 			}
 			assert.ErrorIs(t, err, ErrClosed)
 		})

@@ -152,7 +152,9 @@ func TestExtraCandidatesContinueTheResultsWithoutAGap(t *testing.T) {
 	insertClustered(t, x, 0, 2*vectorindex.MinShortEmbeddings, 0)
 	extraCount := 0
 	for number := range 30 {
-		request := SearchRequest{Scope: fullScope, Embedding: generateClusteredEmbedding(1_000_000+number, 0), Limit: 14, ExtraLimit: 18}
+		request := SearchRequest{
+			Scope: fullScope, Embedding: generateClusteredEmbedding(1_000_000+number, 0), Limit: 14, ExtraLimit: 18,
+		}
 		// This effort makes the search measure every match.
 		request.Ef = 1 << 14
 		candidates, err := x.Search(t.Context(), request)

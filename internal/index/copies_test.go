@@ -159,7 +159,9 @@ func TestCopiesAreFoundAgainAfterAllHaveChangedSlightly(t *testing.T) {
 	for first := rowCount; first < rowCount+copyCount; first += batchSize {
 		var changes []Change
 		for number := first; number < first+batchSize; number++ {
-			changes = append(changes, Change{Key: getKey(number), EmbeddingChanged: true, Embedding: record.Embedding{}.AppendValues(values)})
+			changes = append(changes, Change{
+				Key: getKey(number), EmbeddingChanged: true, Embedding: record.Embedding{}.AppendValues(values),
+			})
 		}
 		f.applyChanges(changes...)
 		candidates, _ := f.searchNear(f.stock, SearchRequest{Scope: fullScope})

@@ -34,7 +34,8 @@ func TestCountsAndFacetsOfManyRowsAgreeWithTheFilter(t *testing.T) {
 			r.price = &[]int64{math.MinInt64, -5, 0, 7, 100, math.MaxInt64}[random.IntN(6)]
 			r.Fields = r.Fields.Append(priceField, record.NewInt64(*r.price))
 		}
-		r.Fields = r.Fields.Append(tagsField, record.NewKeywordList(r.tags...)).Append(sizesField, record.NewKeywordList(r.sizes...))
+		r.Fields = r.Fields.Append(tagsField, record.NewKeywordList(r.tags...)).Append(sizesField,
+			record.NewKeywordList(r.sizes...))
 		if puts = append(puts, r.Change); i%7 == 0 {
 			deletes = append(deletes, Change{Key: r.Key, Deleted: true})
 		} else {

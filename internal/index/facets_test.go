@@ -198,7 +198,8 @@ func TestFacetsRespectTheScanBudgetAndTheLongQueue(t *testing.T) {
 	require.Zero(t, config.ScanBudget.Used())
 }
 
-// BenchmarkFacets counts the sellers, brands and prices of categories of several sizes. docs/reference/performance.md has a command.
+// BenchmarkFacets counts the sellers, brands and prices of categories of several sizes.
+// docs/reference/performance.md has a command.
 func BenchmarkFacets(b *testing.B) {
 	const brandField, listField = expiresField, sellerField + 1
 	rowCount, random := *workloadRowCount, rand.New(rand.NewPCG(1, 2))

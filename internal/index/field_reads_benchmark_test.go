@@ -77,7 +77,9 @@ func BenchmarkFieldReads(b *testing.B) {
 		}},
 		{"category 1% and price 1%", func() Scope { return newScope(drawCategories(1), drawPrices(1)) }},
 		{"categories 10% and price 10%", func() Scope { return newScope(drawCategories(10), drawPrices(10)) }},
-		{"category 1% and size 10%", func() Scope { return newScope(drawCategories(1), drawIn(readsSizesField, 1, readsSizeCount)) }},
+		{"category 1% and size 10%", func() Scope {
+			return newScope(drawCategories(1), drawIn(readsSizesField, 1, readsSizeCount))
+		}},
 		{"3 sizes 28%", func() Scope { return newScope(drawIn(readsSizesField, 3, readsSizeCount)) }},
 		{"tag 0.1%", func() Scope { return newScope(drawIn(readsTagsField, 1, readsTagCount)) }},
 		{"100 tags 10%", func() Scope { return newScope(drawIn(readsTagsField, 100, readsTagCount)) }},

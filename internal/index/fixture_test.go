@@ -61,7 +61,8 @@ func newScope(conditions ...record.Condition) Scope {
 // newRangeCondition matches the values from low up to, but not including, high.
 func newRangeCondition(field record.FieldID, low, high int64) record.Condition {
 	return record.Condition{
-		Field: field, Lower: record.Bound{Value: record.NewInt64(low), Inclusive: true}, Upper: record.Bound{Value: record.NewInt64(high)},
+		Field: field, Lower: record.Bound{Value: record.NewInt64(low), Inclusive: true},
+		Upper: record.Bound{Value: record.NewInt64(high)},
 	}
 }
 
@@ -248,7 +249,9 @@ func (m *model) requireSamePagesInOrder(t *testing.T, x *Index, scope Scope, mat
 		request.Limit = []int{1, 10, 100, 1000}[m.IntN(4)]
 		page, err := x.Query(m.getReadContext(t), request)
 		require.NoError(t, err)
-		isSame := slices.EqualFunc(expected[:min(request.Limit, len(expected))], page, func(a, b record.Position) bool { return order.Compare(a, b) == 0 })
+		isSame := slices.EqualFunc(expected[:min(request.Limit, len(expected))], page, func(a, b record.Position) bool {
+			return order.Compare(a, b) == 0
+		})
 		require.True(t, isSame, "request %+v returned %d of %d positions", request, len(page), len(expected))
 		if len(page) < request.Limit {
 			return
@@ -317,7 +320,9 @@ func dropCells(t testing.TB, x *Index) {
 }
 
 // compareRecord is CompareRecords for one record that has no part but the default embedding.
-func (x *Index) compareRecord(key record.Key, version uint64, fields record.Fields, embedding record.Embedding) (Comparison, error) {
+func (x *Index) compareRecord(
+	key record.Key, version uint64, fields record.Fields, embedding record.Embedding,
+) (Comparison, error) {
 	var results [1]Comparison
 	stored := Change{Key: key, Version: version, Fields: fields, EmbeddingChanged: true, Embedding: embedding}
 	err := x.CompareRecords([]Change{stored}, results[:])

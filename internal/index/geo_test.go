@@ -133,7 +133,9 @@ func BenchmarkGeoQueries(b *testing.B) {
 		})
 	}
 	b.Run("nearest", func(b *testing.B) {
-		request := QueryRequest{Scope: fullScope, Order: record.Order{HasField: true, Field: locationField, Near: &center}, Limit: 48}
+		request := QueryRequest{
+			Scope: fullScope, Order: record.Order{HasField: true, Field: locationField, Near: &center}, Limit: 48,
+		}
 		for b.Loop() {
 			_, err := x.Query(b.Context(), request)
 			require.NoError(b, err)

@@ -219,7 +219,11 @@ func TestReclaimBesideRowWritesGivesExactState(t *testing.T) {
 		require.NoError(t, x.rows.RunShortRead(func() error {
 			require.Positive(t, graph.GetStats().TombstoneCount)
 			go func() { applied <- x.ApplyOverlapped(changes, Overlap{MayReclaim: true}) }()
-			assert.Eventually(t, func() bool { stats := graph.GetStats(); return stats.SweepInProgress || stats.TombstoneCount == 0 }, time.Minute, time.Millisecond)
+			assert.Eventually(t, func() bool {
+				stats := graph.GetStats()
+				return stats.SweepInProgress ||
+					stats.TombstoneCount == 0
+			}, time.Minute, time.Millisecond)
 			return nil
 		}))
 		require.NoError(t, <-applied)
@@ -255,7 +259,9 @@ func TestInvalidInputIsRejected(t *testing.T) {
 		_, err := x.Search(ctx, request)
 		require.Error(t, err)
 	}
-	_, err := x.Query(ctx, QueryRequest{Order: record.Order{HasField: true, Field: priceField}, After: &record.Position{Value: record.NewKeyword("")}, Limit: 1})
+	_, err := x.Query(ctx, QueryRequest{
+		Order: record.Order{HasField: true, Field: priceField}, After: &record.Position{Value: record.NewKeyword("")}, Limit: 1,
+	})
 	require.ErrorContains(t, err, "expected int64")
 	canceled, cancel := context.WithCancel(ctx)
 	cancel()
@@ -296,7 +302,9 @@ func TestSearchInsideDeletedRegionKeepsRecall(t *testing.T) {
 	const rowCount, deletedCount = 12_000, 4000
 	x, c := newIndex(t, newConfig(t, 32, 64<<20)), newCatalog(rowCount, 32)
 	c.fillIndex(t, x, true)
-	nearest, err := x.Search(t.Context(), SearchRequest{Scope: fullScope, Embedding: c.centers[0], Limit: deletedCount, Exact: true})
+	nearest, err := x.Search(t.Context(), SearchRequest{
+		Scope: fullScope, Embedding: c.centers[0], Limit: deletedCount, Exact: true,
+	})
 	require.NoError(t, err)
 	var deletes []Change
 	for _, candidate := range nearest {

@@ -175,7 +175,8 @@ func TestListsOfNewKeywordsStayWithinTheirCost(t *testing.T) {
 			require.NoError(t, x.Apply([]Change{
 				{Key: getKey(rowCount), Version: 1, Fields: record.Fields{}.Append(tagsField, list)},
 			}))
-			totalCost, totalWeight = totalCost+int64(fieldindex.GetValueCost(list)), totalWeight+int64(admission.ComputeListWeight(length))
+			totalCost, totalWeight = totalCost+int64(fieldindex.GetValueCost(list)), totalWeight+
+				int64(admission.ComputeListWeight(length))
 		}
 		keywordBytes, _ := x.table.GetKeywordBytes()
 		require.Greater(t, rowCount, 1000)

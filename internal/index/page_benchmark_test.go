@@ -48,18 +48,24 @@ func BenchmarkPages(b *testing.B) {
 	f := newWorkloadFixture(b)
 	fillCells(b, f.index)
 	boosts := boost.List{
-		{Kind: boost.Filter, Filter: record.Filter{{Field: promotedField, HasIn: true, In: []record.Value{record.NewInt64(1)}}}, Weight: 0.5},
+		{
+			Kind:   boost.Filter,
+			Filter: record.Filter{{Field: promotedField, HasIn: true, In: []record.Value{record.NewInt64(1)}}}, Weight: 0.5,
+		},
 		{Kind: boost.Decay, Field: listedAtField, Origin: latestListingTime, Scale: dayMicroseconds, Weight: 1},
 		{Kind: boost.Saturate, Field: favoritesField, Scale: 20, Weight: 0.2},
 	}
-	for _, class := range []workload.PageClass{{Name: "all"}, {Name: "price", HasPriceRange: true}, {Name: "category", HasCategory: true}} {
+	for _, class := range []workload.PageClass{
+		{Name: "all"}, {Name: "price", HasPriceRange: true}, {Name: "category", HasCategory: true},
+	} {
 		class.HasEmbedding = true
 		pages, random := make([]workload.Page, *classSearchCount), rand.New(rand.NewPCG(*classSeed, 4))
 		for i := range pages {
 			pages[i] = f.generator.DrawPage(random, class, getListing(random.IntN(*workloadRowCount)))
 		}
 		for _, c := range []boostCase{
-			{"none", nil}, {"promoted", boosts[:1]}, {"fresh", boosts[1:2]}, {"popular", boosts[2:]}, {"two", boosts[:2]}, {"three", boosts},
+			{"none", nil}, {"promoted", boosts[:1]}, {"fresh", boosts[1:2]}, {"popular", boosts[2:]},
+			{"two", boosts[:2]}, {"three", boosts},
 		} {
 			b.Run(class.Name+"/"+c.name, func(b *testing.B) {
 				requests := make([]SearchRequest, len(pages))
@@ -74,7 +80,9 @@ func BenchmarkPages(b *testing.B) {
 		b.Run(class.Name+"/one_key", func(b *testing.B) { f.measureOrderedPages(b, pages, newest) })
 		b.Run(class.Name+"/three_keys", func(b *testing.B) {
 			tieBreakers := []record.Order{newest, {HasField: true, Field: priceField}}
-			f.measureOrderedPages(b, pages, record.Order{HasField: true, Field: promotedField, Descending: true, TieBreakers: tieBreakers})
+			f.measureOrderedPages(b, pages, record.Order{
+				HasField: true, Field: promotedField, Descending: true, TieBreakers: tieBreakers,
+			})
 		})
 	}
 }

@@ -13,7 +13,9 @@ import (
 func TestPeerEstimateMatchesAnIndexWithAPartOfTheRecords(t *testing.T) {
 	testtier.RequireIntegration(t)
 	const recordCount, peerBudgetBytes = 20_000, 28 << 20
-	for _, test := range []struct{ keywordCount, divisor int }{{recordCount, 1}, {recordCount, 4}, {recordCount / 5, 4}, {10, 4}} {
+	for _, test := range []struct{ keywordCount, divisor int }{
+		{recordCount, 1}, {recordCount, 4}, {recordCount / 5, 4}, {10, 4},
+	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
 			own, peer := newIndex(t, newConfig(t, 16, 200<<20)), newIndex(t, newConfig(t, 16, peerBudgetBytes))

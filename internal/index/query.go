@@ -85,7 +85,9 @@ func (q *query) offerUnindexed(request *QueryRequest) {
 			continue
 		}
 		position := request.Order.GetPosition(key, fields)
-		if q.results.Accepts(position) && slices.ContainsFunc(request.Ranges, func(keyRange record.Range) bool { return keyRange.Contains(key.Hash()) }) {
+		if q.results.Accepts(position) && slices.ContainsFunc(request.Ranges, func(keyRange record.Range) bool {
+			return keyRange.Contains(key.Hash())
+		}) {
 			q.results.Add(position)
 		}
 	}

@@ -54,10 +54,11 @@ func TestSampleGrowsUntilItExceedsItsSize(t *testing.T) {
 	// The callback counts far fewer matches than the estimate for the scope.
 	for _, matchCount := range []int{0, 100, 101, 900} {
 		sampledCount := 0
-		sample, err := x.countSample(t.Context(), Scope{Ranges: []record.Range{record.FullRange}}, 100, func(scope Scope) (int, error) {
-			sampledCount = matchCount >> scope.Sample
-			return sampledCount, nil
-		})
+		sample, err := x.countSample(t.Context(), Scope{Ranges: []record.Range{record.FullRange}}, 100,
+			func(scope Scope) (int, error) {
+				sampledCount = matchCount >> scope.Sample
+				return sampledCount, nil
+			})
 		require.NoError(t, err)
 		require.True(t, sample == 0 || sampledCount > 100)
 		require.Equal(t, matchCount == 900, sample > 0)

@@ -77,7 +77,9 @@ func listLargeReads(x *Index, embedding []float32) map[string]readFunc {
 	for i := range prices {
 		prices[i] = record.NewInt64(int64(2 * i))
 	}
-	in, notIn := newScope(record.Condition{Field: priceField, HasIn: true, In: prices}), newScope(record.Condition{Field: priceField, NotIn: prices})
+	in, notIn := newScope(record.Condition{Field: priceField, HasIn: true, In: prices}), newScope(record.Condition{
+		Field: priceField, NotIn: prices,
+	})
 	reads := map[string]readFunc{"count with a value list": func(ctx context.Context) error {
 		_, err := x.Count(ctx, notIn)
 		return err
@@ -95,10 +97,12 @@ func listLargeReads(x *Index, embedding []float32) map[string]readFunc {
 		}
 	}
 	for name, request := range map[string]QueryRequest{
-		"query with in":          {Scope: in, Limit: 10},
-		"query with not_in":      {Scope: notIn, Limit: 10, Order: record.Order{HasField: true, Field: priceField}},
-		"query in key order":     {Scope: fullScope, Limit: scanRowCount / 3},
-		"query in keyword order": {Scope: fullScope, Limit: scanRowCount / 3, Order: record.Order{HasField: true, Field: sellerField}},
+		"query with in":      {Scope: in, Limit: 10},
+		"query with not_in":  {Scope: notIn, Limit: 10, Order: record.Order{HasField: true, Field: priceField}},
+		"query in key order": {Scope: fullScope, Limit: scanRowCount / 3},
+		"query in keyword order": {
+			Scope: fullScope, Limit: scanRowCount / 3, Order: record.Order{HasField: true, Field: sellerField},
+		},
 	} {
 		reads[name] = func(ctx context.Context) error {
 			_, err := x.Query(ctx, request)
@@ -115,7 +119,8 @@ func TestReadsReserveTheirScratchMemory(t *testing.T) {
 			var peakHeapBytes, peakReservedBytes int64
 			initialHeapBytes := measureLiveHeap()
 			require.NoError(t, read(&sliceObserver{Context: t.Context(), observe: func() {
-				peakHeapBytes, peakReservedBytes = max(peakHeapBytes, measureLiveHeap()-initialHeapBytes), max(peakReservedBytes, budget.Used())
+				peakHeapBytes, peakReservedBytes =
+					max(peakHeapBytes, measureLiveHeap()-initialHeapBytes), max(peakReservedBytes, budget.Used())
 			}}))
 			require.Positive(t, peakReservedBytes)
 			require.LessOrEqual(t, peakHeapBytes, peakReservedBytes)

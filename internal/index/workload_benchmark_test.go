@@ -25,7 +25,9 @@ func convertFilter(filter workload.Filter) Scope {
 		conditions = append(conditions, newRangeCondition(priceField, filter.Price.Min, filter.Price.End))
 	}
 	if filter.Seller != "" {
-		conditions = append(conditions, record.Condition{Field: sellerField, HasIn: true, In: []record.Value{record.NewKeyword(filter.Seller)}})
+		conditions = append(conditions, record.Condition{
+			Field: sellerField, HasIn: true, In: []record.Value{record.NewKeyword(filter.Seller)},
+		})
 	}
 	return newScope(conditions...)
 }
@@ -35,7 +37,9 @@ func (f *workloadFixture) drawFields(random *rand.Rand) workload.Fields {
 }
 
 // measureSearches reports the 99th percentile, and the share of the resultCount nearest codes that are found.
-func (f *workloadFixture) measureSearches(b *testing.B, template SearchRequest, resultCount int, drawFilter func(*rand.Rand) workload.Filter) {
+func (f *workloadFixture) measureSearches(
+	b *testing.B, template SearchRequest, resultCount int, drawFilter func(*rand.Rand) workload.Filter,
+) {
 	const recallQueryCount = 400
 	random := rand.New(rand.NewPCG(1, 2))
 	drawRequest := func() SearchRequest {

@@ -36,7 +36,9 @@ func TestAdvertisedAddressesKeepHostNames(t *testing.T) {
 }
 
 func TestExposedAddressIsAllowedWithCredentialsOrInsecure(t *testing.T) {
-	address, paths := &net.TCPAddr{IP: net.ParseIP("192.0.2.1")}, certificates.Paths{Authority: "ca.crt", Certificate: "n1.crt", Key: "n1.key"}
+	address, paths := &net.TCPAddr{IP: net.ParseIP("192.0.2.1")}, certificates.Paths{
+		Authority: "ca.crt", Certificate: "n1.crt", Key: "n1.key",
+	}
 	require.Error(t, (&Config{}).checkExposure(address))
 	require.NoError(t, (&Config{TLS: paths, TokensPath: "tokens"}).checkExposure(address))
 	require.NoError(t, (&Config{Insecure: true, Logger: slog.New(slog.DiscardHandler)}).checkExposure(address))

@@ -78,7 +78,8 @@ func (n *node) beginConfirmation() error {
 		n.isLogConfirmed.Store(true)
 		return n.startLocalStamp()
 	}
-	n.config.Logger.Info("each replica waits until its peers confirm that the data directory is current", "local_stamp", verdict.String())
+	n.config.Logger.Info("each replica waits until its peers confirm that the data directory is current",
+		"local_stamp", verdict.String())
 	n.host.RequireConfirmation(host.ConfirmationConfig{
 		Metadata: n.cluster.GetCopyMetadata(),
 		// Nodes that a recovery has given up would otherwise confirm each other in turn.

@@ -19,7 +19,8 @@ const (
 
 func getMaxReservedBytes(plan memory.Plan) int64 { return plan.Records - plan.Records/minIndexDivisor }
 
-// getMaxRecordCount returns the most records whose directory fits in what the index can give up, and half of the Go runtime's memory.
+// getMaxRecordCount returns the most records whose directory fits in what the index can give up, and half of
+// the Go runtime's memory.
 func getMaxRecordCount(plan memory.Plan) int {
 	return int((getMaxReservedBytes(plan) + plan.GoRuntime/2) / keydir.BytesPerEntry)
 }

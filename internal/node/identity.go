@@ -187,7 +187,8 @@ func (d *dataDirectory) readRetiredState() *metadata.State {
 	return state
 }
 
-// hasRetiredStore reports whether an earlier identity still has its store. Unless state is nil, it must have replaced that identity.
+// hasRetiredStore reports whether an earlier identity still has its store.
+// Unless state is nil, it must have replaced that identity.
 func (d *dataDirectory) hasRetiredStore(state *metadata.State) bool {
 	names, _ := d.fs.List(d.root)
 	return slices.ContainsFunc(names, func(name string) bool {

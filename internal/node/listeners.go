@@ -86,9 +86,12 @@ func (c *Config) getAddresses(sockets listeners) (addresses, error) {
 		return addresses{}, fmt.Errorf("--advertise-peer-addr: %w", err)
 	}
 	if host == "" || net.ParseIP(host).IsUnspecified() {
-		return addresses{}, fmt.Errorf("other nodes cannot connect to %s; set --advertise-peer-addr to this machine's address", peer)
+		return addresses{},
+			fmt.Errorf("other nodes cannot connect to %s; set --advertise-peer-addr to this machine's address", peer)
 	}
-	return addresses{http: formatAddress(c.HTTPAddress, sockets.http, host), grpc: formatAddress(c.GRPCAddress, sockets.grpc, host), peer: peer}, nil
+	return addresses{
+		http: formatAddress(c.HTTPAddress, sockets.http, host), grpc: formatAddress(c.GRPCAddress, sockets.grpc, host), peer: peer,
+	}, nil
 }
 
 // formatAddress keeps a configured host name, which is what a certificate lists.

@@ -53,7 +53,8 @@ func (m *monitor) logReadiness(now time.Time, isReminderDue bool) {
 		m.notReadySince = now
 		logger.Info("not ready", "reason", err)
 	case errors.Is(err, errNotInitialized) && isReminderDue:
-		logger.Warn("waiting for `lagbound init`, or for a cluster at the --join addresses", "join", m.node.config.Join, "waited", duration)
+		logger.Warn("waiting for `lagbound init`, or for a cluster at the --join addresses", "join", m.node.config.Join,
+			"waited", duration)
 	case err != nil && isReminderDue && duration >= reminderInterval:
 		logger.Warn("still not ready", "reason", err, "waited", duration)
 	}

@@ -12,7 +12,8 @@ import (
 // data directory as a copy: its replicas await all other voters, and a first election begins a branch.
 var rollbackMarkers = []safefile.Format{{Name: "unconfirmed", Version: 2}, {Name: "branch-pending", Version: 1}}
 
-// isOriginFile reports whether name, in the Raft directory, holds the file identities by which releases up to 0.5.0 detect copies.
+// isOriginFile reports whether name, in the Raft directory, holds the file identities by which releases up
+// to 0.5.0 detect copies.
 func isOriginFile(name string) bool { return strings.HasPrefix(name, "origin") }
 
 // updateRollbackMarkers keeps rollbackMarkers until isFinalized, in place of the origin files.

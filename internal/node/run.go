@@ -153,9 +153,11 @@ func (n *node) handleFailure(err error, hasStarted bool) error {
 		return err
 	case errors.Is(err, replica.ErrStaleDisk), errors.Is(err, replica.ErrCorrupt), errors.Is(err, safefile.ErrCorrupt):
 		if n.hasOnlyCopy(err) {
-			return fmt.Errorf("the data in %s is damaged or out of date, and the cluster has no other replica: %w", n.config.DataDirectory, err)
+			return fmt.Errorf("the data in %s is damaged or out of date, and the cluster has no other replica: %w",
+				n.config.DataDirectory, err)
 		}
-		logger.Error("the node's data is damaged or out of date, so it is set aside and copied again from other replicas", "error", err)
+		logger.Error("the node's data is damaged or out of date, so it is set aside and copied again from other replicas",
+			"error", err)
 		if retireErr := n.directory.retireIdentity(err); retireErr != nil {
 			logger.Error("could not retire the node's identity", "error", retireErr)
 			time.Sleep(restartDelay)

@@ -229,6 +229,7 @@ func (r *Replica) convertRefusal(decision admission.Decision) *apierror.Error {
 	default:
 		config := &r.set.config
 		config.OnRefusal(string(decision.Reason))
-		return apierror.NewOverloaded(decision.Delay, "shard %d is refusing writes to hold its lag bound of %s (%s)", r.id, config.LagBound, decision.Reason)
+		return apierror.NewOverloaded(decision.Delay, "shard %d is refusing writes to hold its lag bound of %s (%s)",
+			r.id, config.LagBound, decision.Reason)
 	}
 }

@@ -43,7 +43,9 @@ func (m mirror) applyChange(change *lagboundv1.Change) error {
 }
 
 // followPartition applies pages until one is empty, and returns the next cursor.
-func (m mirror) followPartition(ctx context.Context, c *client.Client, cursor string, copiedCount *atomic.Int64) (string, error) {
+func (m mirror) followPartition(
+	ctx context.Context, c *client.Client, cursor string, copiedCount *atomic.Int64,
+) (string, error) {
 	for {
 		page, err := c.ReadChanges(ctx, &lagboundv1.ReadChangesRequest{Cursor: cursor})
 		if len(page.GetChanges()) == 0 {

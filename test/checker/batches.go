@@ -19,7 +19,8 @@ func (a *analysis) checkBatchOrder(key *keyHistory) {
 			// A delete of an absent id is no change, so later versions need not exceed its version.
 			isChange := predecessor.isChange(&earlier) && !attempt.IsOutdated
 			if attempt.Code == "" && (earlier.Code != "" || isChange && attempt.Version <= earlier.Version) {
-				a.report(P1, "attempt %d of %s did not follow its predecessor in the batch, %s", j, formatJSON(write), formatJSON(predecessor))
+				a.report(P1, "attempt %d of %s did not follow its predecessor in the batch, %s",
+					j, formatJSON(write), formatJSON(predecessor))
 			}
 		}
 	}

@@ -145,8 +145,9 @@ func (a *analysis) checkRetries(write *Write) {
 	}
 	for _, retry := range write.Attempts {
 		isEvaluated := retry.Code == "" || retry.Code == NotFound || retry.Code == VersionConflict
-		if retry.Start > first.Start && isEvaluated && (retry.Code != "" || retry.Version != first.Version || retry.Found != first.Found ||
-			retry.IsOutdated != first.IsOutdated || retry.Price != first.Price) {
+		if retry.Start > first.Start && isEvaluated &&
+			(retry.Code != "" || retry.Version != first.Version || retry.Found != first.Found ||
+				retry.IsOutdated != first.IsOutdated || retry.Price != first.Price) {
 			a.report(P1, "a retry did not return the first result: %s", formatJSON(write))
 			return
 		}
@@ -198,7 +199,8 @@ func (a *analysis) isNewerCursorRefusal(query *Query) bool {
 
 // isIndexRefusal reports whether call was refused for an index that was dropped during the history.
 func (a *analysis) isIndexRefusal(call Call) bool {
-	return call.Code == InvalidArgument && (strings.Contains(call.Message, "dropped") || strings.Contains(call.Message, "being built")) &&
+	return call.Code == InvalidArgument &&
+		(strings.Contains(call.Message, "dropped") || strings.Contains(call.Message, "being built")) &&
 		slices.ContainsFunc(a.history.RebuiltIndexes, func(field string) bool { return strings.Contains(call.Message, field) })
 }
 
@@ -238,7 +240,8 @@ func (a *analysis) checkConvergence() {
 	if !state.IsConsistent {
 		a.report(P5, "verify is not consistent: %s", state.VerifyResponse)
 	} else if state.VerifiedCount != state.ScannedCount || state.StatusCount != state.ScannedCount {
-		a.report(P5, "a full scan has %d records, verify counts %d and status counts %d", state.ScannedCount, state.VerifiedCount, state.StatusCount)
+		a.report(P5, "a full scan has %d records, verify counts %d and status counts %d",
+			state.ScannedCount, state.VerifiedCount, state.StatusCount)
 	}
 	if state.TombstoneCount != 0 {
 		a.report(P5, "tombstone_count is %d after the writes stopped, expected 0", state.TombstoneCount)

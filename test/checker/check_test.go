@@ -204,7 +204,9 @@ var invalidHistories = map[Promise]map[string]func(*script){
 		"if_version of an absent record is accepted": func(s *script) {
 			s.addWrite(Write{Kind: Delete, ID: "b", IfVersion: new(uint64(7))}, "", 8, false)
 		},
-		"wrong if_version is accepted": func(s *script) { s.addWrite(Write{Kind: Delete, ID: "a", IfVersion: new(uint64(7))}, "", 8, true) },
+		"wrong if_version is accepted": func(s *script) {
+			s.addWrite(Write{Kind: Delete, ID: "a", IfVersion: new(uint64(7))}, "", 8, true)
+		},
 		"matching if_version is refused": func(s *script) {
 			s.addWrite(Write{Kind: Put, ID: "a", IfVersion: new(uint64(1))}, VersionConflict, 0, false)
 		},
@@ -227,7 +229,10 @@ var invalidHistories = map[Promise]map[string]func(*script){
 		"count omits an old create":         func(s *script) { s.passLagBound(); s.addCount(0) },
 		"search is short":                   func(s *script) { s.addQuery(searchNearest) },
 		"exact search misses the nearest":   func(s *script) { s.addCreate("b", expensive); s.addQuery(searchExact, recordB) },
-		"full page skips a record":          func(s *script) { s.addCreate("b", expensive); s.addPages(listByPrice, s.newPage(true, recordB)) },
+		"full page skips a record": func(s *script) {
+			s.addCreate("b", expensive)
+			s.addPages(listByPrice, s.newPage(true, recordB))
+		},
 		"paging ends early": func(s *script) {
 			s.addCreate("b", expensive)
 			s.addPages(listByPrice, s.newPage(true, recordA), s.newPage(false))
@@ -243,8 +248,10 @@ var invalidHistories = map[Promise]map[string]func(*script){
 		"deleted record is counted":    func(s *script) { s.addDelete(); s.addCount(1) },
 		"purged record is counted":     func(s *script) { s.addCreate("b", expiring); s.finishPurge(s.addPurge()); s.addCount(2) },
 		"record is twice on a page":    func(s *script) { s.addQuery(listCheap, recordA, recordA) },
-		"record is on two pages":       func(s *script) { s.addPages(listByPrice, s.newPage(true, recordA), s.newPage(true, recordA)) },
-		"short page has a cursor":      func(s *script) { s.addPages(listCheap, s.newPage(true, recordA)) },
+		"record is on two pages": func(s *script) {
+			s.addPages(listByPrice, s.newPage(true, recordA), s.newPage(true, recordA))
+		},
+		"short page has a cursor": func(s *script) { s.addPages(listCheap, s.newPage(true, recordA)) },
 		"distance is wrong": func(s *script) {
 			s.addQuery(searchNearest, Record{ID: "a", Version: 1, Content: cheap, Distance: 0.01})
 		},

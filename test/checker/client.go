@@ -135,7 +135,9 @@ func (c *Client) Query(ctx context.Context, request QueryRequest) Query {
 	case request.Kind == Count && len(request.Facets) > 0:
 		query.Pages = []Page{c.countFacets(ctx, &request)}
 	case request.Kind == Count:
-		response, call := invoke(ctx, c, c.Service.Count, &lagboundv1.CountRequest{Filter: filter, Consistency: consistency, AllowPartial: request.AllowsPartial})
+		response, call := invoke(ctx, c, c.Service.Count, &lagboundv1.CountRequest{
+			Filter: filter, Consistency: consistency, AllowPartial: request.AllowsPartial,
+		})
 		query.Pages = []Page{{
 			Call: call, Count: int(response.GetCount()),
 			MissingShards: response.GetMissingShards(), IsUnconfirmed: response.GetMissingShardsUnconfirmed(),
@@ -144,7 +146,9 @@ func (c *Client) Query(ctx context.Context, request QueryRequest) Query {
 	case request.Kind == Search:
 		query.Pages = c.searchPages(ctx, &request, func() *Client { return c })
 	default:
-		message := &lagboundv1.QueryRequest{Filter: filter, Limit: &limit, Consistency: consistency, WithEmbedding: true, AllowPartial: request.AllowsPartial}
+		message := &lagboundv1.QueryRequest{
+			Filter: filter, Limit: &limit, Consistency: consistency, WithEmbedding: true, AllowPartial: request.AllowsPartial,
+		}
 		if request.OrderByPrice {
 			message.OrderBy = &lagboundv1.OrderBy{Field: "price", Descending: request.IsDescending}
 		}

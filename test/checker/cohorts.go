@@ -61,7 +61,8 @@ func (a *analysis) buildCohorts() {
 
 // getOnlyPut returns the id's write if it is the only one and an acknowledged put, or nil.
 func (k *keyHistory) getOnlyPut() *Write {
-	if len(k.writes) != 1 || k.writes[0].Kind != Put || k.writes[0].SourceVersion != 0 || k.writes[0].GetAcknowledgment() == nil {
+	if len(k.writes) != 1 || k.writes[0].Kind != Put || k.writes[0].SourceVersion != 0 ||
+		k.writes[0].GetAcknowledgment() == nil {
 		return nil
 	}
 	return k.writes[0]

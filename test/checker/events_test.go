@@ -20,7 +20,8 @@ func (s *script) addLatePut(isOutdated bool, version uint64) {
 
 func (s *script) addFinishedUpdate() {
 	s.addCreate("a", cheap)
-	patch := s.addWrite(Write{Kind: Patch, ID: "a", Parts: CategoryPart, Content: Content{Category: "c"}}, OutcomeUnknown, 0, false)
+	patch := s.addWrite(Write{Kind: Patch, ID: "a", Parts: CategoryPart, Content: Content{Category: "c"}},
+		OutcomeUnknown, 0, false)
 	patch.JobDoneAt = s.newCall("").End
 }
 

@@ -104,7 +104,9 @@ func (p *Page) decodeSummary(facets []Facet, response summary) {
 	for _, facet := range facets {
 		result := FacetResult{IsIncomplete: slices.Contains(response.GetIncompleteFacets(), facet.Field)}
 		for _, bucket := range response.GetFacets()[facet.Field].GetBuckets() {
-			result.Buckets = append(result.Buckets, Bucket{cmp.Or(bucket.GetValue(), formatRange(bucket.Gte, bucket.Lt)), int(bucket.Count)})
+			result.Buckets = append(result.Buckets, Bucket{
+				cmp.Or(bucket.GetValue(), formatRange(bucket.Gte, bucket.Lt)), int(bucket.Count),
+			})
 		}
 		p.Facets = append(p.Facets, result)
 	}
@@ -163,7 +165,9 @@ func (c *queryCheck) checkFacet(facet *Facet, result *FacetResult) {
 		delete(maximums, bucket.Name)
 	}
 	if facet.Limit == 0 {
-		if !slices.EqualFunc(result.Buckets, facet.listRangeNames(), func(bucket Bucket, name string) bool { return bucket.Name == name }) {
+		if !slices.EqualFunc(result.Buckets, facet.listRangeNames(), func(bucket Bucket, name string) bool {
+			return bucket.Name == name
+		}) {
 			c.reportQuery(P3, "%s has the ranges %v", facet.Field, result.Buckets)
 		}
 		return
@@ -178,7 +182,8 @@ func (c *queryCheck) checkFacet(facet *Facet, result *FacetResult) {
 	}
 	for name, minimum := range minimums {
 		if compareBuckets(Bucket{name, minimum}, last) < 0 && !result.IsIncomplete {
-			c.reportQuery(c.coverage, "%s has the values %v, and omits %q, which %d records had throughout", facet.Field, result.Buckets, name, minimum)
+			c.reportQuery(c.coverage, "%s has the values %v, and omits %q, which %d records had throughout",
+				facet.Field, result.Buckets, name, minimum)
 			return
 		}
 	}

@@ -27,13 +27,16 @@ func (s *script) addSnapshot(records ...Record) {
 func (s *script) addPartial(kind QueryKind, missingShards ...uint64) {
 	s.addCreate("b", expensive)
 	s.InitialShardCount = 2
-	s.addPages(QueryRequest{Kind: kind, Limit: 10, IsStrong: true, AllowsPartial: true}, Page{Call: s.newCall(""), MissingShards: missingShards})
+	s.addPages(QueryRequest{Kind: kind, Limit: 10, IsStrong: true, AllowsPartial: true}, Page{
+		Call: s.newCall(""), MissingShards: missingShards,
+	})
 }
 
 // addPair adds a batch with two patches of "a".
 func (s *script) addPair(firstCode Code, firstVersion, secondVersion uint64) {
 	first, second := s.addReprice(20, firstCode, firstVersion), s.addReprice(30, "", secondVersion)
-	second.HasPredecessor, second.Attempts[0].Start, first.Attempts[0].End = true, first.Attempts[0].Start, second.Attempts[0].End
+	second.HasPredecessor, second.Attempts[0].Start, first.Attempts[0].End =
+		true, first.Attempts[0].Start, second.Attempts[0].End
 }
 
 func TestFeatureHistories(t *testing.T) {
@@ -52,13 +55,21 @@ func TestFeatureHistories(t *testing.T) {
 		expected Promise
 		build    func(*script)
 	}{
-		"complete feed":              {valid, func(s *script) { s.addReprice(20, "", 2); s.addDelete(); s.addFeed(created, repriced, deleted) }},
-		"feed has an unknown write":  {valid, func(s *script) { s.addReprice(20, OutcomeUnknown, 0); s.addFeed(created, repriced) }},
-		"feed has a gap":             {ChangeFeed, func(s *script) { s.addReprice(20, "", 2); s.addDelete(); s.addFeed(created, deleted) }},
-		"feed ends early":            {ChangeFeed, func(s *script) { s.addDelete(); s.addFeed(created) }},
-		"feed repeats a change":      {ChangeFeed, func(s *script) { s.addFeed(created, created) }},
-		"feed is out of order":       {ChangeFeed, func(s *script) { s.addReprice(20, "", 2); s.addFeed(repriced, created) }},
-		"feed has a refused write":   {ChangeFeed, func(s *script) { s.addReprice(20, Unavailable, 0); s.addFeed(created, repriced) }},
+		"complete feed": {
+			valid, func(s *script) { s.addReprice(20, "", 2); s.addDelete(); s.addFeed(created, repriced, deleted) },
+		},
+		"feed has an unknown write": {
+			valid, func(s *script) { s.addReprice(20, OutcomeUnknown, 0); s.addFeed(created, repriced) },
+		},
+		"feed has a gap": {
+			ChangeFeed, func(s *script) { s.addReprice(20, "", 2); s.addDelete(); s.addFeed(created, deleted) },
+		},
+		"feed ends early":       {ChangeFeed, func(s *script) { s.addDelete(); s.addFeed(created) }},
+		"feed repeats a change": {ChangeFeed, func(s *script) { s.addFeed(created, created) }},
+		"feed is out of order":  {ChangeFeed, func(s *script) { s.addReprice(20, "", 2); s.addFeed(repriced, created) }},
+		"feed has a refused write": {
+			ChangeFeed, func(s *script) { s.addReprice(20, Unavailable, 0); s.addFeed(created, repriced) },
+		},
 		"feed has the wrong content": {ChangeFeed, func(s *script) { s.addReprice(21, "", 2); s.addFeed(created, repriced) }},
 		"feed has a purge and then an unknown delete": {valid, func(s *script) {
 			s.addCreate("e", expiring)
@@ -115,7 +126,9 @@ func TestFeatureHistories(t *testing.T) {
 			s.addFeed(created, repriced)
 			s.addRead(recordA)
 		}},
-		"late feed agrees with another": {valid, func(s *script) { s.addReprice(20, "", 2); s.addLateFeed(repriced); s.addFeed(created, repriced) }},
+		"late feed agrees with another": {
+			valid, func(s *script) { s.addReprice(20, "", 2); s.addLateFeed(repriced); s.addFeed(created, repriced) },
+		},
 		"late feed has other contents": {ChangeFeed, func(s *script) {
 			s.addReprice(20, "", 2)
 			s.addLateFeed(Change{Record: Record{ID: "a", Version: 2, Content: Content{Price: 21}}})
@@ -127,10 +140,16 @@ func TestFeatureHistories(t *testing.T) {
 			s.addFeed(created, repriced, deleted)
 			s.addLateFeed(created, deleted)
 		}},
-		"feed has a change before its write is sent": {ChangeFeed, func(s *script) { s.addFeed(created, repriced); s.addReprice(20, OutcomeUnknown, 0) }},
+		"feed has a change before its write is sent": {
+			ChangeFeed, func(s *script) { s.addFeed(created, repriced); s.addReprice(20, OutcomeUnknown, 0) },
+		},
 
-		"snapshot of a past moment":      {valid, func(s *script) { s.addDelete(); s.addCreate("b", expensive); s.addSnapshot(recordA) }},
-		"snapshot of two moments":        {Backup, func(s *script) { s.addDelete(); s.addCreate("b", expensive); s.addSnapshot(recordA, recordB) }},
+		"snapshot of a past moment": {
+			valid, func(s *script) { s.addDelete(); s.addCreate("b", expensive); s.addSnapshot(recordA) },
+		},
+		"snapshot of two moments": {
+			Backup, func(s *script) { s.addDelete(); s.addCreate("b", expensive); s.addSnapshot(recordA, recordB) },
+		},
 		"snapshot omits a record":        {Backup, func(s *script) { s.addCreate("b", expensive); s.addSnapshot(recordB) }},
 		"snapshot has the wrong version": {Backup, func(s *script) { s.addSnapshot(Record{ID: "a", Version: 9, Content: cheap}) }},
 

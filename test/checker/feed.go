@@ -43,7 +43,8 @@ func (c *Client) ReadChanges(ctx context.Context, feed *Feed, limit uint32) Feed
 	for _, change := range response.GetChanges() {
 		page.Changes = append(page.Changes, Change{
 			Record: decodeRecord(change.Record), IsDeleted: change.Deleted, IsEmbeddingChanged: change.EmbeddingChanged,
-			IsSuperseded: change.Superseded, CommittedAt: change.CommittedAt, IsCreated: change.Created, IsPurged: change.PurgeId != "",
+			IsSuperseded: change.Superseded, CommittedAt: change.CommittedAt, IsCreated: change.Created,
+			IsPurged: change.PurgeId != "",
 		})
 	}
 	if call.Code == "" {

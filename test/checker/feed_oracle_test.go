@@ -71,7 +71,9 @@ func isValidHistory(history *History) bool {
 	}
 	for _, purge := range history.Purges {
 		if purge.DoneAt != 0 {
-			o.addAssertion(purge.Start, purge.DoneAt, func(s oracleState) bool { return s.record.Content.ExpiresAt != purge.Filter.ExpiresAt })
+			o.addAssertion(purge.Start, purge.DoneAt, func(s oracleState) bool {
+				return s.record.Content.ExpiresAt != purge.Filter.ExpiresAt
+			})
 		}
 	}
 	o.addFeed(history.Feeds[0].Pages)
@@ -96,7 +98,9 @@ func (o *oracle) addWrite(write *Write) {
 		case NoResponse, OutcomeUnknown:
 			start = attempt.Start
 		case NotFound, VersionConflict:
-			o.addAssertion(write.Attempts[0].Start, attempt.End, func(s oracleState) bool { return evaluateCondition(s.record, write) == attempt.Code })
+			o.addAssertion(write.Attempts[0].Start, attempt.End, func(s oracleState) bool {
+				return evaluateCondition(s.record, write) == attempt.Code
+			})
 		default:
 		}
 	}
@@ -106,7 +110,8 @@ func (o *oracle) addWrite(write *Write) {
 	o.events = append(o.events, oracleEvent{start, result.End, func(s oracleState) []oracleState {
 		exists := s.record.Version != 0
 		switch {
-		case evaluateCondition(s.record, write) != "", result.End != never && (result.Found != exists || result.Version <= s.lastVersion):
+		case evaluateCondition(s.record, write) != "", result.End != never &&
+			(result.Found != exists || result.Version <= s.lastVersion):
 			return nil
 		case write.Kind == Delete && !exists:
 			return []oracleState{s}

@@ -27,8 +27,9 @@ type mutationTarget struct {
 
 func chooseTarget(random *rand.Rand, history *History) mutationTarget {
 	m := mutationTarget{
-		random: random, page: &FeedPage{Changes: []Change{{}}}, other: &Change{}, write: &Write{Kind: Delete, Attempts: []Attempt{{}}},
-		read: &Read{Records: []Record{{}}}, purge: &Purge{}, offset: time.Duration(random.Int64N(int64(20*time.Second))) - 10*time.Second,
+		random: random, page: &FeedPage{Changes: []Change{{}}}, other: &Change{},
+		write: &Write{Kind: Delete, Attempts: []Attempt{{}}}, read: &Read{Records: []Record{{}}}, purge: &Purge{},
+		offset: time.Duration(random.Int64N(int64(20*time.Second))) - 10*time.Second,
 	}
 	for _, i := range random.Perm(len(history.Feeds[0].Pages)) {
 		if page := &history.Feeds[0].Pages[i]; len(page.Changes) > 0 {

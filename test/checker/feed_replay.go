@@ -28,7 +28,8 @@ func (c *feedCheck) replayChanges() error {
 	if len(deliveries)+len(c.emptyPages) == 0 || !c.isFromStart() {
 		return nil
 	}
-	steps := slices.Concat(rankUnknownDeletes(c.key.listMutations()), c.key.keyReads, c.key.indexReads, deliveries, c.listEmptyPageSteps())
+	steps := slices.Concat(rankUnknownDeletes(c.key.listMutations()), c.key.keyReads, c.key.indexReads, deliveries,
+		c.listEmptyPageSteps())
 	if failure := findLinearizationFailure(c.applyStep, steps); failure != "" {
 		return fmt.Errorf("its changes, writes and reads %s", failure)
 	}
@@ -52,7 +53,9 @@ func rankUnknownDeletes(steps []*step) []*step {
 func (c *feedCheck) listEmptyPageSteps() (steps []*step) {
 	for _, pageIndex := range slices.Backward(c.emptyPages) {
 		var version uint64
-		if count := sort.Search(len(c.changes), func(i int) bool { return c.pageIndexes[c.changes[i].Version] > pageIndex }); count > 0 {
+		if count := sort.Search(len(c.changes), func(i int) bool {
+			return c.pageIndexes[c.changes[i].Version] > pageIndex
+		}); count > 0 {
 			version = c.changes[count-1].Version
 		}
 		if page := c.feed.Pages[pageIndex]; len(steps) == 0 || *steps[len(steps)-1].drainedVersion != version {
@@ -104,7 +107,8 @@ func (c *feedCheck) applyStep(state feedState, s *step) (bool, feedState) {
 		return false, state
 	}
 	next.version, next.isVersionHidden = change.Version, false
-	isExhausted := index == len(c.changes)-1 && (len(c.emptyPages) == 0 || c.emptyPages[len(c.emptyPages)-1] < c.pageIndexes[change.Version])
+	isExhausted := index == len(c.changes)-1 &&
+		(len(c.emptyPages) == 0 || c.emptyPages[len(c.emptyPages)-1] < c.pageIndexes[change.Version])
 	return canCause(cause, state.register, change) && s.result == c.key.acknowledgments[change.Version],
 		feedState{next, state.unknownDeleteCount, isExhausted}
 }

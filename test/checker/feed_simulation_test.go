@@ -38,7 +38,8 @@ func simulateHistory(random *rand.Rand, operationCount, openingIndex int) *Histo
 		if s.now += time.Second; i == 0 {
 			s.now += time.Minute
 		}
-		chooseOne(random, s.sendWrite, s.sendWrite, s.sendWrite, s.sendWrite, s.readKey, s.readPage, s.advancePurges, s.advancePurges)()
+		chooseOne(random, s.sendWrite, s.sendWrite, s.sendWrite, s.sendWrite, s.readKey, s.readPage,
+			s.advancePurges, s.advancePurges)()
 	}
 	for isPending := random.IntN(4) > 0; isPending; {
 		isPending = s.cursor < len(s.changeLog)
@@ -62,7 +63,10 @@ func (s *simulation) newCall(code Code) Call {
 func (s *simulation) generateWrite() *Write {
 	write := &Write{ID: simulatedID, Kind: chooseOne(s.random, Put, Put, Put, Patch, Patch, Delete, Delete)}
 	if write.Kind != Delete {
-		write.Content = Content{ExpiresAt: chooseOne[int64](s.random, 1, 1, 2), Embedding: Embedding(s.random.IntN(2)), Payload: chooseOne(s.random, "x", "y")}
+		write.Content = Content{
+			ExpiresAt: chooseOne[int64](s.random, 1, 1, 2), Embedding: Embedding(s.random.IntN(2)),
+			Payload: chooseOne(s.random, "x", "y"),
+		}
 	}
 	if write.Kind == Patch {
 		write.Parts = chooseOne(s.random, ExpiresAtPart, EmbeddingPart, PayloadPart, ExpiresAtPart|PayloadPart)
@@ -89,7 +93,8 @@ func (s *simulation) sendWrite() {
 	timedOut := Attempt{Call: Call{Start: attempt.Start - 2 - s.drawLatency(), End: attempt.Start - 1, Code: NoResponse}}
 	retry := attempt
 	retry.Start, retry.End = attempt.End+1, attempt.End+1+s.drawLatency()
-	write.Attempts = chooseOne(s.random, []Attempt{attempt}, []Attempt{timedOut}, []Attempt{timedOut}, []Attempt{timedOut, attempt})
+	write.Attempts = chooseOne(s.random, []Attempt{attempt}, []Attempt{timedOut}, []Attempt{timedOut},
+		[]Attempt{timedOut, attempt})
 	if attempt.Code == "" && s.random.IntN(5) == 0 {
 		write.Attempts = []Attempt{chooseOne(s.random, attempt, timedOut), retry}
 	}

@@ -124,7 +124,8 @@ func (c *queryCheck) checkRecords() (pageIndexes map[string]int, lastRank float6
 			c.reportQuery(P3, "page %d has %d records, and next_cursor present is %t", pageIndex, len(page.Records), page.HasCursor)
 		}
 		for _, record := range page.Records {
-			if previous, isRepeated := pageIndexes[record.ID]; isRepeated && (previous == pageIndex || c.keys[record.ID].isUnchanged(c.start, c.end)) {
+			if previous, isRepeated := pageIndexes[record.ID]; isRepeated &&
+				(previous == pageIndex || c.keys[record.ID].isUnchanged(c.start, c.end)) {
 				c.reportQuery(P3, "id %q is on page %d and again on page %d", record.ID, previous, pageIndex)
 			}
 			pageIndexes[record.ID] = pageIndex

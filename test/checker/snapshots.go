@@ -74,7 +74,8 @@ func (a *analysis) checkSnapshot(snapshot *Snapshot) {
 	listed := slices.Concat(snapshot.Records, snapshot.DeletedIDs)
 	for i, record := range listed {
 		if records[record.ID] != nil || a.keys[record.ID] == nil || !snapshot.Contains(record.ID) {
-			a.report(Backup, "the snapshot of %s has %s twice, outside its range, or without a write", snapshot.Start, formatJSON(record))
+			a.report(Backup, "the snapshot of %s has %s twice, outside its range, or without a write",
+				snapshot.Start, formatJSON(record))
 		}
 		records[record.ID] = &listed[i]
 	}
@@ -98,7 +99,8 @@ func (a *analysis) checkSnapshot(snapshot *Snapshot) {
 		}
 	}
 	if earliest > latest {
-		a.report(Backup, "the snapshot of [%s, %s] from hash %d is no single moment: id %q requires at least %s and id %q at most %s",
+		a.report(Backup,
+			"the snapshot of [%s, %s] from hash %d is no single moment: id %q requires at least %s and id %q at most %s",
 			snapshot.Start, snapshot.End, snapshot.FirstHash, earliestID, earliest, latestID, latest)
 	}
 }

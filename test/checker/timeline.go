@@ -93,7 +93,8 @@ func (v *version) addSuccessor(previous possibleState, write *Write) {
 
 func (v *version) addState(state possibleState) {
 	if !slices.ContainsFunc(v.states, func(other possibleState) bool {
-		return other.exists == state.exists && other.content == state.content && other.start <= state.start && other.end >= state.end &&
+		return other.exists == state.exists && other.content == state.content && other.start <= state.start &&
+			other.end >= state.end &&
 			other.incrementCount <= state.incrementCount
 	}) {
 		v.states = append(v.states, state)

@@ -68,7 +68,9 @@ func NewClient(t testing.TB, config client.Config) *client.Client {
 
 // SendHTTP returns the status and body of the response to one request. An empty
 // token sends no Authorization header.
-func SendHTTP(ctx context.Context, cluster *localcluster.Cluster, method, url, token, body string) (status int, responseBody string, err error) {
+func SendHTTP(
+	ctx context.Context, cluster *localcluster.Cluster, method, url, token, body string,
+) (status int, responseBody string, err error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	if err != nil {
 		return 0, "", err

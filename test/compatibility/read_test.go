@@ -131,7 +131,9 @@ func (n *testNode) checkContents(expected expectations) {
 		}
 	}
 	require.EqualValues(t, len(expected.Records), n.countRecords(nil))
-	n.requireMatchCount(records, "brand", client.Equal("é1"), func(f client.Fields) bool { return f["brand"].GetKeyword() == "é1" })
+	n.requireMatchCount(records, "brand", client.Equal("é1"), func(f client.Fields) bool {
+		return f["brand"].GetKeyword() == "é1"
+	})
 	for size, count := range sizeCounts {
 		require.Equal(t, count, n.countRecords(client.Filter{"sizes": client.Equal(size)}), size)
 	}
@@ -200,7 +202,9 @@ func (n *testNode) checkDeleteMarkers(expected expectations) {
 func (n *testNode) checkVersionsRise(expected expectations) {
 	request := &lagboundv1.WriteRequest{}
 	for id := range expected.Changes {
-		request.Operations = append(request.Operations, &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: id, ClearEmbedding: true})
+		request.Operations = append(request.Operations, &lagboundv1.Operation{
+			Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: id, ClearEmbedding: true,
+		})
 	}
 	response, err := n.client.Write(n.t.Context(), request)
 	require.NoError(n.t, err)
@@ -210,7 +214,9 @@ func (n *testNode) checkVersionsRise(expected expectations) {
 }
 
 func (n *testNode) countRecords(filter map[string]*lagboundv1.Condition) uint64 {
-	response, err := n.client.Count(n.t.Context(), &lagboundv1.CountRequest{Filter: filter, Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG})
+	response, err := n.client.Count(n.t.Context(), &lagboundv1.CountRequest{
+		Filter: filter, Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG,
+	})
 	require.NoError(n.t, err)
 	return response.Count
 }

@@ -82,7 +82,8 @@ func writeFixture(t *testing.T, path string) {
 	w.restartNode()
 	w.expected.ChangeCursor, w.expected.Changes = w.getCursor(nil), map[string][]uint64{}
 	for index := range uint32(2) {
-		w.expected.PartitionCursors = append(w.expected.PartitionCursors, w.getCursor(&lagboundv1.Partition{Index: index, Count: 2}))
+		w.expected.PartitionCursors = append(w.expected.PartitionCursors,
+			w.getCursor(&lagboundv1.Partition{Index: index, Count: 2}))
 	}
 	w.writeRound(1)
 	require.NoError(t, w.Stop(t.Context()))

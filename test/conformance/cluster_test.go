@@ -64,7 +64,8 @@ func TestLifecycleIsVisibleInReadinessAndStatus(t *testing.T) {
 		c.checkError(c.sendOnce("PUT /v1/records/early", "{}"), 503)
 	}
 	for body, fragment := range map[string]string{
-		`{"schema": {"dimensions": 4097}}`: "4097", `{"schema": {"metric": "manhattan"}}`: "manhattan", `{"schema": {"fields": {"a": "float"}}}`: "float",
+		`{"schema": {"dimensions": 4097}}`: "4097", `{"schema": {"metric": "manhattan"}}`: "manhattan",
+		`{"schema": {"fields": {"a": "float"}}}`: "float",
 	} {
 		c.requireError("POST /v1/init", body, 400, fragment)
 	}
@@ -79,7 +80,8 @@ func TestLifecycleIsVisibleInReadinessAndStatus(t *testing.T) {
 	require.True(t, json.Valid([]byte(c.sendOnce("GET /openapi.json", "").body)))
 
 	c.write(generateListings("s", 300)...)
-	require.Equal(t, 100, c.waitForPurge(c.requireSuccess("POST /v1/purges", `{"filter": {"price": {"lt": 100}}}`).PurgeID).DeletedCount)
+	require.Equal(t, 100,
+		c.waitForPurge(c.requireSuccess("POST /v1/purges", `{"filter": {"price": {"lt": 100}}}`).PurgeID).DeletedCount)
 	c.requireConsistent(200)
 	c.waitUntil("status has 200 records and no tombstone", func() bool {
 		status := c.getStatus()
@@ -128,7 +130,9 @@ func getRouteIndex(routes []*v1.Route, id string) int {
 
 func TestAllowPartialAnswersWithoutAnUnavailableShard(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{NodeCount: 3}, &v1.InitRequest{Schema: &v1.Schema{Dimensions: dimensions}, Shards: 3, Replicas: 1})
+	c := startCluster(t, localcluster.Config{NodeCount: 3}, &v1.InitRequest{
+		Schema: &v1.Schema{Dimensions: dimensions}, Shards: 3, Replicas: 1,
+	})
 	listings := generateListings("s", 90)
 	c.write(listings...)
 	require.Equal(t, 90, c.countRecords(object{}))
@@ -159,11 +163,14 @@ func TestAllowPartialAnswersWithoutAnUnavailableShard(t *testing.T) {
 	runConcurrently := func(name string, test func(*testClient)) { requests.Go(func() { c.runSubtest(name, test) }) }
 	for i, request := range []struct{ route, keys string }{
 		{"POST /v1/count", ""}, {"POST /v1/query", ""}, {"POST /v1/query", `"order_by": {"field": "price"},`},
-		{"POST /v1/search", `"embedding": [1,0,0,0], "k": 100,`}, {"POST /v1/search", `"embedding": [1,0,0,0], "k": 100, "exact": true,`},
+		{"POST /v1/search", `"embedding": [1,0,0,0], "k": 100,`},
+		{"POST /v1/search", `"embedding": [1,0,0,0], "k": 100, "exact": true,`},
 	} {
 		for _, consistency := range []string{"bounded", "strong"} {
 			body := fmt.Sprintf(`{%s "consistency": %q, "allow_partial": `, request.keys, consistency)
-			runConcurrently(fmt.Sprint("complete-", i, consistency), func(c *testClient) { c.checkError(c.sendOnce(request.route, body+"false}"), 503) })
+			runConcurrently(fmt.Sprint("complete-", i, consistency), func(c *testClient) {
+				c.checkError(c.sendOnce(request.route, body+"false}"), 503)
+			})
 			runConcurrently(fmt.Sprint("partial-", i, consistency), func(c *testClient) {
 				reply := c.requireSuccess(request.route, body+"true}")
 				require.Equal(c.t, lostShards, reply.MissingShards)
@@ -188,7 +195,9 @@ func TestAllowPartialAnswersWithoutAnUnavailableShard(t *testing.T) {
 		c.checkError(c.sendOnce("POST /v1/purges", `{"filter": {"seller": "s"}, "dry_run": true}`), 503)
 	})
 	runConcurrently("write", func(c *testClient) {
-		reply := c.sendOnce("POST /v1/write", object{"operations": []object{{"op": "patch", "id": lostIDs[0]}, {"op": "patch", "id": availableIDs[0], "payload": 1}}})
+		reply := c.sendOnce("POST /v1/write", object{
+			"operations": []object{{"op": "patch", "id": lostIDs[0]}, {"op": "patch", "id": availableIDs[0], "payload": 1}},
+		})
 		require.True(c.t, reply.Results[0].Error.isRetryable(), reply.body)
 		require.Nil(c.t, reply.Results[1].Error)
 	})
@@ -226,7 +235,9 @@ func TestPurgeDeletesExactlyItsMatches(t *testing.T) {
 	require.Equal(t, 2100, c.countRecords(filter))
 
 	// The purge follows these edits before any index is known to have them.
-	c.write(object{"op": "patch", "id": "purged-0", "fields": object{"price": 9000}}, object{"op": "patch", "id": "purged-2400", "fields": object{"price": 1}})
+	c.write(object{"op": "patch", "id": "purged-0", "fields": object{"price": 9000}}, object{
+		"op": "patch", "id": "purged-2400", "fields": object{"price": 1},
+	})
 	purgeID := c.requireSuccess("POST /v1/purges", object{"filter": filter}).PurgeID
 	job := c.waitForPurge(purgeID)
 	require.Equal(t, []any{"done", 2100}, []any{job.State, job.DeletedCount})

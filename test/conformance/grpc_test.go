@@ -50,7 +50,8 @@ func TestGRPCErrorsHaveAStatusAndADetail(t *testing.T) {
 	stub := connectGRPC(t, c.chooseNode())
 	requireCodes := func(err error, expectedStatus codes.Code, expectedCode v1.ErrorCode, description any) {
 		t.Helper()
-		require.Equal(t, []any{expectedStatus, expectedCode}, []any{status.Code(err), getErrorCode(err)}, "%.100v: %v", description, err)
+		require.Equal(t, []any{expectedStatus, expectedCode}, []any{status.Code(err), getErrorCode(err)},
+			"%.100v: %v", description, err)
 	}
 	requireInvalid := func(err error, description any) {
 		t.Helper()
@@ -58,19 +59,23 @@ func TestGRPCErrorsHaveAStatusAndADetail(t *testing.T) {
 	}
 	for _, request := range []*v1.PutRequest{
 		{Embedding: []float32{1, float32(math.NaN()), 1, 1}}, {Embedding: []float32{1, float32(math.Inf(-1)), 1, 1}},
-		{Payload: "{"}, {Payload: "1 2"}, {Payload: " "}, {Payload: `1, "id": "other"`}, {Payload: nestArrays(65)}, {IdempotencyKey: strings.Repeat("k", 257)},
+		{Payload: "{"}, {Payload: "1 2"}, {Payload: " "}, {Payload: `1, "id": "other"`}, {Payload: nestArrays(65)},
+		{IdempotencyKey: strings.Repeat("k", 257)},
 	} {
 		request.Id = "grpc"
 		_, err := callWithRetries(c, stub.Put, request)
 		requireInvalid(err, request)
 	}
-	for _, request := range []*v1.PatchRequest{{Embedding: []float32{1, 1, 1, 1}, ClearEmbedding: true}, {Payload: "1", ClearPayload: true}} {
+	for _, request := range []*v1.PatchRequest{
+		{Embedding: []float32{1, 1, 1, 1}, ClearEmbedding: true}, {Payload: "1", ClearPayload: true},
+	} {
 		request.Id = "grpc"
 		_, err := callWithRetries(c, stub.Patch, request)
 		requireInvalid(err, request)
 	}
 	for _, request := range []*v1.QueryRequest{
-		{Consistency: 9}, {Filter: map[string]*v1.Condition{"price": {}}}, {Filter: map[string]*v1.Condition{"price": {Eq: &v1.Value{}}}},
+		{Consistency: 9}, {Filter: map[string]*v1.Condition{"price": {}}},
+		{Filter: map[string]*v1.Condition{"price": {Eq: &v1.Value{}}}},
 	} {
 		_, err := callWithRetries(c, stub.Query, request)
 		requireInvalid(err, request)
@@ -87,10 +92,13 @@ func TestGRPCAndHTTPShareRecordsAndIdempotencyKeys(t *testing.T) {
 	c := connectShared(t)
 	stub, key := connectGRPC(t, c.chooseNode()), generateKey()
 	first := c.sendWithKey("PUT /v1/records/both", `{"fields": {"price": 5}, "embedding": [1,2,3,4], "payload": [1, 2]}`, key)
-	_, err := callWithRetries(c, stub.Patch, &v1.PatchRequest{Id: "both", Fields: map[string]*v1.Value{"price": {}}, ClearEmbedding: true, ClearPayload: true})
+	_, err := callWithRetries(c, stub.Patch, &v1.PatchRequest{
+		Id: "both", Fields: map[string]*v1.Value{"price": {}}, ClearEmbedding: true, ClearPayload: true,
+	})
 	require.NoError(t, err)
 	retry, err := callWithRetries(c, stub.Put, &v1.PutRequest{
-		Id: "both", Fields: map[string]*v1.Value{"price": {Kind: &v1.Value_Int64{Int64: 5}}}, Embedding: []float32{1, 2, 3, 4}, Payload: "[1, 2]", IdempotencyKey: key,
+		Id: "both", Fields: map[string]*v1.Value{"price": {Kind: &v1.Value_Int64{Int64: 5}}},
+		Embedding: []float32{1, 2, 3, 4}, Payload: "[1, 2]", IdempotencyKey: key,
 	})
 	require.NoError(t, err)
 	require.Equal(t, first.Version, retry.Version)

@@ -83,7 +83,9 @@ func startShared() (err error) {
 	if shared.directory, err = os.MkdirTemp("", "lagbound-conformance-"); err != nil {
 		return err
 	}
-	if shared.cluster, err = localcluster.Start(localcluster.Config{Binary: os.Args[0], Directory: shared.directory, NodeCount: 3}); err != nil {
+	if shared.cluster, err = localcluster.Start(localcluster.Config{
+		Binary: os.Args[0], Directory: shared.directory, NodeCount: 3,
+	}); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
@@ -223,7 +225,8 @@ func (c *testClient) exchange(route, body, key string) (*response, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%.100s returned status %d and %.200q: %w", route, reply.StatusCode, data, err)
 	}
-	if reply.StatusCode == http.StatusTooManyRequests && (reply.Header.Get("Retry-After") == "" || decoded.Error.RetryAfterMs == 0) {
+	if reply.StatusCode == http.StatusTooManyRequests &&
+		(reply.Header.Get("Retry-After") == "" || decoded.Error.RetryAfterMs == 0) {
 		return nil, fmt.Errorf("status 429 lacks Retry-After or retry_after_ms: %s", data)
 	}
 	return decoded, nil
@@ -234,7 +237,9 @@ func (c *testClient) exchange(route, body, key string) (*response, error) {
 func (c *testClient) exchangeWithRetries(route, body, key string) (*response, error) {
 	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
 		reply, err := c.exchange(route, body, key)
-		if err != nil || !reply.Error.isRetryable() && !slices.ContainsFunc(reply.Results, func(r result) bool { return r.Error.isRetryable() }) {
+		if err != nil || !reply.Error.isRetryable() && !slices.ContainsFunc(reply.Results, func(r result) bool {
+			return r.Error.isRetryable()
+		}) {
 			return reply, err
 		}
 		if time.Now().After(deadline) {
@@ -339,7 +344,8 @@ func (c *testClient) waitUntil(description string, condition func() bool) {
 func (c *testClient) requireConsistent(expectedCount int) {
 	c.t.Helper()
 	require.JSONEq(c.t, fmt.Sprintf(`{"consistent": true, "record_count": %d, "missing_count": 0, "stale_count": 0,
-		"duplicate_count": 0, "unreachable_count": 0, "diverged_replica_count": 0}`, expectedCount), c.requireSuccess("POST /v1/verify", "").body)
+		"duplicate_count": 0, "unreachable_count": 0, "diverged_replica_count": 0}`, expectedCount),
+		c.requireSuccess("POST /v1/verify", "").body)
 }
 
 func (c *testClient) requireMemoryWithinLimit() {

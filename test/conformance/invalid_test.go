@@ -86,8 +86,8 @@ func TestMalformedJSONAppliesNothing(t *testing.T) {
 	for _, body := range []string{
 		`{`, `[]`, `null`, `7`, `{} {}`, `{}x`, `{"payload": 1,}`, `{'payload': 1}`, `{"payload": 01}`, `{"payload": [1,]}`,
 		`{"embedding": [NaN, 1, 1, 1]}`, `{"embedding": [Infinity, 1, 1, 1]}`, `{"payload": 1, "payload": 2}`,
-		`{"fields": {"price": 1, "price": 2}}`, `{"fields": {"price": 1, "pric\u0065": 2}}`, "{\"payload\": \"\xff\"}", "{\"payload\": \"a\nb\"}",
-		`{"fields": {"seller": "\ud800"}}`, `{"payload": ` + strings.Repeat("[", 1<<20),
+		`{"fields": {"price": 1, "price": 2}}`, `{"fields": {"price": 1, "pric\u0065": 2}}`, "{\"payload\": \"\xff\"}",
+		"{\"payload\": \"a\nb\"}", `{"fields": {"seller": "\ud800"}}`, `{"payload": ` + strings.Repeat("[", 1<<20),
 	} {
 		c.runSubtest(fmt.Sprintf("%.40q", body), func(c *testClient) { c.requireError("PUT /v1/records/malformed", body, 400) })
 	}
@@ -98,10 +98,12 @@ func TestMalformedJSONAppliesNothing(t *testing.T) {
 	c.requireError("POST /v1/write", valid+`, {"op": "put", "id": "a", "payload": `+quoteText(3<<20)+`}]`, 400)
 	c.requireError("POST /v1/write", valid+`, {"op": "put", "id": "a", "payload": `+strings.Repeat("1", 3<<20)+`.}]}`, 400)
 	for _, suffix := range []string{`\x`, "\n"} {
-		c.requireError("POST /v1/write", valid+`, {"op": "put", "id": "a", "payload": "`+strings.Repeat("x", 3<<20)+suffix+`"}]}`, 400)
+		c.requireError("POST /v1/write",
+			valid+`, {"op": "put", "id": "a", "payload": "`+strings.Repeat("x", 3<<20)+suffix+`"}]}`, 400)
 	}
 	c.requireError("POST /v1/write", valid+"]}"+strings.Repeat(" ", 16<<20), 413, "16")
-	c.requireError("POST /v1/write", `{"operations": `+repeatElement(`{"op": "put", "id": "malformed"}`, 1001)+`}`, 400, "operations", "1000")
+	c.requireError("POST /v1/write", `{"operations": `+repeatElement(`{"op": "put", "id": "malformed"}`, 1001)+`}`,
+		400, "operations", "1000")
 	c.checkError(c.sendWithKey("PUT /v1/records/malformed", "{}", strings.Repeat("k", 257)), 413, "257", "256")
 	c.requireError("GET /v1/records/malformed", "", 404)
 }
@@ -109,7 +111,8 @@ func TestMalformedJSONAppliesNothing(t *testing.T) {
 func TestLongValueFailsAlone(t *testing.T) {
 	c := connectShared(t)
 	reply := c.requireSuccess("POST /v1/write",
-		`{"operations": [{"op": "put", "payload": `+quoteText(3<<20)+`, "id": "long-value"}, {"op": "put", "id": "after-long-value"}]}`)
+		`{"operations": [{"op": "put", "payload": `+quoteText(3<<20)+
+			`, "id": "long-value"}, {"op": "put", "id": "after-long-value"}]}`)
 	require.Len(t, reply.Results, 2)
 	require.Contains(t, reply.body, "operations[0].payload is longer than the limit")
 	c.requireError("GET /v1/records/long-value", "", 404)
@@ -150,15 +153,18 @@ func TestInvalidRequestsNameTheParameter(t *testing.T) {
 		},
 		"POST /v1/query": {
 			newInvalidCase(`{"limit": 0}`, "limit", "0"), newInvalidCase(`{"limit": 1001}`, "limit", "1001", "1000"),
-			newInvalidCase(`{"limit": -1}`, "limit"), newInvalidCase(`{"limit": 4294967297}`, "limit"), newInvalidCase(`{"cursor": "abc"}`, "cursor"),
-			newInvalidCase(`{"order_by": {"field": "color"}}`, "color"), newInvalidCase(`{"order_by": {"descending": true}}`, "order_by"),
-			newInvalidCase(`{"order_by": "price"}`, "order_by"), newInvalidCase(`{"consistency": "eventual"}`, "consistency", "eventual"),
+			newInvalidCase(`{"limit": -1}`, "limit"), newInvalidCase(`{"limit": 4294967297}`, "limit"),
+			newInvalidCase(`{"cursor": "abc"}`, "cursor"), newInvalidCase(`{"order_by": {"field": "color"}}`, "color"),
+			newInvalidCase(`{"order_by": {"descending": true}}`, "order_by"),
+			newInvalidCase(`{"order_by": "price"}`, "order_by"),
+			newInvalidCase(`{"consistency": "eventual"}`, "consistency", "eventual"),
 		},
 		"POST /v1/search": {
 			newInvalidCase(`{}`, "embedding", "like_id"), newInvalidCase(`{`+vector+`, "like_id": "kept"}`, "embedding", "like_id"),
 			newInvalidCase(`{`+vector+`, "k": 0}`, "k"), newInvalidCase(`{`+vector+`, "k": 1001}`, "k", "1001", "1000"),
 			newInvalidCase(`{`+vector+`, "ef": -1}`, "ef"), newInvalidCase(`{"embedding": [1]}`, "embedding", "4"),
-			newInvalidCase(`{"embedding": [0,0,0,0]}`, "zero"), newInvalidCase(`{"like_id": "kept"}`, "embedding"), {`{"like_id": "absent"}`, 404, []string{"absent"}},
+			newInvalidCase(`{"embedding": [0,0,0,0]}`, "zero"), newInvalidCase(`{"like_id": "kept"}`, "embedding"),
+			{`{"like_id": "absent"}`, 404, []string{"absent"}},
 		},
 		"POST /v1/purges": {
 			newInvalidCase(``, "filter"), newInvalidCase(`{"filter": {}}`, "filter"), newInvalidCase(`{"filter": null}`, "filter"),
@@ -166,22 +172,32 @@ func TestInvalidRequestsNameTheParameter(t *testing.T) {
 		},
 	}
 	for _, filter := range []invalidCase{
-		newInvalidCase(`{"color": "red"}`, "color"), newInvalidCase(`{"price": "1"}`, "price"), newInvalidCase(`{"price": {"like": 1}}`, "like"),
-		newInvalidCase(`{"price": {}}`, "price"), newInvalidCase(`{"price": null}`, "price"), newInvalidCase(`{"price": {"lt": null}}`, "price"),
-		newInvalidCase(`{"price": {"lt": 1.5}}`, "1.5"), newInvalidCase(`{"price": [1]}`, "price"), newInvalidCase(`{"price": {"in": 1}}`, "in"),
-		newInvalidCase(`{"price": {"in": [1, "a"]}}`, "price"), newInvalidCase(`{"price": {"not_in": [null]}}`, "price"),
-		newInvalidCase(`{"price": {"in": `+repeatElement("1", 1001)+`}}`, "1000"), {`{"seller": ` + quoteText(257) + `}`, 413, []string{"256"}},
+		newInvalidCase(`{"color": "red"}`, "color"), newInvalidCase(`{"price": "1"}`, "price"),
+		newInvalidCase(`{"price": {"like": 1}}`, "like"), newInvalidCase(`{"price": {}}`, "price"),
+		newInvalidCase(`{"price": null}`, "price"), newInvalidCase(`{"price": {"lt": null}}`, "price"),
+		newInvalidCase(`{"price": {"lt": 1.5}}`, "1.5"), newInvalidCase(`{"price": [1]}`, "price"),
+		newInvalidCase(`{"price": {"in": 1}}`, "in"), newInvalidCase(`{"price": {"in": [1, "a"]}}`, "price"),
+		newInvalidCase(`{"price": {"not_in": [null]}}`, "price"),
+		newInvalidCase(`{"price": {"in": `+repeatElement("1", 1001)+`}}`, "1000"),
+		{`{"seller": ` + quoteText(257) + `}`, 413, []string{"256"}},
 	} {
-		for route, keys := range map[string]string{"POST /v1/query": "", "POST /v1/count": "", "POST /v1/search": vector + ",", "POST /v1/purges": `"dry_run": true,`} {
-			cases[route] = append(cases[route], invalidCase{`{` + keys + `"filter": ` + filter.body + `}`, filter.status, filter.fragments})
+		for route, keys := range map[string]string{
+			"POST /v1/query": "", "POST /v1/count": "", "POST /v1/search": vector + ",", "POST /v1/purges": `"dry_run": true,`,
+		} {
+			cases[route] = append(cases[route], invalidCase{
+				`{` + keys + `"filter": ` + filter.body + `}`, filter.status, filter.fragments,
+			})
 		}
 	}
 	for route, inputs := range cases {
 		for _, input := range inputs {
-			c.runSubtest(fmt.Sprintf("%.40s %.60s", route, input.body), func(c *testClient) { c.requireError(route, input.body, input.status, input.fragments...) })
+			c.runSubtest(fmt.Sprintf("%.40s %.60s", route, input.body), func(c *testClient) {
+				c.requireError(route, input.body, input.status, input.fragments...)
+			})
 		}
 	}
-	reply := c.sendBatch(object{"op": "upsert", "id": "a"}, object{"id": "b"}, object{"op": "put"}, object{"op": "put", "id": ""}, object{"op": "delete", "id": "kept", "payload": 1})
+	reply := c.sendBatch(object{"op": "upsert", "id": "a"}, object{"id": "b"}, object{"op": "put"},
+		object{"op": "put", "id": ""}, object{"op": "delete", "id": "kept", "payload": 1})
 	require.Equal(t, slices.Repeat([]string{"INVALID_ARGUMENT"}, 5), reply.listCodes())
 	c.requireSuccess("GET /v1/records/kept", "")
 }

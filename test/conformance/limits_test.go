@@ -34,8 +34,9 @@ func TestLargestRequestsStayWithinMemory(t *testing.T) {
 			embedding[j] = random.IntN(100)
 		}
 		ids = append(ids, fmt.Sprintf("%0256d", i))
-		operations = append(operations, fmt.Sprintf(`{"op": "put", "id": %q, "fields": {"seller": %[1]q, "price": %d}, "embedding": %s, "payload": %s}`,
-			ids[i], i, encodeJSON(embedding), payload))
+		operations = append(operations,
+			fmt.Sprintf(`{"op": "put", "id": %q, "fields": {"seller": %[1]q, "price": %d}, "embedding": %s, "payload": %s}`,
+				ids[i], i, encodeJSON(embedding), payload))
 	}
 	for batch := range slices.Chunk(operations, batchSize) {
 		body := `{"operations": [` + strings.Join(batch, ",") + `]}`
@@ -67,7 +68,9 @@ func (c *testClient) requireOversizedResponsesAreRefused(ids []string) {
 	stub, count, strong := connectGRPC(c.t, c.chooseNode()), uint32(len(ids)), v1.Consistency_CONSISTENCY_STRONG
 	_, readError := callWithRetries(c, stub.Read, &v1.ReadRequest{Ids: ids, WithEmbedding: true})
 	_, queryError := callWithRetries(c, stub.Query, &v1.QueryRequest{Limit: &count, Consistency: strong, WithEmbedding: true})
-	_, searchError := callWithRetries(c, stub.Search, &v1.SearchRequest{LikeId: ids[0], K: &count, Consistency: strong, WithEmbedding: true})
+	_, searchError := callWithRetries(c, stub.Search, &v1.SearchRequest{
+		LikeId: ids[0], K: &count, Consistency: strong, WithEmbedding: true,
+	})
 	for _, err := range []error{readError, queryError, searchError} {
 		require.ErrorContains(c.t, err, "fewer records")
 		require.Equal(c.t, v1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, getErrorCode(err))
@@ -78,9 +81,15 @@ func (c *testClient) requireOversizedResponsesAreRefused(ids []string) {
 func listLargeReads(ids []string, random *rand.Rand) map[string]object {
 	filter := object{"seller": object{"in": ids}}
 	return map[string]object{
-		"POST /v1/read":   {"with_embedding": true, "ids": ids},
-		"POST /v1/query":  {"with_embedding": true, "filter": filter, "consistency": "strong", "limit": len(ids), "order_by": object{"field": "seller"}},
-		"POST /v1/search": {"with_embedding": true, "filter": filter, "consistency": "strong", "k": len(ids), "embedding": generateVector(random, 4096)},
+		"POST /v1/read": {"with_embedding": true, "ids": ids},
+		"POST /v1/query": {
+			"with_embedding": true, "filter": filter, "consistency": "strong", "limit": len(ids),
+			"order_by": object{"field": "seller"},
+		},
+		"POST /v1/search": {
+			"with_embedding": true, "filter": filter, "consistency": "strong", "k": len(ids),
+			"embedding": generateVector(random, 4096),
+		},
 	}
 }
 
@@ -92,10 +101,13 @@ func (c *testClient) checkLargeReads(requests map[string]object, expectedIDs []s
 				require.Equal(c.t, http.StatusOK, reply.status, "%.500s", reply.body)
 				require.Equal(c.t, expectedIDs, slices.Sorted(slices.Values(reply.listIDs())))
 				for _, found := range reply.Records {
-					require.True(c.t, len(found.Embedding) == 4096 && string(found.Payload) == expectedPayload, "record %s is incomplete", found.ID)
+					require.True(c.t, len(found.Embedding) == 4096 && string(found.Payload) == expectedPayload,
+						"record %s is incomplete", found.ID)
 				}
 				if route == "POST /v1/search" {
-					require.True(c.t, slices.IsSortedFunc(reply.Records, func(a, b *record) int { return cmp.Compare(*a.Distance, *b.Distance) }))
+					require.True(c.t, slices.IsSortedFunc(reply.Records, func(a, b *record) int {
+						return cmp.Compare(*a.Distance, *b.Distance)
+					}))
 				} else {
 					require.Equal(c.t, expectedIDs, reply.listIDs())
 				}
@@ -154,7 +166,9 @@ func (f *fillState) fillKeywords() {
 	for batchSize := 1000; batchSize > 0; {
 		edits := make([]object, batchSize)
 		for i := range edits {
-			edits[i] = object{"op": "patch", "id": f.storedIDs[len(f.storedIDs)-1-editCount-i], "fields": object{"category": fmt.Sprintf("%0256d", editCount+i)}}
+			edits[i] = object{"op": "patch", "id": f.storedIDs[len(f.storedIDs)-1-editCount-i], "fields": object{
+				"category": fmt.Sprintf("%0256d", editCount+i),
+			}}
 		}
 		codes := f.sendBatch(edits...).listCodes()
 		require.Subset(f.t, []string{"OK", "CAPACITY_EXCEEDED"}, codes)
@@ -188,7 +202,10 @@ func (f *fillState) requireService() {
 	}
 	f.write(edits...)
 	require.Equal(f.t, len(f.storedIDs), f.countRecords(object{}))
-	require.ElementsMatch(f.t, f.storedIDs[:500], f.requireSuccess("POST /v1/query", object{"filter": object{"price": price}, "limit": 1000, "consistency": "strong"}).listIDs())
+	require.ElementsMatch(f.t, f.storedIDs[:500],
+		f.requireSuccess("POST /v1/query", object{
+			"filter": object{"price": price}, "limit": 1000, "consistency": "strong",
+		}).listIDs())
 	require.Len(f.t, f.requireSuccess("POST /v1/search", object{"like_id": f.storedIDs[0]}).Records, 10)
 }
 
@@ -197,7 +214,8 @@ func TestFullClusterServesAndRecoversCapacity(t *testing.T) {
 	for _, keywordLength := range []int{8, 256} {
 		t.Run(fmt.Sprint("keywords-of-", keywordLength, "-bytes"), func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, localcluster.Config{NodeCount: *fillNodes, MemoryLimit: *fillMemory << 20}, &v1.InitRequest{Schema: &v1.Schema{Dimensions: dimensions}})
+			c := startCluster(t, localcluster.Config{NodeCount: *fillNodes, MemoryLimit: *fillMemory << 20},
+				&v1.InitRequest{Schema: &v1.Schema{Dimensions: dimensions}})
 			f := &fillState{testClient: c, keywordLength: keywordLength, random: rand.New(rand.NewPCG(11, 12))}
 			f.fillCluster()
 			fullCount := len(f.storedIDs)
@@ -284,7 +302,8 @@ func TestPurgedMemoryServesOtherKindsOfRecords(t *testing.T) {
 
 func TestLargeBatchesRefillNodesWhoseGraphsHaveGrown(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{NodeCount: 3, MemoryLimit: 128 << 20}, &v1.InitRequest{Schema: &v1.Schema{Dimensions: dimensions}})
+	c := startCluster(t, localcluster.Config{NodeCount: 3, MemoryLimit: 128 << 20},
+		&v1.InitRequest{Schema: &v1.Schema{Dimensions: dimensions}})
 	f := &fillState{testClient: c, keywordLength: 8, random: rand.New(rand.NewPCG(13, 14))}
 	f.fillCluster()
 	f.fillKeywords()

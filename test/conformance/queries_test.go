@@ -27,7 +27,8 @@ func generateListings(seller string, count int) (operations []object) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for i := range count {
 		operations = append(operations, object{
-			"op": "put", "id": fmt.Sprint(seller, "-", i), "fields": object{"seller": seller, "price": i}, "embedding": generateVector(random, dimensions),
+			"op": "put", "id": fmt.Sprint(seller, "-", i), "fields": object{"seller": seller, "price": i},
+			"embedding": generateVector(random, dimensions),
 		})
 	}
 	return operations
@@ -35,7 +36,10 @@ func generateListings(seller string, count int) (operations []object) {
 
 // fieldValues has the boundary values of each type, and keywords with long common prefixes.
 var fieldValues = map[string][]any{
-	"price":    {math.MinInt64, math.MinInt64 + 1, -1 << 31, -1, 0, 1, 1<<32 - 1, 1 << 32, 1 << 53, 1<<53 + 1, math.MaxInt64 - 1, math.MaxInt64},
+	"price": {
+		math.MinInt64, math.MinInt64 + 1, -1 << 31, -1, 0, 1, 1<<32 - 1, 1 << 32, 1 << 53, 1<<53 + 1,
+		math.MaxInt64 - 1, math.MaxInt64,
+	},
 	"category": {"", "\x00", "A", "a", "a\x00", "aaaaaaaaaaaaaaaaa", "aaaaaaaaaaaaaaaab", "b", "é", "\uFFFD", "😀"},
 }
 
@@ -58,7 +62,9 @@ func meetsCondition(value, condition any) bool {
 			if slices.Contains(list, value) != (operator == "in") {
 				return false
 			}
-		} else if value == nil || !slices.Contains(map[string][]int{"gt": {1}, "gte": {0, 1}, "lt": {-1}, "lte": {-1, 0}}[operator], compareValues(value, operand)) {
+		} else if value == nil ||
+			!slices.Contains(map[string][]int{"gt": {1}, "gte": {0, 1}, "lt": {-1}, "lte": {-1, 0}}[operator],
+				compareValues(value, operand)) {
 			return false
 		}
 	}
@@ -103,16 +109,22 @@ func TestFiltersOrderAndPagingMatchAReference(t *testing.T) {
 			filter[name] = generateCondition(random, fieldValues[name])
 		}
 		for id, fields := range stored {
-			if !slices.ContainsFunc(names, func(name string) bool { return filter[name] != nil && !meetsCondition(fields[name], filter[name]) }) {
+			if !slices.ContainsFunc(names, func(name string) bool {
+				return filter[name] != nil && !meetsCondition(fields[name], filter[name])
+			}) {
 				expected = append(expected, id)
 			}
 		}
 		require.Equal(t, len(expected), c.countRecords(filter), "%s", encodeJSON(filter))
-		search := object{"filter": filter, "embedding": []int{1, 1, 1, 1}, "k": 200, "exact": random.IntN(2) == 0, "consistency": "strong"}
+		search := object{
+			"filter": filter, "embedding": []int{1, 1, 1, 1}, "k": 200, "exact": random.IntN(2) == 0, "consistency": "strong",
+		}
 		require.ElementsMatch(t, expected, c.requireSuccess("POST /v1/search", search).listIDs(), "%s", encodeJSON(search))
 
 		name, isDescending := names[random.IntN(2)], random.IntN(2) == 0
-		query := object{"filter": filter, "order_by": object{"field": name, "descending": isDescending}, "limit": 1000, "consistency": "strong"}
+		query := object{
+			"filter": filter, "order_by": object{"field": name, "descending": isDescending}, "limit": 1000, "consistency": "strong",
+		}
 		ordered := c.requireSuccess("POST /v1/query", query).listIDs()
 		require.ElementsMatch(t, expected, ordered, "%s", encodeJSON(query))
 		for i := 1; i < len(ordered); i++ {
@@ -132,9 +144,11 @@ func TestDefaultsAndCursorScope(t *testing.T) {
 	page := c.requireSuccess("POST /v1/query", "{"+options+"}")
 	require.Len(t, page.Records, 100)
 	require.Nil(t, page.Records[0].Embedding)
-	last := c.requireSuccess("POST /v1/query", fmt.Sprintf(`{%s, "cursor": %q, "with_embedding": true}`, options, page.NextCursor))
+	last := c.requireSuccess("POST /v1/query",
+		fmt.Sprintf(`{%s, "cursor": %q, "with_embedding": true}`, options, page.NextCursor))
 	require.Equal(t, []any{20, "", dimensions}, []any{len(last.Records), last.NextCursor, len(last.Records[0].Embedding)})
-	c.requireError("POST /v1/query", fmt.Sprintf(`{%s, "cursor": %q, "order_by": {"field": "price"}}`, options, page.NextCursor), 400, "cursor")
+	c.requireError("POST /v1/query",
+		fmt.Sprintf(`{%s, "cursor": %q, "order_by": {"field": "price"}}`, options, page.NextCursor), 400, "cursor")
 	require.Len(t, c.requireSuccess("POST /v1/search", `{"like_id": "defaults-0", `+options+`}`).Records, 10)
 	require.Contains(t, c.requireSuccess("POST /v1/query", `{"filter": {"seller": "none"}}`).body, `"records":[]`)
 	require.Contains(t, c.requireSuccess("POST /v1/count", `{"filter": {"seller": "none"}}`).body, `"count":0`)
@@ -158,7 +172,9 @@ func TestPagingReturnsEachUnchangedRecordOnce(t *testing.T) {
 		occurrences := map[string]int{}
 		for _, found := range c.listPages(query, func() {
 			c.write(object{"op": "delete", "id": fmt.Sprint("paged-", 300+random.IntN(100))},
-				object{"op": "put", "clear_embedding": true, "id": fmt.Sprint("paged-", 300+random.IntN(100)), "fields": object{"seller": "paged", "price": random.IntN(400)}})
+				object{"op": "put", "clear_embedding": true, "id": fmt.Sprint("paged-", 300+random.IntN(100)), "fields": object{
+					"seller": "paged", "price": random.IntN(400),
+				}})
 		}) {
 			occurrences[found.ID]++
 		}
@@ -226,7 +242,9 @@ func TestSearchDistancesMatchAReference(t *testing.T) {
 	for _, metric := range []string{"cosine", "l2", "dot"} {
 		t.Run(metric, func(t *testing.T) {
 			// 19 is no multiple of a SIMD width.
-			c := startCluster(t, localcluster.Config{NodeCount: 1}, &v1.InitRequest{Schema: &v1.Schema{Dimensions: 19, Metric: metric}, Shards: 2})
+			c := startCluster(t, localcluster.Config{NodeCount: 1}, &v1.InitRequest{
+				Schema: &v1.Schema{Dimensions: 19, Metric: metric}, Shards: 2,
+			})
 			for name := range vectorSets {
 				c.runSubtest(name, func(c *testClient) { c.checkSearches(metric, name) })
 			}
@@ -246,7 +264,9 @@ func (c *testClient) checkSearches(metric, setName string) {
 		for j := range vector {
 			vector[j] = vectorSets[setName](vector[j], i)
 		}
-		operations, vectors[id] = append(operations, object{"op": "put", "id": id, "embedding": vector, "fields": object{"seller": setName}}), vector
+		operations, vectors[id] = append(operations, object{
+			"op": "put", "id": id, "embedding": vector, "fields": object{"seller": setName},
+		}), vector
 	}
 	c.write(operations...)
 	const k, queryCount = 10, 20
@@ -261,10 +281,14 @@ func (c *testClient) checkSearches(metric, setName string) {
 				}
 			}
 			slices.Sort(expected)
-			reply := c.requireSuccess("POST /v1/search", object{"like_id": likeID, "exact": isExact, "filter": object{"seller": setName}, "consistency": "strong"})
+			reply := c.requireSuccess("POST /v1/search", object{
+				"like_id": likeID, "exact": isExact, "filter": object{"seller": setName}, "consistency": "strong",
+			})
 			require.Len(c.t, reply.Records, k)
 			require.NotContains(c.t, reply.listIDs(), likeID)
-			require.True(c.t, slices.IsSortedFunc(reply.Records, func(a, b *record) int { return cmp.Compare(*a.Distance, *b.Distance) }))
+			require.True(c.t, slices.IsSortedFunc(reply.Records, func(a, b *record) int {
+				return cmp.Compare(*a.Distance, *b.Distance)
+			}))
 			for _, found := range reply.Records {
 				distance, tolerance := computeDistance(metric, vectors[likeID], vectors[found.ID])
 				require.InDelta(c.t, distance, *found.Distance, tolerance)

@@ -46,7 +46,9 @@ func TestRecallWithUnequalScales(t *testing.T) {
 // Only some groups get a center. The codes of the others round component 0 to 0.
 func TestRecallWithDominantComponentAndMixedCodes(t *testing.T) {
 	t.Parallel()
-	d := vectorsets.Distribution{Name: "many_groups", Metric: vector.L2, Dimensions: 64, Transform: vectorsets.NewGroupOffsets(300)}
+	d := vectorsets.Distribution{
+		Name: "many_groups", Metric: vector.L2, Dimensions: 64, Transform: vectorsets.NewGroupOffsets(300),
+	}
 	c, embeddings := loadDistribution(t, d, 60_000)
 	d.Transform = func(random *rand.Rand, progress float64, point []float64) {
 		vectorsets.NewScaling(1000, 1, 1)(random, progress, point)
@@ -81,7 +83,9 @@ func TestSearchFindsRecordsThatPrecedeTheirCenter(t *testing.T) {
 
 func TestGroupsAreExactWithUnequalScales(t *testing.T) {
 	t.Parallel()
-	d := vectorsets.Distribution{Name: "large_half", Metric: vector.Dot, Dimensions: 384, Transform: vectorsets.NewScaling(300, 0.5, 1)}
+	d := vectorsets.Distribution{
+		Name: "large_half", Metric: vector.Dot, Dimensions: 384, Transform: vectorsets.NewScaling(300, 0.5, 1),
+	}
 	c, _ := loadDistribution(t, d, *recallRecordCount)
 	d.Transform = vectorsets.NewScaling(0, 0.5, 1)
 	random := rand.New(rand.NewPCG(3, 4))
@@ -123,13 +127,14 @@ func TestSearchFindsNearDuplicatesAmongCopies(t *testing.T) {
 		}
 		point[0] = firstComponent
 	}
-	records := vectorsets.Distribution{Name: "copies", Metric: vector.L2, Dimensions: 64, Transform: func(_ *rand.Rand, progress float64, point []float64) {
-		if index := int(math.Round(progress * recordCount)); index > 10*nearInterval {
-			setPlaceholder(0, point)
-		} else if index%nearInterval == nearInterval/2 {
-			setPlaceholder(0.5, point)
-		}
-	}}
+	records := vectorsets.Distribution{Name: "copies", Metric: vector.L2, Dimensions: 64,
+		Transform: func(_ *rand.Rand, progress float64, point []float64) {
+			if index := int(math.Round(progress * recordCount)); index > 10*nearInterval {
+				setPlaceholder(0, point)
+			} else if index%nearInterval == nearInterval/2 {
+				setPlaceholder(0.5, point)
+			}
+		}}
 	queries := records
 	queries.Transform = func(_ *rand.Rand, _ float64, point []float64) { setPlaceholder(300, point) }
 	// Each of several nodes has so few near duplicates that its candidates end with other records, which have finer codes.

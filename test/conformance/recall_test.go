@@ -69,7 +69,9 @@ type searchClass struct {
 	isExact    bool
 }
 
-func (c *testClient) measureClassRecall(d vectorsets.Distribution, embeddings [][]float32, class searchClass, queryCount int) float64 {
+func (c *testClient) measureClassRecall(
+	d vectorsets.Distribution, embeddings [][]float32, class searchClass, queryCount int,
+) float64 {
 	k, percent := class.k, class.percent
 	random, foundCount := rand.New(rand.NewPCG(3, 4)), 0
 	for range queryCount {

@@ -19,11 +19,23 @@ func TestPutReplacesAndPatchChangesOnlyWhatItNames(t *testing.T) {
 	c.requireError("GET /v1/records/edited", "", 404)
 	previous := uint64(0)
 	for _, step := range []struct{ method, body, expected string }{
-		{"PUT", `{"fields": {"category": "a", "price": 1}, "embedding": [1,2,3,4], "payload": {"a": 1}}`, `"fields": {"category": "a", "price": 1}, "embedding": [1,2,3,4], "payload": {"a": 1}`},
-		{"PATCH", `{"fields": {"price": 0}}`, `"fields": {"category": "a", "price": 0}, "embedding": [1,2,3,4], "payload": {"a": 1}`},
-		{"PATCH", `{"fields": {"category": null}, "payload": {"b": null}}`, `"fields": {"price": 0}, "embedding": [1,2,3,4], "payload": {"b": null}`},
+		{
+			"PUT", `{"fields": {"category": "a", "price": 1}, "embedding": [1,2,3,4], "payload": {"a": 1}}`,
+			`"fields": {"category": "a", "price": 1}, "embedding": [1,2,3,4], "payload": {"a": 1}`,
+		},
+		{
+			"PATCH", `{"fields": {"price": 0}}`,
+			`"fields": {"category": "a", "price": 0}, "embedding": [1,2,3,4], "payload": {"a": 1}`,
+		},
+		{
+			"PATCH", `{"fields": {"category": null}, "payload": {"b": null}}`,
+			`"fields": {"price": 0}, "embedding": [1,2,3,4], "payload": {"b": null}`,
+		},
 		{"PATCH", `{"embedding": null}`, `"fields": {"price": 0}, "payload": {"b": null}`},
-		{"PATCH", `{"embedding": [4,3,2,1], "payload": null, "fields": {"category": ""}}`, `"fields": {"price": 0, "category": ""}, "embedding": [4,3,2,1]`},
+		{
+			"PATCH", `{"embedding": [4,3,2,1], "payload": null, "fields": {"category": ""}}`,
+			`"fields": {"price": 0, "category": ""}, "embedding": [4,3,2,1]`,
+		},
 		{"PUT", "\uFEFF" + `{"payload": false, "clear_embedding": true}`, `"fields": {}, "payload": false`},
 		{"PUT", `{}`, `"fields": {}`},
 	} {
@@ -31,7 +43,8 @@ func TestPutReplacesAndPatchChangesOnlyWhatItNames(t *testing.T) {
 		require.Greater(t, version, previous)
 		previous = version
 		for range c.GetNodes() {
-			require.JSONEq(t, fmt.Sprintf(`{"id": "edited", "version": %d, %s}`, version, step.expected), c.requireSuccess("GET /v1/records/edited", "").body)
+			require.JSONEq(t, fmt.Sprintf(`{"id": "edited", "version": %d, %s}`, version, step.expected),
+				c.requireSuccess("GET /v1/records/edited", "").body)
 		}
 	}
 }
@@ -40,12 +53,17 @@ func TestValuesAreReturnedExactly(t *testing.T) {
 	c := connectShared(t)
 	embedding := []float32{math.MaxFloat32, math.SmallestNonzeroFloat32, float32(math.Copysign(0, -1)), 0.1}
 	keyword := "\x00\"\\\u2028😀" + strings.Repeat("é", 123)
-	for _, payload := range []string{`{ "a":1.10, "a" : 12345678901234567890123e400,"\u00e9":"<\/>"}`, nestArrays(63), quoteText(64<<10 - 2), `""`, `0`} {
+	for _, payload := range []string{
+		`{ "a":1.10, "a" : 12345678901234567890123e400,"\u00e9":"<\/>"}`, nestArrays(63), quoteText(64<<10 - 2), `""`, `0`,
+	} {
 		c.requireSuccess("PUT /v1/records/exact", fmt.Sprintf(`{"fields": %s, "embedding": %s, "payload": %s}`,
-			encodeJSON(object{"price": math.MaxInt64, "expires_at": math.MinInt64, "category": keyword}), encodeJSON(embedding), payload))
+			encodeJSON(object{"price": math.MaxInt64, "expires_at": math.MinInt64, "category": keyword}),
+			encodeJSON(embedding), payload))
 		found := c.requireSuccess("GET /v1/records/exact", "")
 		require.Equal(t, payload, string(found.Payload))
-		require.Equal(t, object{"price": json.Number("9223372036854775807"), "expires_at": json.Number("-9223372036854775808"), "category": keyword}, found.Fields)
+		require.Equal(t, object{
+			"price": json.Number("9223372036854775807"), "expires_at": json.Number("-9223372036854775808"), "category": keyword,
+		}, found.Fields)
 		for i, value := range embedding {
 			require.Equal(t, math.Float32bits(value), math.Float32bits(found.Embedding[i]))
 		}
@@ -54,13 +72,16 @@ func TestValuesAreReturnedExactly(t *testing.T) {
 	reply := c.requireSuccess("POST /v1/read", `{"ids": ["exact", "exact-absent", "exact"]}`)
 	require.Equal(t, []*record{reply.Records[0], nil, reply.Records[0]}, reply.Records)
 	require.Nil(t, reply.Records[0].Embedding)
-	require.Len(t, c.requireSuccess("POST /v1/read", `{"with_embedding": true, "ids": `+repeatElement(`"exact"`, 1000)+`}`).Records[999].Embedding, dimensions)
+	require.Len(t,
+		c.requireSuccess("POST /v1/read", `{"with_embedding": true, "ids": `+repeatElement(`"exact"`, 1000)+
+			`}`).Records[999].Embedding, dimensions)
 }
 
 func TestUnusualIDsAreDistinctRecords(t *testing.T) {
 	c := connectShared(t)
 	ids := []string{
-		".", "..", "...", "/", "//", "a/b", "a%2Fb", "a/../b", "b/", "a b", "a+b", " ", "?", "#", "%", "\x00", "\n", `"\`, ";", "null",
+		".", "..", "...", "/", "//", "a/b", "a%2Fb", "a/../b", "b/", "a b", "a+b", " ",
+		"?", "#", "%", "\x00", "\n", `"\`, ";", "null",
 		"\u00e9", "e\u0301", "\uFFFD", "😀", "Case", "case", strings.Repeat("é", 128),
 	}
 	getPath := func(id string) string { return " /v1/records/" + strings.ReplaceAll(url.PathEscape(id), ".", "%2E") }
@@ -68,7 +89,9 @@ func TestUnusualIDsAreDistinctRecords(t *testing.T) {
 		c.requireSuccess("PUT"+getPath(id), object{"if_version": 0, "fields": object{"seller": "unusual", "price": i}})
 	}
 	require.Equal(t, ids, c.requireSuccess("POST /v1/read", object{"ids": ids}).listIDs())
-	require.Equal(t, ids, c.requireSuccess("POST /v1/query", `{"filter": {"seller": "unusual"}, "order_by": {"field": "price"}, "consistency": "strong"}`).listIDs())
+	require.Equal(t, ids,
+		c.requireSuccess("POST /v1/query",
+			`{"filter": {"seller": "unusual"}, "order_by": {"field": "price"}, "consistency": "strong"}`).listIDs())
 	for _, id := range ids {
 		require.Equal(t, id, c.requireSuccess("GET"+getPath(id), "").ID)
 		require.True(t, c.requireSuccess("DELETE"+getPath(id), "").Found)
@@ -108,7 +131,9 @@ func TestBatchOrdersOperationsOnOneID(t *testing.T) {
 	codes := reply.listCodes()
 	require.Equal(t, []string{"OK", "OK", "OK", "VERSION_CONFLICT", "OK", codes[5], "OK", "NOT_FOUND", codes[8]}, codes)
 	require.NotContains(t, []string{codes[5], codes[8]}, "OK")
-	require.IsIncreasing(t, []uint64{reply.Results[0].Version, reply.Results[2].Version, reply.Results[4].Version, reply.Results[6].Version})
+	require.IsIncreasing(t, []uint64{
+		reply.Results[0].Version, reply.Results[2].Version, reply.Results[4].Version, reply.Results[6].Version,
+	})
 	require.Equal(t, []*record{
 		{ID: "batch-a", Version: reply.Results[6].Version, Fields: object{"price": json.Number("3")}, Payload: []byte("2")},
 		{ID: "batch-b", Version: reply.Results[1].Version, Fields: object{}, Payload: []byte("1")}, nil,
@@ -136,7 +161,8 @@ func TestRetryReturnsTheFirstResultAtAnyNode(t *testing.T) {
 	deleteKey := generateKey()
 	deleted := c.sendWithKey("DELETE"+path, "", deleteKey)
 	for range c.GetNodes() {
-		require.Equal(t, first.body, c.sendWithKey("PUT"+path, `{"fields": {"category": "a", "price": 1}, "if_version": 0}`, key).body)
+		require.Equal(t, first.body,
+			c.sendWithKey("PUT"+path, `{"fields": {"category": "a", "price": 1}, "if_version": 0}`, key).body)
 	}
 	c.checkError(c.sendWithKey("PUT"+path, `{"if_version": 0, "fields": {"price": 2, "category": "a"}}`, key), 400)
 	c.checkError(c.sendWithKey("DELETE"+path, "", key), 400)

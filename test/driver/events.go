@@ -59,7 +59,8 @@ func (w *Workload[N]) sendEvents(ctx context.Context, random Generator, node N) 
 			write.Content.ExpiresAt = 1 + random.Int64N(PurgeGroupCount)
 		}
 		if random.IsChosen(85) {
-			write.SourceVersion = uint64(w.driver.Recorder.ReadClock().Milliseconds() + 1 + random.Int64N(maxEventDelay.Milliseconds()))
+			write.SourceVersion = uint64(
+				w.driver.Recorder.ReadClock().Milliseconds() + 1 + random.Int64N(maxEventDelay.Milliseconds()))
 		}
 		writes.Writes = append(writes.Writes, write)
 	}

@@ -81,6 +81,7 @@ func (d *Driver[N]) sendFinalBrowseQueries(node N) {
 	facets := d.NewGenerator(rand.New(rand.NewPCG(d.Seed, 0))).generateFacets()
 	d.Query(node, checker.QueryRequest{Kind: checker.Count, IsStrong: true, Facets: facets})
 	d.Query(node, checker.QueryRequest{
-		Kind: checker.Search, IsStrong: true, IsExact: true, Embedding: 1, Limit: 25, MaxPages: 2, GroupField: "seller", GroupLimit: 2,
+		Kind: checker.Search, IsStrong: true, IsExact: true, Embedding: 1, Limit: 25, MaxPages: 2,
+		GroupField: "seller", GroupLimit: 2,
 	})
 }

@@ -174,7 +174,8 @@ func (d *Driver[N]) Converge() {
 	scan := d.Query(d.ListNodes()[0], checker.QueryRequest{Kind: checker.FieldQuery, IsStrong: true, Limit: MaxBatchSize})
 	state.ScannedCount = uint64(len(ListIDs(scan)))
 	response, err := d.Verify()
-	state.IsConsistent, state.VerifiedCount, state.VerifyResponse = response.GetConsistent(), response.GetRecordCount(), fmt.Sprint(response, err)
+	state.IsConsistent, state.VerifiedCount, state.VerifyResponse =
+		response.GetConsistent(), response.GetRecordCount(), fmt.Sprint(response, err)
 	if err := d.PollUntil(func() error {
 		status := d.GetStatus(d.ListNodes()[0])
 		state.TombstoneCount, state.StatusCount = status.TombstoneCount, status.RecordCount

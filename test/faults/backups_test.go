@@ -66,7 +66,9 @@ func (f *featureWorkload) restoreSlowestBackups() {
 			if i+1 < len(hashes) {
 				snapshot.LastHash = hashes[i+1] - 1
 			}
-			snapshot.Records = slices.DeleteFunc(slices.Clone(records), func(record checker.Record) bool { return !snapshot.Contains(record.ID) })
+			snapshot.Records = slices.DeleteFunc(slices.Clone(records), func(record checker.Record) bool {
+				return !snapshot.Contains(record.ID)
+			})
 			f.Recorder.RecordSnapshot(snapshot)
 		}
 	}
@@ -74,12 +76,15 @@ func (f *featureWorkload) restoreSlowestBackups() {
 
 // readRestoredRecords restores a backup into a new node, and returns all its records.
 func (c *testCluster) readRestoredRecords(directory string) (records []checker.Record) {
-	target, err := localcluster.Start(localcluster.Config{Binary: c.binary, Directory: directory + "-restored", NodeCount: 1, MemoryLimit: c.memoryLimit})
+	target, err := localcluster.Start(localcluster.Config{
+		Binary: c.binary, Directory: directory + "-restored", NodeCount: 1, MemoryLimit: c.memoryLimit,
+	})
 	require.NoError(c.t, err)
 	defer os.RemoveAll(directory + "-restored")
 	defer target.Kill()
 	endpoint := target.GetEndpoints()[0]
-	output, err := c.runCommand("restore", directory, "--endpoints", endpoint, "--replicas", "1", "--shards", "2", "--connect-timeout", recoveryTimeout.String())
+	output, err := c.runCommand("restore", directory, "--endpoints", endpoint,
+		"--replicas", "1", "--shards", "2", "--connect-timeout", recoveryTimeout.String())
 	require.NoError(c.t, err, "%s", output)
 	reader, err := checker.NewRecorder(c.seed, c.lagBound, c.memoryLimit).Connect("restored", endpoint)
 	require.NoError(c.t, err)
@@ -87,7 +92,9 @@ func (c *testCluster) readRestoredRecords(directory string) (records []checker.R
 	for chunk := range slices.Chunk(c.ListWrittenIDs(), driver.MaxBatchSize) {
 		c.WaitUntil("restored records are read", func(ctx context.Context) error {
 			read := reader.Read(ctx, chunk)
-			records = append(records, slices.DeleteFunc(read.Records, func(record checker.Record) bool { return record.Version == 0 })...)
+			records = append(records, slices.DeleteFunc(read.Records, func(record checker.Record) bool {
+				return record.Version == 0
+			})...)
 			return driver.ConvertCall(read.Call)
 		})
 	}

@@ -26,7 +26,8 @@ func TestSeededCleaningSchedules(t *testing.T) {
 	runSeeds(t, 1, 40, func(t *testing.T, seed uint64) {
 		binary, err := build()
 		require.NoError(t, err)
-		newClientWorkload(t, clusterConfig{seed: seed, binary: binary, changeRetention: 2 * time.Second}).runClientSchedule(crash, crash)
+		newClientWorkload(t, clusterConfig{seed: seed, binary: binary, changeRetention: 2 * time.Second}).runClientSchedule(
+			crash, crash)
 	})
 }
 

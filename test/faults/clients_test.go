@@ -64,7 +64,9 @@ func (w *clientWorkload) StartClients() {
 	transport := &http.Transport{MaxIdleConnsPerHost: 32}
 	w.t.Cleanup(transport.CloseIdleConnections)
 	w.onConnect = func(node *testNode) {
-		node.client.Service = &rotatingService{LagboundClient: node.client.Service, clients: []dataClient{w.goClient, httpClient{node.GetURL(""), transport}}}
+		node.client.Service = &rotatingService{
+			LagboundClient: node.client.Service, clients: []dataClient{w.goClient, httpClient{node.GetURL(""), transport}},
+		}
 	}
 	forEach(w.getNodes(), w.onConnect)
 	if w.changeRetention == 0 {
@@ -81,7 +83,9 @@ func (w *clientWorkload) StartClients() {
 	for range 2 {
 		w.Workload.StartClient(nil, time.Second, w.scanWithPauses)
 	}
-	for _, request := range []checker.QueryRequest{{}, {IsStrong: true}, {OrderByPrice: true}, {OrderByPrice: true, IsDescending: true, IsStrong: true}} {
+	for _, request := range []checker.QueryRequest{
+		{}, {IsStrong: true}, {OrderByPrice: true}, {OrderByPrice: true, IsDescending: true, IsStrong: true},
+	} {
 		w.holdCursor(request)
 	}
 }

@@ -129,7 +129,8 @@ func startCluster(t *testing.T, config clusterConfig) *testCluster {
 	}
 	_, err = c.processes.Init(ctx, &lagboundv1.InitRequest{
 		Schema: schema,
-		Shards: uint32(config.shardCount), Replicas: uint32(config.replicaCount), LagBoundMs: uint64(config.lagBound.Milliseconds()),
+		Shards: uint32(config.shardCount), Replicas: uint32(config.replicaCount),
+		LagBoundMs: uint64(config.lagBound.Milliseconds()),
 	})
 	require.NoError(t, err)
 	c.WaitUntilRepaired()
@@ -202,7 +203,9 @@ func (c *testCluster) reportViolations(violations []checker.Violation) {
 		}
 		return
 	}
-	index := slices.IndexFunc(violations, func(violation checker.Violation) bool { return violation.Promise == c.expectedViolation })
+	index := slices.IndexFunc(violations, func(violation checker.Violation) bool {
+		return violation.Promise == c.expectedViolation
+	})
 	if index < 0 {
 		c.t.Errorf("expected a violation of %s, found %v", c.expectedViolation, violations)
 		return

@@ -25,7 +25,8 @@ const importedRowCount = 20_000
 func TestSeededCommandSchedules(t *testing.T) {
 	runSeeds(t, 1, 12, func(t *testing.T, seed uint64) {
 		directory, config := t.TempDir(), clusterConfig{seed: seed, shardCount: 1}
-		inputPath, backupPath, outputPath := filepath.Join(directory, "input.jsonl"), filepath.Join(directory, "backup"), filepath.Join(directory, "output.jsonl")
+		inputPath, backupPath, outputPath :=
+			filepath.Join(directory, "input.jsonl"), filepath.Join(directory, "backup"), filepath.Join(directory, "output.jsonl")
 		var imported map[string]*lagboundv1.Record
 		// Each subtest releases its cluster's slot.
 		require.True(t, t.Run("source", func(t *testing.T) {
@@ -38,13 +39,15 @@ func TestSeededCommandSchedules(t *testing.T) {
 				"import", inputPath, "--resume", "--checkpoint", checkpointPath)
 			require.Contains(t, output, fmt.Sprintf("Imported rows: %d. Rejected rows: 0.", importedRowCount))
 			imported = requireRowsAppliedOnce(t, connection, feed.Cursor, rows)
-			c.runInterrupted(c.drawInterruptions(), func() bool { return !isExistingFile(filepath.Join(backupPath, "manifest.json")) }, "backup", backupPath)
+			c.runInterrupted(c.drawInterruptions(),
+				func() bool { return !isExistingFile(filepath.Join(backupPath, "manifest.json")) }, "backup", backupPath)
 			c.requireConsistent(len(imported))
 		}))
 		t.Run("target", func(t *testing.T) {
 			c := startCluster(t, config)
 			c.runInterrupted(c.drawInterruptions(joinFault), func() bool { return true }, "restore", backupPath)
-			c.runInterrupted(c.drawInterruptions(), func() bool { return !isExistingFile(outputPath) }, "export", outputPath, "--resume")
+			c.runInterrupted(c.drawInterruptions(), func() bool { return !isExistingFile(outputPath) },
+				"export", outputPath, "--resume")
 			requireExportedRecords(t, outputPath, imported)
 			c.requireConsistent(len(imported))
 		})
@@ -81,7 +84,9 @@ func (c *testCluster) writeInput(path string) []*lagboundv1.Record {
 
 // requireRowsAppliedOnce requires that the changes after cursor have no row twice or after a later
 // row of its id, and end with each id's last row. It returns those last rows, with their versions.
-func requireRowsAppliedOnce(t *testing.T, connection *client.Client, cursor string, rows []*lagboundv1.Record) map[string]*lagboundv1.Record {
+func requireRowsAppliedOnce(
+	t *testing.T, connection *client.Client, cursor string, rows []*lagboundv1.Record,
+) map[string]*lagboundv1.Record {
 	applied := map[string]*lagboundv1.Record{}
 	for hasChanges := true; hasChanges; {
 		page, err := connection.ReadChanges(t.Context(), &lagboundv1.ReadChangesRequest{Cursor: cursor})

@@ -115,9 +115,13 @@ func (e *externalWorkload) summarizeCoverage(start, end time.Duration) {
 		name  string
 		count int
 	}{
-		{"acknowledged writes", countMatches(history.Writes, func(write *checker.Write) bool { return write.GetAcknowledgment() != nil })},
+		{"acknowledged writes", countMatches(history.Writes, func(write *checker.Write) bool {
+			return write.GetAcknowledgment() != nil
+		})},
 		{"answered key reads", countMatches(history.Reads, func(read checker.Read) bool { return read.Code == "" })},
-		{"answered queries", countMatches(history.Queries, func(query checker.Query) bool { return query.GetLastPage().Code == "" })},
+		{"answered queries", countMatches(history.Queries, func(query checker.Query) bool {
+			return query.GetLastPage().Code == ""
+		})},
 		{"finished purges", countMatches(history.Purges, func(purge *checker.Purge) bool { return purge.DoneAt != 0 })},
 		{"shard splits", len(hashes) - e.initialRouteCount},
 		{"replica moves", e.topology.moveCount},

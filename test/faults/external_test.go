@@ -35,10 +35,11 @@ const (
 )
 
 var (
-	externalEndpoints = flag.String("endpoints", "", "comma-separated gRPC addresses of all nodes of TestExternalCluster, including those that start later")
-	externalDuration  = flag.Duration("duration", 2*time.Minute, "time in which TestExternalCluster expects faults")
-	joiningNodeCount  = flag.Int("joining-nodes", 0, "how many of -endpoints start after the workload has")
-	externalSeed      = flag.Uint64("seed", 1, "seed of TestExternalCluster")
+	externalEndpoints = flag.String("endpoints", "",
+		"comma-separated gRPC addresses of all nodes of TestExternalCluster, including those that start later")
+	externalDuration = flag.Duration("duration", 2*time.Minute, "time in which TestExternalCluster expects faults")
+	joiningNodeCount = flag.Int("joining-nodes", 0, "how many of -endpoints start after the workload has")
+	externalSeed     = flag.Uint64("seed", 1, "seed of TestExternalCluster")
 )
 
 // externalWorkload is the feature workload on a cluster whose processes and faults
@@ -148,7 +149,9 @@ func (e *externalWorkload) run(duration time.Duration) {
 }
 
 // waitForStatus returns the first status of any node that passes check.
-func (e *externalWorkload) waitForStatus(description string, check func(*lagboundv1.StatusResponse) bool) (status *lagboundv1.StatusResponse) {
+func (e *externalWorkload) waitForStatus(
+	description string, check func(*lagboundv1.StatusResponse) bool,
+) (status *lagboundv1.StatusResponse) {
 	e.WaitUntil(description, func(ctx context.Context) error {
 		var call checker.Call
 		if status, call = e.getNextNode().client.GetStatus(ctx); call.Code == "" && !check(status) {
@@ -172,7 +175,9 @@ func computeMinCapacity(status *lagboundv1.StatusResponse) (capacity int) {
 // splitShards fills every shard past the size at which it splits, unless a node
 // that holds all shards would then be nearly full.
 func (e *externalWorkload) splitShards() {
-	status := e.waitForStatus("a node reports its capacity", func(status *lagboundv1.StatusResponse) bool { return computeMinCapacity(status) > 0 })
+	status := e.waitForStatus("a node reports its capacity", func(status *lagboundv1.StatusResponse) bool {
+		return computeMinCapacity(status) > 0
+	})
 	shardCount := len(status.Shards)
 	if shardCount*splitPercent > maxFillPercent {
 		return
@@ -197,11 +202,15 @@ func listLiveNodes(status *lagboundv1.StatusResponse) []*lagboundv1.NodeStatus {
 
 // decommissionMember removes the live node with the most replicas, if minMemberCount members remain.
 func (e *externalWorkload) decommissionMember() {
-	status := e.waitForStatus("a node is live", func(status *lagboundv1.StatusResponse) bool { return len(listLiveNodes(status)) > 0 })
+	status := e.waitForStatus("a node is live", func(status *lagboundv1.StatusResponse) bool {
+		return len(listLiveNodes(status)) > 0
+	})
 	if len(status.Nodes) <= minMemberCount {
 		return
 	}
-	name := slices.MaxFunc(listLiveNodes(status), func(a, b *lagboundv1.NodeStatus) int { return int(a.ReplicaCount) - int(b.ReplicaCount) }).Name
+	name := slices.MaxFunc(listLiveNodes(status), func(a, b *lagboundv1.NodeStatus) int {
+		return int(a.ReplicaCount) - int(b.ReplicaCount)
+	}).Name
 	e.logEvent("decommission %s", name)
 	e.decommission(name, e.getNextNode)
 	e.decommissionCount++
@@ -226,7 +235,8 @@ func (e *externalWorkload) excludeNonMembers() {
 		}
 		status, call := ready[0].client.GetStatus(ctx)
 		if liveCount := len(listLiveNodes(status)); liveCount != len(ready) {
-			return errors.Join(fmt.Errorf("%d members are live and %d endpoints are ready", liveCount, len(ready)), driver.ConvertCall(call), failures)
+			return errors.Join(fmt.Errorf("%d members are live and %d endpoints are ready", liveCount, len(ready)),
+				driver.ConvertCall(call), failures)
 		}
 		return e.CheckReplicas(status)
 	})

@@ -129,7 +129,9 @@ func (f *featureWorkload) startFeatures() {
 
 func (c *testCluster) addIndex(field string) {
 	c.WaitUntil("the index of "+field+" is added", func(ctx context.Context) error {
-		_, err := c.getNodes()[0].client.Service.AddIndex(ctx, &lagboundv1.AddIndexRequest{Field: field, Type: checker.FieldTypes[field]})
+		_, err := c.getNodes()[0].client.Service.AddIndex(ctx, &lagboundv1.AddIndexRequest{
+			Field: field, Type: checker.FieldTypes[field],
+		})
 		return err
 	})
 }
@@ -165,7 +167,9 @@ func (f *featureWorkload) drainFeeds() {
 func (f *featureWorkload) requireFeedProgress(feed *checker.Feed) {
 	const markerID = "feed-marker"
 	nodes := f.getNodes()
-	f.Write(nodes, &checker.Write{Kind: checker.Put, ID: markerID, Content: driver.Generator{Rand: rand.New(rand.NewPCG(f.seed, 0))}.GenerateContent()})
+	f.Write(nodes, &checker.Write{
+		Kind: checker.Put, ID: markerID, Content: driver.Generator{Rand: rand.New(rand.NewPCG(f.seed, 0))}.GenerateContent(),
+	})
 	f.WaitUntil("the change feed has delivered "+markerID, func(ctx context.Context) error {
 		page := nodes[len(feed.Pages)%len(nodes)].client.ReadChanges(ctx, feed, driver.MaxBatchSize)
 		for _, change := range page.Changes {
@@ -208,7 +212,8 @@ func (f *featureWorkload) summarizeFeatures() {
 	for _, page := range f.currentFeed.Pages {
 		changeCount += len(page.Changes)
 	}
-	f.t.Logf("%d changes, %d feeds, %d snapshots, %d backups, %d index drops, %d queries refused for an index, %d partial results",
+	f.t.Logf(
+		"%d changes, %d feeds, %d snapshots, %d backups, %d index drops, %d queries refused for an index, %d partial results",
 		changeCount, len(history.Feeds), len(history.Snapshots), len(f.backups), f.rebuildCount, refusedCount, partialCount)
 	require.Greater(f.t, changeCount, coldCount)
 	require.NotEmpty(f.t, history.Snapshots)

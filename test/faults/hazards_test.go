@@ -132,14 +132,19 @@ func TestPagingAndPurgeWaitForALaggingIndex(t *testing.T) {
 	c.pauseBuildersOf(nodes)
 	c.Write(nodes,
 		&checker.Write{Kind: checker.Patch, ID: "repriced", Parts: checker.PricePart, Content: checker.Content{Price: 1}},
-		&checker.Write{Kind: checker.Patch, ID: "expired", Parts: checker.ExpiresAtPart, Content: checker.Content{ExpiresAt: expiry}})
+		&checker.Write{
+			Kind: checker.Patch, ID: "expired", Parts: checker.ExpiresAtPart, Content: checker.Content{ExpiresAt: expiry},
+		})
 
 	var purge *checker.Purge
 	driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) {
 		purge = nodes[0].client.CreatePurge(ctx, checker.Filter{ExpiresAt: expiry})
 	})
 	require.NoError(t, driver.ConvertCall(purge.Call))
-	request, queries := checker.QueryRequest{Kind: checker.FieldQuery, Filter: checker.Filter{PriceBelow: 50}, OrderByPrice: true, Limit: 1}, make(chan checker.Query, 1)
+	request, queries :=
+		checker.QueryRequest{
+			Kind: checker.FieldQuery, Filter: checker.Filter{PriceBelow: 50}, OrderByPrice: true, Limit: 1,
+		}, make(chan checker.Query, 1)
 	request.Filter.ExcludedSeller = driver.ProbeQuery.Filter.Seller
 	go driver.RunWithTimeout(recoveryTimeout, func(ctx context.Context) { queries <- nodes[1].client.Query(ctx, request) })
 	time.Sleep(500 * time.Millisecond)

@@ -21,8 +21,9 @@ import (
 )
 
 var httpStatuses = map[client.Code]int{
-	client.InvalidArgument: http.StatusBadRequest, client.NotFound: http.StatusNotFound, client.VersionConflict: http.StatusConflict,
-	client.Overloaded: http.StatusTooManyRequests, client.Unavailable: http.StatusServiceUnavailable, client.OutcomeUnknown: http.StatusGatewayTimeout,
+	client.InvalidArgument: http.StatusBadRequest, client.NotFound: http.StatusNotFound,
+	client.VersionConflict: http.StatusConflict, client.Overloaded: http.StatusTooManyRequests,
+	client.Unavailable: http.StatusServiceUnavailable, client.OutcomeUnknown: http.StatusGatewayTimeout,
 	client.CapacityExceeded: http.StatusInsufficientStorage, client.CursorExpired: http.StatusGone,
 }
 
@@ -34,7 +35,9 @@ type httpClient struct {
 
 // send decodes the body of a successful request into response. A response that
 // the API does not describe gives an error that the history records as malformed.
-func (h httpClient) send(ctx context.Context, method, path, idempotencyKey string, body jsonObject, response proto.Message) error {
+func (h httpClient) send(
+	ctx context.Context, method, path, idempotencyKey string, body jsonObject, response proto.Message,
+) error {
 	var encoded bytes.Buffer
 	if len(body) > 0 {
 		if err := json.NewEncoder(&encoded).Encode(body); err != nil {
@@ -68,13 +71,16 @@ func (h httpClient) send(ctx context.Context, method, path, idempotencyKey strin
 	}
 	var result lagboundv1.OperationResult
 	err = decodeMessage(text, result.ProtoReflect())
-	if code := result.GetError().GetCode(); err != nil || httpStatuses[code] != reply.StatusCode || code == client.Overloaded && reply.Header.Get("Retry-After") == "" {
+	if code := result.GetError().GetCode(); err != nil || httpStatuses[code] != reply.StatusCode ||
+		code == client.Overloaded && reply.Header.Get("Retry-After") == "" {
 		return fmt.Errorf("%s %s has status %d, headers %v and body %.300s", method, path, reply.StatusCode, reply.Header, text)
 	}
 	return client.GetResultError(&result)
 }
 
-func postMessage[Response proto.Message](ctx context.Context, h httpClient, path string, request proto.Message, response Response) (Response, error) {
+func postMessage[Response proto.Message](
+	ctx context.Context, h httpClient, path string, request proto.Message, response Response,
+) (Response, error) {
 	body := encodeObject(request.ProtoReflect())
 	key, _ := body["idempotency_key"].(string)
 	delete(body, "idempotency_key")
@@ -98,7 +104,8 @@ func (h httpClient) Write(ctx context.Context, request *lagboundv1.WriteRequest)
 	if method == http.MethodDelete && operation.IfVersion != nil {
 		body, path = nil, fmt.Sprint(path, "?if_version=", *operation.IfVersion)
 	}
-	return &lagboundv1.WriteResponse{Results: []*lagboundv1.OperationResult{result}}, h.send(ctx, method, path, request.IdempotencyKey, body, result)
+	return &lagboundv1.WriteResponse{Results: []*lagboundv1.OperationResult{result}}, h.send(ctx, method, path,
+		request.IdempotencyKey, body, result)
 }
 
 // Read uses the record's own route for a single id.
@@ -130,15 +137,21 @@ func (h httpClient) Search(ctx context.Context, request *lagboundv1.SearchReques
 	return postMessage(ctx, h, "/v1/search", request, &lagboundv1.SearchResponse{})
 }
 
-func (h httpClient) ReadChanges(ctx context.Context, request *lagboundv1.ReadChangesRequest) (*lagboundv1.ReadChangesResponse, error) {
+func (h httpClient) ReadChanges(
+	ctx context.Context, request *lagboundv1.ReadChangesRequest,
+) (*lagboundv1.ReadChangesResponse, error) {
 	return postMessage(ctx, h, "/v1/changes", request, &lagboundv1.ReadChangesResponse{})
 }
 
-func (h httpClient) ReadBackup(ctx context.Context, request *lagboundv1.ReadBackupRequest) (*lagboundv1.ReadBackupResponse, error) {
+func (h httpClient) ReadBackup(
+	ctx context.Context, request *lagboundv1.ReadBackupRequest,
+) (*lagboundv1.ReadBackupResponse, error) {
 	return postMessage(ctx, h, "/v1/backup/read", request, &lagboundv1.ReadBackupResponse{})
 }
 
-func (h httpClient) CreatePurge(ctx context.Context, request *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
+func (h httpClient) CreatePurge(
+	ctx context.Context, request *lagboundv1.CreatePurgeRequest,
+) (*lagboundv1.CreatePurgeResponse, error) {
 	return postMessage(ctx, h, "/v1/purges", request, &lagboundv1.CreatePurgeResponse{})
 }
 

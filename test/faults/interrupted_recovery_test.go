@@ -20,7 +20,9 @@ func TestLostNodesKeepTheirDataAfterAnInterruptedRecovery(t *testing.T) {
 	c.Write(nodes, generatePuts(100, 300)...)
 	c.waitUntilIndexed()
 	replicas := c.GetStatus(nodes[0]).Shards[0].Replicas
-	lost := slices.DeleteFunc(c.getNodes(), func(n *testNode) bool { return n.Name != replicas[0].Node && n.Name != replicas[1].Node })
+	lost := slices.DeleteFunc(c.getNodes(), func(n *testNode) bool {
+		return n.Name != replicas[0].Node && n.Name != replicas[1].Node
+	})
 	survivor := c.getNodes(lost...)[0]
 	forEach(lost, (*testNode).kill)
 	hasFired := survivor.arm(faultinject.Trigger{Failpoint: "recover/before-metadata"})

@@ -138,7 +138,9 @@ func decodeField(text json.RawMessage, message protoreflect.Message, name string
 }
 
 // decodeValue passes to store a value with the type of zero.
-func decodeValue(text json.RawMessage, field protoreflect.FieldDescriptor, zero protoreflect.Value, store func(protoreflect.Value)) error {
+func decodeValue(
+	text json.RawMessage, field protoreflect.FieldDescriptor, zero protoreflect.Value, store func(protoreflect.Value),
+) error {
 	switch {
 	case field.Name() == "payload", field.Name() == "filter" && field.Message() == nil:
 		store(protoreflect.ValueOfString(string(text)))

@@ -30,7 +30,10 @@ type plantedBug struct {
 func listPlantedBugs(t *testing.T) []plantedBug {
 	return []plantedBug{
 		{checker.P1, "read-without-barrier", findFault(t, "partition-symmetric"), []patch{
-			{"internal/shard/dataservice/read.go", "shard.PassBarriers(ctx, owners, request)", "make([]shard.BarrierResult, len(owners))"},
+			{
+				"internal/shard/dataservice/read.go", "shard.PassBarriers(ctx, owners, request)",
+				"make([]shard.BarrierResult, len(owners))",
+			},
 		}},
 		{checker.P1, "retry-applied-twice", findFault(t, "kill-minority"), []patch{
 			{"internal/shard/statemachine/history.go", "if result.hasSucceeded() {", "if false {"},
@@ -42,10 +45,16 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 			{"internal/shard/statemachine/purge.go", "!target.exists || !filter", "!target.exists || key[1]%8 == 0 || !filter"},
 		}},
 		{checker.P2, "bounded-query-ignores-lag", pauseAllBuilders, []patch{
-			{"internal/shard/freshness.go", "minSequence uint64) (uint64, error) {\n", "minSequence uint64) (uint64, error) {\nif !strong { return minSequence, nil }\n"},
+			{
+				"internal/shard/freshness.go", "minSequence uint64) (uint64, error) {\n",
+				"minSequence uint64) (uint64, error) {\nif !strong { return minSequence, nil }\n",
+			},
 		}},
 		{checker.P3, "count-from-stale-index", pauseAllBuilders, []patch{
-			{"internal/shard/dataservice/query.go", "s.scanIndex(ctx, request.GetScope(), true,", "s.scanIndex(ctx, request.GetScope(), false,"},
+			{
+				"internal/shard/dataservice/query.go", "s.scanIndex(ctx, request.GetScope(), true,",
+				"s.scanIndex(ctx, request.GetScope(), false,",
+			},
 		}},
 		{checker.P3, "facets-from-stale-index", pauseAllBuilders, []patch{
 			{"internal/shard/dataservice/facets.go", "request.GetScope(), true,", "request.GetScope(), false,"},
@@ -58,7 +67,10 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 			{"internal/coordinator/request/search_cursor.go", "return isReturned ||", "return isReturned && key[0] > 4 ||"},
 		}},
 		{checker.P3, "cursor-forgets-its-groups", findFault(t, "kill-minority"), []patch{
-			{"internal/coordinator/request/search_cursor.go", "cursor.groupCounts[record.Group(decoder.ReadUint64())]++", "decoder.ReadUint64()"},
+			{
+				"internal/coordinator/request/search_cursor.go", "cursor.groupCounts[record.Group(decoder.ReadUint64())]++",
+				"decoder.ReadUint64()",
+			},
 		}},
 		{checker.P3, "like-id-returns-its-record", findFault(t, "kill-minority"), []patch{
 			{"internal/coordinator/search.go", "!r.IsExample(key)", "(!r.IsExample(key) || key[0]%4 == 0)"},
@@ -80,7 +92,10 @@ func listPlantedBugs(t *testing.T) []plantedBug {
 				"if batchCount++; batchCount == 100 { buffer := make([]byte, 200<<20); for i := range buffer { buffer[i] = 1 } }"},
 		}},
 		{checker.P5, "builder-skips-deletes", findFault(t, "kill-minority"), []patch{
-			{"internal/index/builder/replay.go", "target.addLogged(change,", "if change.Deleted && change.Version%16 == 0 { return true }\ntarget.addLogged(change,"},
+			{
+				"internal/index/builder/replay.go", "target.addLogged(change,",
+				"if change.Deleted && change.Version%16 == 0 { return true }\ntarget.addLogged(change,",
+			},
 		}},
 	}
 }

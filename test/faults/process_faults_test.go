@@ -150,7 +150,8 @@ func (n *testNode) restartAfterCrash(hasFired func() bool) {
 func (c *testCluster) panicBuilder() {
 	victim := c.chooseVictim()
 	c.waitUntilFired(victim.arm(faultinject.Trigger{
-		Failpoint: chooseOne(c, "builder/before-apply", "builder/after-apply", "builder/after-apply", "builder/after-repair"), IsPanic: true,
+		Failpoint: chooseOne(c, "builder/before-apply", "builder/after-apply", "builder/after-apply", "builder/after-repair"),
+		IsPanic:   true,
 	}))
 	c.RequireProgress(c.getNodes(victim))
 	victim.heal()

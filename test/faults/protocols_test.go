@@ -40,7 +40,8 @@ type rotatingService struct {
 }
 
 func callNextClient[Request, Response proto.Message](
-	ctx context.Context, s *rotatingService, method func(dataClient, context.Context, Request) (Response, error), request Request, options []grpc.CallOption,
+	ctx context.Context, s *rotatingService, method func(dataClient, context.Context, Request) (Response, error),
+	request Request, options []grpc.CallOption,
 ) (Response, error) {
 	for _, option := range options {
 		if receiver, isPeer := option.(grpc.PeerCallOption); isPeer {
@@ -63,19 +64,27 @@ func callNextClient[Request, Response proto.Message](
 	return response, detailed.Err()
 }
 
-func (s *rotatingService) Write(ctx context.Context, request *lagboundv1.WriteRequest, options ...grpc.CallOption) (*lagboundv1.WriteResponse, error) {
+func (s *rotatingService) Write(
+	ctx context.Context, request *lagboundv1.WriteRequest, options ...grpc.CallOption,
+) (*lagboundv1.WriteResponse, error) {
 	return callNextClient(ctx, s, dataClient.Write, request, options)
 }
 
-func (s *rotatingService) Read(ctx context.Context, request *lagboundv1.ReadRequest, options ...grpc.CallOption) (*lagboundv1.ReadResponse, error) {
+func (s *rotatingService) Read(
+	ctx context.Context, request *lagboundv1.ReadRequest, options ...grpc.CallOption,
+) (*lagboundv1.ReadResponse, error) {
 	return callNextClient(ctx, s, dataClient.Read, request, options)
 }
 
-func (s *rotatingService) Query(ctx context.Context, request *lagboundv1.QueryRequest, options ...grpc.CallOption) (*lagboundv1.QueryResponse, error) {
+func (s *rotatingService) Query(
+	ctx context.Context, request *lagboundv1.QueryRequest, options ...grpc.CallOption,
+) (*lagboundv1.QueryResponse, error) {
 	return callNextClient(ctx, s, dataClient.Query, request, options)
 }
 
-func (s *rotatingService) Count(ctx context.Context, request *lagboundv1.CountRequest, options ...grpc.CallOption) (*lagboundv1.CountResponse, error) {
+func (s *rotatingService) Count(
+	ctx context.Context, request *lagboundv1.CountRequest, options ...grpc.CallOption,
+) (*lagboundv1.CountResponse, error) {
 	return callNextClient(ctx, s, dataClient.Count, request, options)
 }
 
@@ -85,22 +94,32 @@ func (s *rotatingService) Facets(
 	return callNextClient(ctx, s, dataClient.Facets, request, options)
 }
 
-func (s *rotatingService) Search(ctx context.Context, request *lagboundv1.SearchRequest, options ...grpc.CallOption) (*lagboundv1.SearchResponse, error) {
+func (s *rotatingService) Search(
+	ctx context.Context, request *lagboundv1.SearchRequest, options ...grpc.CallOption,
+) (*lagboundv1.SearchResponse, error) {
 	return callNextClient(ctx, s, dataClient.Search, request, options)
 }
 
-func (s *rotatingService) ReadChanges(ctx context.Context, request *lagboundv1.ReadChangesRequest, options ...grpc.CallOption) (*lagboundv1.ReadChangesResponse, error) {
+func (s *rotatingService) ReadChanges(
+	ctx context.Context, request *lagboundv1.ReadChangesRequest, options ...grpc.CallOption,
+) (*lagboundv1.ReadChangesResponse, error) {
 	return callNextClient(ctx, s, dataClient.ReadChanges, request, options)
 }
 
-func (s *rotatingService) ReadBackup(ctx context.Context, request *lagboundv1.ReadBackupRequest, options ...grpc.CallOption) (*lagboundv1.ReadBackupResponse, error) {
+func (s *rotatingService) ReadBackup(
+	ctx context.Context, request *lagboundv1.ReadBackupRequest, options ...grpc.CallOption,
+) (*lagboundv1.ReadBackupResponse, error) {
 	return callNextClient(ctx, s, dataClient.ReadBackup, request, options)
 }
 
-func (s *rotatingService) CreatePurge(ctx context.Context, request *lagboundv1.CreatePurgeRequest, options ...grpc.CallOption) (*lagboundv1.CreatePurgeResponse, error) {
+func (s *rotatingService) CreatePurge(
+	ctx context.Context, request *lagboundv1.CreatePurgeRequest, options ...grpc.CallOption,
+) (*lagboundv1.CreatePurgeResponse, error) {
 	return callNextClient(ctx, s, dataClient.CreatePurge, request, options)
 }
 
-func (s *rotatingService) GetPurge(ctx context.Context, request *lagboundv1.GetPurgeRequest, options ...grpc.CallOption) (*lagboundv1.GetPurgeResponse, error) {
+func (s *rotatingService) GetPurge(
+	ctx context.Context, request *lagboundv1.GetPurgeRequest, options ...grpc.CallOption,
+) (*lagboundv1.GetPurgeResponse, error) {
 	return callNextClient(ctx, s, dataClient.GetPurge, request, options)
 }

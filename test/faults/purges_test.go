@@ -34,7 +34,9 @@ func TestSeededPurgeSchedules(t *testing.T) {
 		c.writePurgeSets()
 		forEach(c.getNodes(), func(node *testNode) { node.inject(faultinject.Faults{SyncDelay: purgeSyncDelay}) })
 		finished, canceled := c.createPurge(connection, "purged"), c.createPurge(connection, "canceled")
-		_, err := connection.SetExpiry(t.Context(), &lagboundv1.SetExpiryRequest{Field: "expires_at", IntervalSeconds: 1, AllowExpiredMajority: true})
+		_, err := connection.SetExpiry(t.Context(), &lagboundv1.SetExpiryRequest{
+			Field: "expires_at", IntervalSeconds: 1, AllowExpiredMajority: true,
+		})
 		require.NoError(t, err)
 
 		var cancellation *lagboundv1.CancelPurgeResponse
@@ -86,14 +88,18 @@ func (c *testCluster) writePurgeSets() {
 }
 
 func (c *testCluster) createPurge(connection *client.Client, seller string) *checker.Purge {
-	response, err := connection.CreatePurge(c.t.Context(), &lagboundv1.CreatePurgeRequest{Filter: client.Filter{"seller": client.Equal(seller)}})
+	response, err := connection.CreatePurge(c.t.Context(), &lagboundv1.CreatePurgeRequest{
+		Filter: client.Filter{"seller": client.Equal(seller)},
+	})
 	require.NoError(c.t, err)
 	return &checker.Purge{ID: response.PurgeId}
 }
 
 // countBySeller is not recorded, because the history has no scheduled expiry and no cancellation.
 func (c *testCluster) countBySeller(connection *client.Client, seller string) int {
-	response, err := connection.Count(c.t.Context(), &lagboundv1.CountRequest{Filter: client.Filter{"seller": client.Equal(seller)}})
+	response, err := connection.Count(c.t.Context(), &lagboundv1.CountRequest{
+		Filter: client.Filter{"seller": client.Equal(seller)},
+	})
 	require.NoError(c.t, err)
 	return int(response.Count)
 }

@@ -21,7 +21,8 @@ func TestResumedRestoreIsCompleteAfterWritesAtAStaleNode(t *testing.T) {
 	c, nodes := startScenario(t, clusterConfig{seed: 20501})
 	stale, current, directory := nodes[0], nodes[1], filepath.Join(c.directory, "backup")
 	requireCommand := func(name string) {
-		output, err := c.runCommand(name, directory, "--endpoints", current.GRPCAddress, "--connect-timeout", recoveryTimeout.String())
+		output, err := c.runCommand(name, directory, "--endpoints", current.GRPCAddress,
+			"--connect-timeout", recoveryTimeout.String())
 		require.NoError(t, err, "%s", output)
 		c.logEvent("%s", output)
 	}

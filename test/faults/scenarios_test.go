@@ -210,7 +210,9 @@ func TestRestartedReplicaHidesMissedDelete(t *testing.T) {
 		require.NoError(t, stopped.stop())
 		c.Write(c.getNodes(stopped), generateDeletes(formatID(deleted))...)
 
-		requests := []checker.QueryRequest{newSearch(deleted, 10, false), {Kind: checker.FieldQuery, Limit: 500}, {Kind: checker.Count}}
+		requests := []checker.QueryRequest{
+			newSearch(deleted, 10, false), {Kind: checker.FieldQuery, Limit: 500}, {Kind: checker.Count},
+		}
 		stop := c.startQueries(slices.Repeat([]*testNode{stopped}, 4), func(random driver.Generator) checker.QueryRequest {
 			return requests[random.IntN(len(requests))]
 		})

@@ -21,7 +21,9 @@ func TestLeadershipLeavesASlowNodeAndReturns(t *testing.T) {
 	waitUntilLeads := func(expected bool) {
 		c.WaitUntil("the leadership has moved", func(context.Context) error {
 			status := c.GetStatus(c.getNodes(slow)[0])
-			isLeader := slices.ContainsFunc(status.Shards, func(shard *lagboundv1.ShardStatus) bool { return shard.Leader == slow.Name })
+			isLeader := slices.ContainsFunc(status.Shards, func(shard *lagboundv1.ShardStatus) bool {
+				return shard.Leader == slow.Name
+			})
 			if isLeader != expected {
 				return fmt.Errorf("%s leads a shard: %t, with warnings %q", slow, isLeader, status.Warnings)
 			}

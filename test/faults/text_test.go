@@ -18,8 +18,8 @@ var builderFaults = []fault{
 	{"corrupt-checkpoint", (*testCluster).corruptCheckpoint},
 }
 
-// TestSeededTextSchedules runs the workload and the change feeds with text and typed values, and with rebuilds of the text index,
-// through a fault of a builder, any other fault, and a join that splits and moves shards.
+// TestSeededTextSchedules runs the workload and the change feeds with text and typed values, and with rebuilds of the
+// text index, through a fault of a builder, any other fault, and a join that splits and moves shards.
 func TestSeededTextSchedules(t *testing.T) {
 	runSeeds(t, 2, 200, func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 3<<32))

@@ -34,7 +34,9 @@ type throttledCommand struct {
 
 func (c *testCluster) startThrottled(arguments []string) *throttledCommand {
 	ctx, cancel := context.WithCancel(c.t.Context())
-	command := &throttledCommand{Cmd: exec.CommandContext(c.t.Context(), c.binary, arguments...), stopThrottle: cancel, exited: make(chan struct{})}
+	command := &throttledCommand{
+		Cmd: exec.CommandContext(c.t.Context(), c.binary, arguments...), stopThrottle: cancel, exited: make(chan struct{}),
+	}
 	command.Stdout, command.Stderr = &command.output, &command.output
 	require.NoError(c.t, command.Start())
 	go func() {
@@ -77,7 +79,8 @@ func (t *throttledCommand) killIf(condition func() bool) bool {
 // the faults, it kills the command if isRepeatable, and starts it again. No run may fail by itself.
 func (c *testCluster) runInterrupted(faults []fault, isRepeatable func() bool, arguments ...string) string {
 	timeout := (2 * recoveryTimeout).String()
-	arguments = append(arguments, "--endpoints", strings.Join(c.processes.GetEndpoints(), ","), "--timeout", timeout, "--connect-timeout", timeout)
+	arguments = append(arguments, "--endpoints", strings.Join(c.processes.GetEndpoints(), ","), "--timeout", timeout,
+		"--connect-timeout", timeout)
 	command, killIndex := c.startThrottled(arguments), c.random.IntN(len(faults)-1)
 	for i, next := range faults {
 		c.injectFaults([]fault{next})

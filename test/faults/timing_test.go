@@ -117,7 +117,8 @@ func TestQueriesAvoidPausedReplica(t *testing.T) {
 		var followers []*testNode
 		for _, replica := range shard.Replicas {
 			if replica.Node != shard.Leader {
-				followers = append(followers, nodes[slices.IndexFunc(nodes, func(node *testNode) bool { return node.Name == replica.Node })])
+				followers = append(followers,
+					nodes[slices.IndexFunc(nodes, func(node *testNode) bool { return node.Name == replica.Node })])
 			}
 		}
 		paused := followers[i%len(followers)]
@@ -143,8 +144,10 @@ func TestBenchmarkInjectsEachFault(t *testing.T) {
 	binary, err := buildDefault()
 	require.NoError(t, err)
 	acquireClusterSlot(t)
-	command := exec.CommandContext(t.Context(), binary, strings.Fields("bench --nodes 3 --records 2000 --rate 500 --read-rate 100 --duration 7s "+
-		"--search-only-duration 0 --recall-queries 0 --json --kill-downtime 1s --pause leader@0s --isolate follower@3s --kill n1@6s")...)
+	command := exec.CommandContext(t.Context(), binary,
+		strings.Fields("bench --nodes 3 --records 2000 --rate 500 --read-rate 100 --duration 7s "+
+			"--search-only-duration 0 --recall-queries 0 --json --kill-downtime 1s --pause leader@0s --isolate "+
+			"follower@3s --kill n1@6s")...)
 	var progress strings.Builder
 	command.Stderr = &progress
 	output, err := command.Output()

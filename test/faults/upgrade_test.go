@@ -393,7 +393,10 @@ func TestNewFeatureIsRefusedUntilTheUpgradeIsFinalized(t *testing.T) {
 		{"POST", "/v1/updates", `{"filter": {"price": 1}, "fields": {"price": 2}}`},
 		{"POST", "/v1/changes", `{"partition": {"index": 0, "count": 2}}`},
 		{"POST", "/v1/changes", `{"with_existing": true}`},
-		{"POST", "/v1/search", `{"boosts": [{"filter": {}, "weight": 1}], "embedding": [1` + strings.Repeat(",0", checker.Dimensions-1) + "]}"},
+		{
+			"POST", "/v1/search",
+			`{"boosts": [{"filter": {}, "weight": 1}], "embedding": [1` + strings.Repeat(",0", checker.Dimensions-1) + "]}",
+		},
 		{"POST", "/v1/count", `{"filter": {"$embedding": {"name": "default", "exists": false}}}`},
 		{"POST", "/v1/query", `{"filter": {"$or": [{"price": 1}, {"$embedding": {"name": "default", "exists": true}}]}}`},
 		{"POST", "/v1/purges", `{"filter": {"$embedding": {"name": "default", "exists": false}}}`},

@@ -255,7 +255,8 @@ func TestRecoveryScenarios(t *testing.T) {
 			require.NoError(t, err)
 			acquireClusterSlot(t)
 			command := exec.CommandContext(t.Context(), binary, strings.Fields("bench --nodes 6 --zones 3 --records 2000 --rate 500 "+
-				"--search-rate 20 --query-rate 20 --read-rate 50 --search-only-duration 0 --recall-queries 0 --json --window 1s "+flags)...)
+				"--search-rate 20 --query-rate 20 --read-rate 50 --search-only-duration 0 --recall-queries 0 --json --window 1s "+
+				flags)...)
 			var progress strings.Builder
 			command.Stderr = &progress
 			output, err := command.Output()

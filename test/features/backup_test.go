@@ -49,7 +49,9 @@ func TestRestoreIntoAnotherTopologyIsExact(t *testing.T) {
 	target.requireFailure(`count --filter {"seller":"s1"}`, "was dropped")
 	require.Contains(t, target.requireSuccess("restore "+directory), "nothing was changed")
 
-	versions := target.write([]*lagboundv1.Operation{{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: "m2"}, {Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: "m3"}})
+	versions := target.write([]*lagboundv1.Operation{{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: "m2"}, {
+		Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: "m3",
+	}})
 	require.Greater(t, versions[0], deletedVersion)
 	require.Greater(t, versions[1], expected[3].Version)
 	target.requireFailure("restore "+directory, "has changed since it restored")
@@ -57,7 +59,9 @@ func TestRestoreIntoAnotherTopologyIsExact(t *testing.T) {
 	// A delayed batch of the restore must not re-create the deleted record.
 	manifest, err := backup.ReadManifest(t.Context(), newBackupConfig(target, directory).Storage)
 	require.NoError(t, err)
-	_, err = target.client.RestoreRecords(t.Context(), &lagboundv1.RestoreRecordsRequest{BackupId: manifest.BackupID, Records: expected[3:4]})
+	_, err = target.client.RestoreRecords(t.Context(), &lagboundv1.RestoreRecordsRequest{
+		BackupId: manifest.BackupID, Records: expected[3:4],
+	})
 	require.ErrorContains(t, err, "the restore has finished")
 	require.Nil(t, target.readListings(4)[3])
 }
@@ -109,7 +113,9 @@ func TestBackupSurvivesNodeFailuresAndHoldsOneMoment(t *testing.T) {
 	status, response := target.sendHTTP(http.MethodPut, "/v1/records/a", "{}")
 	require.Equal(t, http.StatusServiceUnavailable, status)
 	require.Contains(t, response, "is being restored")
-	_, err = target.client.BeginRestore(t.Context(), &lagboundv1.BeginRestoreRequest{BackupId: "other", Schema: manifest.GetSchema()})
+	_, err = target.client.BeginRestore(t.Context(), &lagboundv1.BeginRestoreRequest{
+		BackupId: "other", Schema: manifest.GetSchema(),
+	})
 	require.Equal(t, client.InvalidArgument, client.GetCode(err))
 
 	target.requireSuccess("restore " + directory)
@@ -128,7 +134,8 @@ func TestRestoreRefusesDamageAndAnotherSchema(t *testing.T) {
 	target := startNodes(t, localcluster.Config{NodeCount: 1})
 	target.requireSuccess(fmt.Sprint("init --replicas 1 --dimensions ", dimensions+1))
 	target.requireFailure("restore "+directory, "4 float32 dimensions")
-	status, response := target.sendHTTP(http.MethodPost, "/v1/restore/begin", `{"backup_id": "b", "schema": {"dimensions": 5, "metric": "cosine", "fields": {"price": "keyword"}}}`)
+	status, response := target.sendHTTP(http.MethodPost, "/v1/restore/begin",
+		`{"backup_id": "b", "schema": {"dimensions": 5, "metric": "cosine", "fields": {"price": "keyword"}}}`)
 	require.Equal(t, http.StatusBadRequest, status)
 	require.Contains(t, response, "which the cluster lacks")
 

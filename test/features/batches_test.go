@@ -28,7 +28,9 @@ const batchCallerCount, recordsPerCaller = 24, 5
 // Each caller edits one of its records, and must then find that edit through any node, in a batch with the others.
 func TestBatchedAndForwardedQueriesSeeAcknowledgedWrites(t *testing.T) {
 	t.Parallel()
-	c := &searchCluster{testCluster: startNodes(t, localcluster.Config{NodeCount: 15, Environment: []string{forwardingVariable + "=1"}})}
+	c := &searchCluster{
+		testCluster: startNodes(t, localcluster.Config{NodeCount: 15, Environment: []string{forwardingVariable + "=1"}}),
+	}
 	request, err := jsonapi.DecodeInitRequest(jsonapi.NewInput(fmt.Appendf(nil, searchSchema, 3)))
 	require.NoError(t, err)
 	request.Shards = 15
@@ -75,7 +77,8 @@ func (c *searchCluster) checkEditIsFound(ctx context.Context, node *localcluster
 	defer cancel()
 	id := fmt.Sprint("p", caller*recordsPerCaller+rand.IntN(recordsPerCaller))
 	written, err := c.client.Write(ctx, &lagboundv1.WriteRequest{Operations: []*lagboundv1.Operation{{
-		Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: id, Fields: map[string]*lagboundv1.Value{"price": client.Int64(price)},
+		Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: id,
+		Fields: map[string]*lagboundv1.Value{"price": client.Int64(price)},
 	}}})
 	if err != nil || written.Results[0].Error != nil {
 		return fmt.Errorf("edit %s: %v, %w", id, written, err)
@@ -106,7 +109,8 @@ func (c *searchCluster) checkEditIsFound(ctx context.Context, node *localcluster
 			return nil
 		}
 	}
-	return fmt.Errorf("%s returned %d %s, expected %d records and price %d in %s", body, status, text, recordsPerCaller, price, id)
+	return fmt.Errorf("%s returned %d %s, expected %d records and price %d in %s",
+		body, status, text, recordsPerCaller, price, id)
 }
 
 // sumMetric adds the values of a metric without labels over all nodes.

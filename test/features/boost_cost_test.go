@@ -59,7 +59,8 @@ func (c *testCluster) putBoostedListings(generator *workload.Generator) {
 		fields["promoted"], fields["favorites"] = client.Bool(random.IntN(50) == 0), client.Int64(int64(3/(1-random.Float64())-3))
 		fields["listed_at"] = client.Timestamp(boostOrigin.Add(-time.Duration(random.Int64N(30*86400)) * time.Second))
 		operations = append(operations, &lagboundv1.Operation{
-			Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: listing.FormatID(), Fields: fields, Embedding: generator.ComputeEmbedding(listing),
+			Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: listing.FormatID(), Fields: fields,
+			Embedding: generator.ComputeEmbedding(listing),
 		})
 		if len(operations) == 1000 || i == *boostRecordCount-1 {
 			c.write(operations)
@@ -70,7 +71,9 @@ func (c *testCluster) putBoostedListings(generator *workload.Generator) {
 }
 
 // measureSearches returns the nodes' CPU time for each request, and the ids that each has found.
-func (c *testCluster) measureSearches(requests []*lagboundv1.SearchRequest, options *lagboundv1.SearchRequest) (time.Duration, [][]string) {
+func (c *testCluster) measureSearches(
+	requests []*lagboundv1.SearchRequest, options *lagboundv1.SearchRequest,
+) (time.Duration, [][]string) {
 	start, ids := c.readCPUTime(), make([][]string, len(requests))
 	for i, request := range requests {
 		request = proto.CloneOf(request)
@@ -126,9 +129,12 @@ func TestCostOfBoosts(t *testing.T) {
 		client.NewFilterBoost(client.Filter{"promoted": client.Equal(true)}, 0.5),
 		client.NewDecayBoost("listed_at", client.Timestamp(boostOrigin), 86400, 1), client.NewSaturateBoost("favorites", 20, 0.2),
 	}
-	random, vectorSearches, textSearches := rand.New(rand.NewPCG(2, 1)), []*lagboundv1.SearchRequest{}, []*lagboundv1.SearchRequest{}
+	random, vectorSearches, textSearches :=
+		rand.New(rand.NewPCG(2, 1)), []*lagboundv1.SearchRequest{}, []*lagboundv1.SearchRequest{}
 	for i := range 300 {
-		title := generator.ComputeText(workload.Listing{Identity: workload.Identity{Slot: uint32(random.IntN(*boostRecordCount))}}).Title
+		title := generator.ComputeText(workload.Listing{
+			Identity: workload.Identity{Slot: uint32(random.IntN(*boostRecordCount))},
+		}).Title
 		vectorSearches = append(vectorSearches, &lagboundv1.SearchRequest{Embedding: generator.ComputeQuery(uint64(i))})
 		textSearches = append(textSearches, &lagboundv1.SearchRequest{
 			Text: client.NewTextQuery(workload.FormatWords(title[:1+i%2])), K: new(uint32(20)),

@@ -59,7 +59,8 @@ func startBoostModel(t *testing.T, metric string) *boostModel {
 	for i := range boostedListingCount {
 		id, age := fmt.Sprint("l", i), time.Duration(m.random.Int64N(30*24*3600)-3600)*time.Second
 		m.fields[id], m.embeddings[id] = object{
-			"title": []string{"coat", "wool coat", "hat"}[i%3] + strings.Repeat(" x", m.random.IntN(20)), "seller": fmt.Sprint("s", i%200),
+			"title": []string{"coat", "wool coat", "hat"}[i%3] +
+				strings.Repeat(" x", m.random.IntN(20)), "seller": fmt.Sprint("s", i%200),
 			"promoted": m.random.IntN(50) == 0, "listed_at": boostOrigin.Add(-age), "likes": int(20 * m.random.NormFloat64()),
 			"rating": 5 * m.random.Float64(),
 		}, m.generateEmbedding()
@@ -164,7 +165,9 @@ func (m *boostModel) readTextScores() map[string]float64 {
 		for i := range 25 {
 			sellers = append(sellers, fmt.Sprint("s", first+i))
 		}
-		for _, found := range m.search(object{"text": "coat", "k": 1000, "filter": object{"seller": object{"in": sellers}}}).Records {
+		for _, found := range m.search(object{
+			"text": "coat", "k": 1000, "filter": object{"seller": object{"in": sellers}},
+		}).Records {
 			scores[found.ID] = found.Score
 		}
 	}
@@ -352,13 +355,15 @@ func (m *boostModel) checkSearchesUnderWrites() {
 }
 
 func (m *boostModel) checkGoClient() {
-	response, err := m.client.Search(m.t.Context(), &lagboundv1.SearchRequest{Text: client.NewTextQuery("coat"), Boosts: []*lagboundv1.Boost{
-		client.NewFilterBoost(client.Filter{"seller": client.Equal("s7")}, 0.5),
-		client.NewDecayBoost("listed_at", client.Timestamp(boostOrigin), 86400, 1), client.NewSaturateBoost("likes", 20, 0.2),
-	}})
+	response, err := m.client.Search(m.t.Context(),
+		&lagboundv1.SearchRequest{Text: client.NewTextQuery("coat"), Boosts: []*lagboundv1.Boost{
+			client.NewFilterBoost(client.Filter{"seller": client.Equal("s7")}, 0.5),
+			client.NewDecayBoost("listed_at", client.Timestamp(boostOrigin), 86400, 1), client.NewSaturateBoost("likes", 20, 0.2),
+		}})
 	require.NoError(m.t, err)
 	expected := m.search(object{"text": "coat", "boosts": []object{
-		{"filter": object{"seller": "s7"}, "weight": 0.5}, newDecay("listed_at", boostOrigin, 86400, 1), newSaturate("likes", 20, 0.2),
+		{"filter": object{"seller": "s7"}, "weight": 0.5}, newDecay("listed_at", boostOrigin, 86400, 1),
+		newSaturate("likes", 20, 0.2),
 	}}).Records
 	require.Len(m.t, response.Records, 10)
 	for i, found := range response.Records {

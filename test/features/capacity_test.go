@@ -35,7 +35,9 @@ func newListPuts(start, count int) (puts []*lagboundv1.Operation) {
 		fields[fmt.Sprint("list", i)] = client.KeywordList(keywords...)
 	}
 	for i := start; i < start+count; i++ {
-		puts = append(puts, &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", i), Fields: fields})
+		puts = append(puts, &lagboundv1.Operation{
+			Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", i), Fields: fields,
+		})
 	}
 	return puts
 }

@@ -65,7 +65,8 @@ func TestFeedDeliversEachChangeOnceAcrossFailoverAndSplits(t *testing.T) {
 			if exists[operation.Id] && random.IntN(3) == 0 {
 				operation.Op = lagboundv1.OperationKind_OPERATION_KIND_DELETE
 			}
-			operations, exists[operation.Id] = append(operations, operation), operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT
+			operations, exists[operation.Id] =
+				append(operations, operation), operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT
 		}
 		for i, version := range c.write(operations) {
 			expected[operations[i].Id] = append(expected[operations[i].Id], version)
@@ -121,15 +122,20 @@ func TestFeedThroughCommandAndHTTP(t *testing.T) {
 	require.Empty(t, c.requireSuccess(command))
 	c.write([]*lagboundv1.Operation{
 		{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: "a", Embedding: []float32{1, 2, 3, 0.1}, Payload: "1"},
-		{Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: "a", Fields: map[string]*lagboundv1.Value{"price": client.Int64(5)}, Payload: "[\n2]"},
+		{
+			Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: "a",
+			Fields: map[string]*lagboundv1.Value{"price": client.Int64(5)}, Payload: "[\n2]",
+		},
 	})
 	lines := strings.Split(strings.TrimSpace(c.requireSuccess(command+" --json --with-embedding --with-payload")), "\n")
 	require.Len(t, lines, 2)
 	for i, line := range lines {
 		lines[i] = regexp.MustCompile(`"committed_at":"[^"]+",`).ReplaceAllString(line, "")
 	}
-	require.JSONEq(t, `{"record": {"id": "a", "version": 1, "fields": {}, "embedding": [1, 2, 3, 0.1]}, "deleted": false, "created": true, "embedding_changed": true, "superseded": true}`, lines[0])
-	require.JSONEq(t, `{"record": {"id": "a", "version": 2, "fields": {"price": 5}, "payload": [2]}, "deleted": false, "created": false, "embedding_changed": false, "superseded": false}`, lines[1])
+	require.JSONEq(t,
+		`{"record": {"id": "a", "version": 1, "fields": {}, "embedding": [1, 2, 3, 0.1]}, "deleted": false, "created": true, "embedding_changed": true, "superseded": true}`, lines[0])
+	require.JSONEq(t,
+		`{"record": {"id": "a", "version": 2, "fields": {"price": 5}, "payload": [2]}, "deleted": false, "created": false, "embedding_changed": false, "superseded": false}`, lines[1])
 
 	var page struct{ Cursor string }
 	_, response := c.sendHTTP(http.MethodPost, "/v1/changes", "{}")
@@ -145,8 +151,9 @@ func TestFeedThroughCommandAndHTTP(t *testing.T) {
 	require.Equal(t, "delete a version 3\n", c.requireSuccess(command))
 
 	for body, expectedMessage := range map[string]string{
-		`{"cursor": "A` + page.Cursor + `"}`: "expected the unchanged cursor", `{"limit": 0}`: "limit is 0", `{"wait_ms": 30001}`: "wait_ms is 30001",
-		`{"partition": {"index": 8, "count": 8}}`: "partition.index is 8", `{"partition": {"count": 8}}`: "index is missing",
+		`{"cursor": "A` + page.Cursor + `"}`: "expected the unchanged cursor", `{"limit": 0}`: "limit is 0",
+		`{"wait_ms": 30001}`: "wait_ms is 30001", `{"partition": {"index": 8, "count": 8}}`: "partition.index is 8",
+		`{"partition": {"count": 8}}`:                "index is missing",
 		`{"partition": {"index": 0, "count": 1025}}`: "partition.count is 1025", `{"partition": {"index": 0}}`: "count is 0",
 		`{"partition": {"index": 0, "count": 2}, "cursor": "` + page.Cursor + `"}`: "but cursor has 0 and 1",
 		`{"cursor": null}`: "cursor is null", `{"cursor": ""}`: "cursor is empty",
@@ -217,7 +224,8 @@ func TestChangesDoNotExpireWhileTheirShardIsUnavailable(t *testing.T) {
 func TestFollowingCommandEndsOnInterrupt(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 1}, 1)
-	process := exec.CommandContext(t.Context(), os.Args[0], strings.Fields(c.addFlags("changes --cursor "+startConsumer(c).cursor))...)
+	process := exec.CommandContext(t.Context(), os.Args[0],
+		strings.Fields(c.addFlags("changes --cursor "+startConsumer(c).cursor))...)
 	var stderr strings.Builder
 	process.Stderr = &stderr
 	stdout, err := process.StdoutPipe()

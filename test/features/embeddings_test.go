@@ -208,7 +208,8 @@ func TestFloat16IsRoundedAtTheWrite(t *testing.T) {
 	c.requireHTTP("PUT", "/v1/embeddings/x", `{"dimensions": 1, "metric": "l2", "element_type": "float16"}`)
 	c.requireHTTP("PUT", "/v1/records/a", `{"embedding": [2049, 2051, 65519, 0.1], "embeddings": {"x": [1e-9]}}`)
 	c.requireEmbeddings(`{"embedding": [2048, 2052, 65504, 0.099975586], "embeddings": {"x": [0]}}`)
-	c.requireInvalidHTTP("PUT", "/v1/records/a", `{"embedding": [1, -65520, 1, 1]}`, "embedding[1] is -65520, which rounds to infinity")
+	c.requireInvalidHTTP("PUT", "/v1/records/a", `{"embedding": [1, -65520, 1, 1]}`,
+		"embedding[1] is -65520, which rounds to infinity")
 	c.requireInvalidHTTP("PUT", "/v1/records/a", `{"embedding": [2.9802322e-8, 0, 0, 0]}`, "rounds to a zero vector")
 	c.requireHTTP("PUT", "/v1/records/b", `{"embedding": [2.9802326e-8, 0, 0, 0]}`)
 	require.Equal(t, "b a", c.listMatches("/v1/search", `"embedding": [1e-9, 0, 0, 0]`))

@@ -26,7 +26,8 @@ func TestEmbeddingsSurviveExportAndBackup(t *testing.T) {
 	c.requireSuccess("patch m1 --named-embedding Text.v2=null")
 	c.requireSuccess("put m2 -f price=1")
 	require.Regexp(t, `EMBEDDING image +0.099975586,0,-3 \(3 dimensions\)`, c.requireSuccess("get m0"))
-	require.Regexp(t, `EMBEDDING image\nm1 .* 1,1,1\n`, c.requireSuccess("search --using image --like-id m0 --consistency strong --with-embedding"))
+	require.Regexp(t, `EMBEDDING image\nm1 .* 1,1,1\n`,
+		c.requireSuccess("search --using image --like-id m0 --consistency strong --with-embedding"))
 	require.Contains(t, c.requireSuccess("status"), "image: 3 dimensions, l2, float16")
 	require.Contains(t, c.requireHTTP("GET", "/metrics", ""), `lagbound_indexed_vectors{embedding="image"} 2`)
 

@@ -227,12 +227,15 @@ func TestCloseNumbersAndDistantTimesKeepTheirOrder(t *testing.T) {
 		require.ElementsMatch(t, expected, strings.Split(listPages(request), ""))
 	}
 	for pattern, order := range map[string]*lagboundv1.OrderBy{
-		"^c(ab|ba)de$": {Field: "rating"}, "^ed(ab|ba)c$": {Field: "rating", Descending: true}, "^e(cd|dc)ba$": {Field: "listed_at"},
+		"^c(ab|ba)de$": {Field: "rating"}, "^ed(ab|ba)c$": {Field: "rating", Descending: true},
+		"^e(cd|dc)ba$": {Field: "listed_at"},
 	} {
 		require.Regexp(t, pattern, listPages(&lagboundv1.QueryRequest{OrderBy: order}))
 	}
 	require.Regexp(t, "^(c d|d c)$", c.listMatches("/v1/query", `"filter": {"listed_at": "2040-03-01T00:00:00Z"}`))
-	_, err := c.newStub().Patch(t.Context(), &lagboundv1.PatchRequest{Id: "a", Fields: client.Fields{"rating": client.Float64(math.NaN())}})
+	_, err := c.newStub().Patch(t.Context(), &lagboundv1.PatchRequest{
+		Id: "a", Fields: client.Fields{"rating": client.Float64(math.NaN())},
+	})
 	require.ErrorContains(t, err, "expected a finite")
 
 	c.requireSuccess("expiry set listed_at --every 1s")

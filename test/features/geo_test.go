@@ -101,11 +101,14 @@ func TestGeoPointEditsPurgesAndInvalidRequests(t *testing.T) {
 		require.Equal(t, step.expected,
 			c.listSortedMatches(formatCircle(52.52, 13.405, 10_000))+"/"+c.listSortedMatches(formatCircle(48.137, 11.575, 10_000)))
 	}
-	require.Regexp(t, `(?s)\nb .*\na .*\nc .*\nd .*\nm .*\ng `, c.requireSuccess("query --order-by location@-16.8,179.9 --then-by price:desc"))
+	require.Regexp(t, `(?s)\nb .*\na .*\nc .*\nd .*\nm .*\ng `,
+		c.requireSuccess("query --order-by location@-16.8,179.9 --then-by price:desc"))
 
 	for body, expectedMessage := range map[string]string{
-		`{"filter": ` + formatCircle(91, 0, 1) + `}`:                                     "filter.location.within.lat is 91, expected -90 to 90",
-		`{"filter": ` + formatCircle(0, 0, -1) + `}`:                                     "filter.location.within.radius_meters is -1",
+		`{"filter": ` + formatCircle(91, 0, 1) +
+			`}`: "filter.location.within.lat is 91, expected -90 to 90",
+		`{"filter": ` + formatCircle(0, 0, -1) +
+			`}`: "filter.location.within.radius_meters is -1",
 		`{"filter": {"location": {"within": {"lat": 1, "lon": 1}}}}`:                     "filter.location.within is an object without radius_meters",
 		`{"filter": {"location": {"gt": 1}}}`:                                            "which geo_point does not support",
 		strings.Replace(`{"filter": `+formatCircle(0, 0, 1)+`}`, "location", "price", 1): "which int64 does not support",
@@ -264,7 +267,8 @@ func TestTextSearchesUseCirclesDistanceOrdersAndDecay(t *testing.T) {
 	require.Equal(t, "a b c", c.listMatches("/v1/query",
 		`"filter": {"$text": "coat"}, "limit": 3, "order_by": [{"field": "location", "near": `+origin+`}]`))
 	formatBoosts := func(weight float64) string {
-		return fmt.Sprintf(`"boosts": [{"weight": %v, "decay": {"field": "location", "origin": %s, "half_life": 10000}}]`, weight, origin)
+		return fmt.Sprintf(`"boosts": [{"weight": %v, "decay": {"field": "location", "origin": %s, "half_life": 10000}}]`,
+			weight, origin)
 	}
 	// The shards' term statistics may differ until they are merged.
 	c.waitUntil("equal texts are ranked by their distance", func() bool {

@@ -48,7 +48,9 @@ func startNodes(t *testing.T, config localcluster.Config) *testCluster {
 
 func startCluster(t *testing.T, config localcluster.Config, shardCount uint32) *testCluster {
 	c := startNodes(t, config)
-	_, err := c.Init(t.Context(), &lagboundv1.InitRequest{Schema: &lagboundv1.Schema{Dimensions: dimensions}, Shards: shardCount, Replicas: uint32(min(config.NodeCount, 3))})
+	_, err := c.Init(t.Context(), &lagboundv1.InitRequest{
+		Schema: &lagboundv1.Schema{Dimensions: dimensions}, Shards: shardCount, Replicas: uint32(min(config.NodeCount, 3)),
+	})
 	require.NoError(t, err)
 	return c
 }
@@ -120,9 +122,10 @@ func (c *testCluster) putListings(count int) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var operations []*lagboundv1.Operation
 	for i := range count {
-		operation := &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", i), Fields: map[string]*lagboundv1.Value{
-			"price": client.Int64(int64(i)), "seller": client.Keyword(fmt.Sprint("s", i%10)),
-		}}
+		operation := &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", i),
+			Fields: map[string]*lagboundv1.Value{
+				"price": client.Int64(int64(i)), "seller": client.Keyword(fmt.Sprint("s", i%10)),
+			}}
 		if i%7 != 0 {
 			operation.Embedding = []float32{random.Float32(), -random.Float32(), 1e-40, 3}
 		}

@@ -15,7 +15,9 @@ func TestHybridSearch(t *testing.T) {
 	// The text order of the parkas is the reverse of their vector order, apart from ties.
 	var operations []object
 	for i := range 200 {
-		fields := object{"category": "parkas", "description": "parka" + strings.Repeat(" x", 2*(200-i)), "seller": fmt.Sprint("s", i%20)}
+		fields := object{
+			"category": "parkas", "description": "parka" + strings.Repeat(" x", 2*(200-i)), "seller": fmt.Sprint("s", i%20),
+		}
 		operations = append(operations, newPut(fmt.Sprint("p", i), fields, float64(i), 0))
 	}
 	for i := range 2000 {

@@ -76,7 +76,8 @@ func (s *sellers) run(ctx context.Context, stub lagboundv1.LagboundClient, write
 	random, start := rand.New(rand.NewPCG(1, 1)), time.Now()
 	popular := rand.NewZipf(random, 1.1, 100, uint64(s.recordCount-1))
 	for i := 0; ctx.Err() == nil; i++ {
-		scheduledAt, phase, number := start.Add(time.Duration(i)*time.Second/time.Duration(writesPerSecond)), s.phase.Load(), int(popular.Uint64())
+		scheduledAt, phase, number :=
+			start.Add(time.Duration(i)*time.Second/time.Duration(writesPerSecond)), s.phase.Load(), int(popular.Uint64())
 		time.Sleep(time.Until(scheduledAt))
 		writes.Go(func() {
 			wasRefused := s.write(stub, i, number)
@@ -105,7 +106,9 @@ func (s *sellers) write(stub lagboundv1.LagboundClient, index, number int) (wasR
 			operation.Embedding = s.model.computeEmbedding(number)
 		}
 	}
-	request := &lagboundv1.WriteRequest{Operations: []*lagboundv1.Operation{operation}, IdempotencyKey: fmt.Sprint("seller", index)}
+	request := &lagboundv1.WriteRequest{
+		Operations: []*lagboundv1.Operation{operation}, IdempotencyKey: fmt.Sprint("seller", index),
+	}
 	for ctx := s.cluster.t.Context(); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		response, err := stub.Write(ctx, request)
 		if err != nil {

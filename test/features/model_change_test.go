@@ -93,7 +93,8 @@ func (c *testCluster) requireRecall(name string, model embeddingModel, recordCou
 
 func (c *testCluster) logNodeUsage(moment string) *lagboundv1.NodeStatus {
 	node := c.getStatus().Nodes[0]
-	c.t.Logf("%s: capacity %d, memory %d MiB, disk %d MiB", moment, node.RecordCapacity, node.MemoryBytes>>20, node.DiskBytes>>20)
+	c.t.Logf("%s: capacity %d, memory %d MiB, disk %d MiB",
+		moment, node.RecordCapacity, node.MemoryBytes>>20, node.DiskBytes>>20)
 	return node
 }
 
@@ -192,7 +193,9 @@ func TestEmbeddingThatCannotFitIsRefusedWithTheSizes(t *testing.T) {
 	capacity := c.getStatus().Nodes[0].RecordCapacity
 	status, response := c.sendHTTP("PUT", "/v1/embeddings/large", `{"dimensions": 4096}`)
 	require.NotEqual(t, 200, status)
-	require.Regexp(t, `CAPACITY_EXCEEDED.* needs about \d{8} bytes on node n1, and --memory-limit leaves \d+: the node holds 30000 records`, response)
+	require.Regexp(t,
+		`CAPACITY_EXCEEDED.* needs about \d{8} bytes on node n1, and --memory-limit leaves \d+: the node holds 30000 records`,
+		response)
 	require.Empty(t, c.getStatus().Schema.Embeddings)
 	require.Equal(t, capacity, c.getStatus().Nodes[0].RecordCapacity)
 	c.requireSuccess("embedding add small --dimensions 64")

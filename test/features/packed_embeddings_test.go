@@ -51,7 +51,9 @@ func TestPackedEmbeddingsEqualTheirArrays(t *testing.T) {
 		newPatch("a", "image", float16Image), newPatch("a", "default", float16Image+float16Image),
 	}})
 	require.NoError(t, err)
-	for i, message := range []string{"expected one form", "image has 1 bytes", "image has 0 bytes", `undeclared embedding "text"`} {
+	for i, message := range []string{
+		"expected one form", "image has 1 bytes", "image has 0 bytes", `undeclared embedding "text"`,
+	} {
 		require.Contains(t, response.Results[i].GetError().GetMessage(), message)
 	}
 	c.requireEmbeddings(`{"embedding": [1,-2,1,-2], "embeddings": {"image": [1,-2]}}`)

@@ -26,7 +26,9 @@ func TestPagesOfRecordsWithManyFieldsFitInTheirReservation(t *testing.T) {
 	require.NoError(t, err)
 	var puts []*lagboundv1.Operation
 	for i := range recordCount {
-		puts = append(puts, &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", i), Fields: fields})
+		puts = append(puts, &lagboundv1.Operation{
+			Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", i), Fields: fields,
+		})
 	}
 	c.write(puts)
 
@@ -44,7 +46,9 @@ func TestPagesOfRecordsWithManyFieldsFitInTheirReservation(t *testing.T) {
 	})
 	t.Run("change feed", func(t *testing.T) {
 		for readCount := 0; readCount < recordCount; readCount += len(changes.Changes) {
-			changes, err = c.client.ReadChanges(t.Context(), &lagboundv1.ReadChangesRequest{Cursor: changes.Cursor, Limit: new(uint32(recordCount))})
+			changes, err = c.client.ReadChanges(t.Context(), &lagboundv1.ReadChangesRequest{
+				Cursor: changes.Cursor, Limit: new(uint32(recordCount)),
+			})
 			require.NoError(t, err)
 			require.NotEmpty(t, changes.Changes)
 			require.LessOrEqual(t, len(changes.Changes), maxPageLength)

@@ -45,7 +45,9 @@ func TestIndexThatWasBuildingIsAddedAfterTheRestore(t *testing.T) {
 
 	larger := startNodes(t, localcluster.Config{NodeCount: 1, MemoryLimit: 512 << 20})
 	larger.requireSuccess("restore --replicas 1 " + directory)
-	larger.waitUntil("the index is ready", func() bool { return !strings.Contains(larger.requireSuccess("status"), "seller is") })
+	larger.waitUntil("the index is ready", func() bool {
+		return !strings.Contains(larger.requireSuccess("status"), "seller is")
+	})
 }
 
 func TestRestorePlacesUnevenShardsByTheirRecords(t *testing.T) {

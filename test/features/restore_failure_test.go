@@ -63,7 +63,9 @@ func TestAbortedRestoreLeavesAnEmptyOpenCluster(t *testing.T) {
 	require.Contains(t, c.requireSuccess("restore --abort"), "Aborted the restore of backup "+manifest.BackupID)
 	require.Nil(t, c.getStatus().Expiry)
 
-	delayed := &lagboundv1.RestoreRecordsRequest{BackupId: manifest.BackupID, Records: []*lagboundv1.Record{{Id: "m1", Version: 1}}}
+	delayed := &lagboundv1.RestoreRecordsRequest{
+		BackupId: manifest.BackupID, Records: []*lagboundv1.Record{{Id: "m1", Version: 1}},
+	}
 	_, err := c.client.RestoreRecords(t.Context(), delayed)
 	require.Equal(t, client.NotFound, client.GetCode(err))
 	_, err = c.client.FinishRestore(t.Context(), &lagboundv1.FinishRestoreRequest{BackupId: manifest.BackupID})

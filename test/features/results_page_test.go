@@ -119,7 +119,9 @@ func checkProfile(c *searchCluster) {
 	for i, node := range profile.Nodes {
 		require.Equal(c.t, c.GetNodes()[i].Name, node.Node)
 		require.Contains(c.t, node.Plan, "text_search: text postings")
-		require.Subset(c.t, node.StageUs, map[string]int{"count": node.StageUs["count"], "vector_search": node.StageUs["vector_search"]})
+		require.Subset(c.t, node.StageUs, map[string]int{
+			"count": node.StageUs["count"], "vector_search": node.StageUs["vector_search"],
+		})
 		require.Positive(c.t, node.Work["records_read"])
 		matchCount += node.Work["count_results"]
 	}
@@ -129,11 +131,15 @@ func checkProfile(c *searchCluster) {
 // checkProjection writes a projected record back, which must erase nothing.
 func checkProjection(c *searchCluster) {
 	filter := object{"$id": "p3"}
-	found := c.postStrong("/v1/query", object{"filter": filter, "with_fields": []string{"title", "price"}, "with_payload": false}).Records[0]
+	found := c.postStrong("/v1/query", object{
+		"filter": filter, "with_fields": []string{"title", "price"}, "with_payload": false,
+	}).Records[0]
 	require.Equal(c.t, object{"title": "parka", "price": 3.0, "$partial": true}, found.Fields)
 	require.JSONEq(c.t, lagboundv1.UnreadPayload, string(found.Payload))
 	found.Fields["price"], found.Fields["brand"] = 30, nil
-	c.requireResponse("PUT", "/v1/records/p3", object{"fields": found.Fields, "payload": found.Payload, "embedding": []int{3, 0}})
+	c.requireResponse("PUT", "/v1/records/p3", object{
+		"fields": found.Fields, "payload": found.Payload, "embedding": []int{3, 0},
+	})
 
 	response, err := c.client.Search(c.t.Context(), &lagboundv1.SearchRequest{
 		Text: client.NewTextQuery("warm"), Filter: client.Filter{"$id": client.Equal("p3")}, WithFields: client.SelectFields(),
@@ -147,7 +153,8 @@ func checkProjection(c *searchCluster) {
 	require.NoError(c.t, err)
 
 	stored := c.postStrong("/v1/query", object{"filter": filter}).Records[0]
-	require.Equal(c.t, object{"title": "parka", "description": "warm", "category": "parkas", "price": 30.0, "seller": "s1"}, stored.Fields)
+	require.Equal(c.t, object{"title": "parka", "description": "warm", "category": "parkas", "price": 30.0, "seller": "s1"},
+		stored.Fields)
 	require.Equal(c.t, `"`+pagePayload+`"`, string(stored.Payload))
 	fused := c.search(object{"text": "parka", "embedding": []int{3, 0}, "filter": filter}).Records[0]
 	require.Equal(c.t, stored.Payload, fused.Payload)

@@ -31,7 +31,8 @@ func startSeaweedFS(t *testing.T) string {
 	identitiesPath := filepath.Join(directory, "identities.json")
 	require.NoError(t, os.WriteFile(identitiesPath, []byte(s3Identities), 0o600))
 	arguments := []string{
-		"server", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=50",
+		"server", "-dir=" + directory,
+		"-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=50",
 		"-s3", "-s3.config=" + identitiesPath, "-s3.ip.bind=127.0.0.1", "-s3.port.iceberg=0",
 	}
 	portsByFlag := map[string]string{}
@@ -51,7 +52,9 @@ func startSeaweedFS(t *testing.T) string {
 
 	endpoint := fmt.Sprint("http://127.0.0.1:", portsByFlag["s3.port"])
 	// PUT on the path of a bucket creates it.
-	root, err := backup.OpenStorage("s3://backups", backup.S3Config{Endpoint: endpoint, Region: "us-east-1", AccessKeyID: "test-key", SecretAccessKey: "test-secret"})
+	root, err := backup.OpenStorage("s3://backups", backup.S3Config{
+		Endpoint: endpoint, Region: "us-east-1", AccessKeyID: "test-key", SecretAccessKey: "test-secret",
+	})
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
 	defer cancel()

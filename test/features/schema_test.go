@@ -36,13 +36,17 @@ func TestIndexIsDroppedAndBuiltAgainWhileANodeIsDown(t *testing.T) {
 	require.Equal(t, "101\n", c.requireSuccess(`count --filter {"price":{"lt":100}}`))
 
 	require.NoError(t, stale.Start())
-	direct, err := client.New(client.Config{Endpoints: []string{stale.GRPCAddress}, DisableRouting: true, Timeout: clustertest.WaitTimeout})
+	direct, err := client.New(client.Config{
+		Endpoints: []string{stale.GRPCAddress}, DisableRouting: true, Timeout: clustertest.WaitTimeout,
+	})
 	require.NoError(t, err)
 	defer direct.Close()
 	found, err := direct.Get(t.Context(), &lagboundv1.GetRequest{Id: "m5"})
 	require.NoError(t, err)
 	require.Equal(t, "acme", found.Record.Fields["brand"].GetKeyword())
-	counted, err := direct.Count(t.Context(), &lagboundv1.CountRequest{Filter: map[string]*lagboundv1.Condition{"price": client.LessThan(100)}})
+	counted, err := direct.Count(t.Context(), &lagboundv1.CountRequest{
+		Filter: map[string]*lagboundv1.Condition{"price": client.LessThan(100)},
+	})
 	require.NoError(t, err)
 	require.EqualValues(t, 101, counted.Count)
 	c.requireConsistent()
@@ -67,7 +71,9 @@ func (c *testCluster) putLongSellers(recordCount uint64) {
 	var operations []*lagboundv1.Operation
 	for i := range recordCount {
 		seller := client.Keyword(fmt.Sprint(i, strings.Repeat("x", 245)))
-		operations = append(operations, &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint(i), Fields: map[string]*lagboundv1.Value{"seller": seller}})
+		operations = append(operations, &lagboundv1.Operation{
+			Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint(i), Fields: map[string]*lagboundv1.Value{"seller": seller},
+		})
 		if len(operations) == 1000 {
 			c.write(operations)
 			operations = nil
@@ -167,7 +173,8 @@ func TestExpiredMajorityIsAllowedExplicitlyOrOnTheScheduledField(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 1}, 1)
 	c.requireSuccess("put expired -f expires_at=1")
 	dailyAt := time.Now().UTC().Add(12 * time.Hour).Format("15:04")
-	status, response := c.sendHTTP(http.MethodPut, "/v1/expiry", fmt.Sprintf(`{"field": "expires_at", "daily_at": %q, "allow_expired_majority": true}`, dailyAt))
+	status, response := c.sendHTTP(http.MethodPut,
+		"/v1/expiry", fmt.Sprintf(`{"field": "expires_at", "daily_at": %q, "allow_expired_majority": true}`, dailyAt))
 	require.Equal(t, http.StatusOK, status, response)
 	c.requireSuccess("expiry clear")
 	c.requireFailure("expiry set expires_at --daily-at "+dailyAt, "--allow-expired-majority")

@@ -19,9 +19,13 @@ func TestNodeHoldsMoreRecordsThanInt8CodesAllow(t *testing.T) {
 	// The smallest node holds 21,600 of these with int8 codes.
 	const embeddingLength, recordCount, batchSize, searchCount = 768, 24_000, 200, 30
 	c := startNodes(t, localcluster.Config{NodeCount: 1, MemoryLimit: memory.MinLimit})
-	_, err := c.Init(t.Context(), &lagboundv1.InitRequest{Schema: &lagboundv1.Schema{Dimensions: embeddingLength}, Shards: 1, Replicas: 1})
+	_, err := c.Init(t.Context(), &lagboundv1.InitRequest{
+		Schema: &lagboundv1.Schema{Dimensions: embeddingLength}, Shards: 1, Replicas: 1,
+	})
 	require.NoError(t, err)
-	generator := workload.NewGenerator(workload.Config{Seed: 1, PartitionCount: 1, Dataset: workload.NewClusteredDataset(1, embeddingLength)})
+	generator := workload.NewGenerator(workload.Config{
+		Seed: 1, PartitionCount: 1, Dataset: workload.NewClusteredDataset(1, embeddingLength),
+	})
 	var operations []*lagboundv1.Operation
 	for slot := range uint32(recordCount) {
 		operations = append(operations, &lagboundv1.Operation{

@@ -40,7 +40,9 @@ func newLongTextPuts(random *rand.Rand, start, count int) (puts []*lagboundv1.Op
 func (c *testCluster) fillWithText(random *rand.Rand, start int) (end int) {
 	const batchSize = 200
 	for ; ; start += batchSize {
-		response, err := c.client.Write(c.t.Context(), &lagboundv1.WriteRequest{Operations: newLongTextPuts(random, start, batchSize)})
+		response, err := c.client.Write(c.t.Context(), &lagboundv1.WriteRequest{
+			Operations: newLongTextPuts(random, start, batchSize),
+		})
 		require.NoError(c.t, err)
 		if err := client.GetFirstError(response); err != nil {
 			require.Equal(c.t, client.CapacityExceeded, client.GetCode(err), "%v", err)

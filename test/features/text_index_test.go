@@ -35,7 +35,9 @@ func startTitledCluster(t *testing.T, nodeCount int) *testCluster {
 		if i%3 == 0 {
 			fields["title"], fields["description"] = fields["description"], fields["title"]
 		}
-		puts = append(puts, &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", i), Fields: fields})
+		puts = append(puts, &lagboundv1.Operation{
+			Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", i), Fields: fields,
+		})
 	}
 	for batch := range slices.Chunk(puts, 1000) {
 		c.write(batch)

@@ -90,7 +90,8 @@ func TestEmptiedNodeHasTheStatisticsFromItsFirstAnswerOn(t *testing.T) {
 		require.NoError(t, node.Start())
 		var first pageResponse
 		require.Eventually(t, func() bool {
-			status, text, err := clustertest.SendHTTP(t.Context(), c.Cluster, "POST", node.GetURL("/v1/search"), "", `{"text": "wool w7"}`)
+			status, text, err := clustertest.SendHTTP(t.Context(), c.Cluster, "POST", node.GetURL("/v1/search"),
+				"", `{"text": "wool w7"}`)
 			return err == nil && status == 200 && json.Unmarshal([]byte(text), &first) == nil
 		}, time.Minute, time.Millisecond)
 		require.Equal(t, expected.Records, first.Records, node.Name)
@@ -199,7 +200,9 @@ func TestLanguageAddsStemsAndKeepsSuggestionsUnstemmed(t *testing.T) {
 	c.putTitles("shoes", "Nike running shoes", "Nike run", "Adidas runs", "Adidas shoe")
 	requireLetters(t, "a", c.searchCategory("shoes", "shoes", object{"typos": false}), "shoes")
 	c.requireResponse("PUT", "/v1/text", object{"language": "en"})
-	c.waitUntil("stems match", func() bool { return len(c.searchCategory("shoes", "shoes", object{"typos": false}).Records) == 2 })
+	c.waitUntil("stems match", func() bool {
+		return len(c.searchCategory("shoes", "shoes", object{"typos": false}).Records) == 2
+	})
 	c.waitForStatistics("stemmed")
 	require.Equal(t, []string{"nike run", "nike running"}, c.suggest("nike ru"))
 	requireLetters(t, "abc", c.searchCategory("shoes", "runni", object{"prefix": true}), "runni")

@@ -84,7 +84,8 @@ func TestTypedTextFindsListings(t *testing.T) {
 		operations = append(operations, newPut(fmt.Sprint("prefixes/", i), object{"category": "prefixes", "title": word}))
 	}
 	for i := range 300 {
-		operations = append(operations, newPut(fmt.Sprint("models/", i), object{"category": "models", "title": fmt.Sprint("zx", i)}))
+		operations = append(operations,
+			newPut(fmt.Sprint("models/", i), object{"category": "models", "title": fmt.Sprint("zx", i)}))
 	}
 	for i := range 200 {
 		operations = append(operations, newPut(fmt.Sprint("typos/", i), object{"category": "typos", "title": "adidas jacket blue"}))
@@ -213,7 +214,8 @@ func checkSuggestions(c *searchCluster) {
 
 func checkTextFilters(c *searchCluster) {
 	filter := object{"category": "typos", "$text": "addidas"}
-	requireLetters(c.t, "ab", c.collectPages("/v1/query", object{"filter": filter, "limit": 1, "order_by": object{"field": "price"}}, nil), "")
+	requireLetters(c.t, "ab",
+		c.collectPages("/v1/query", object{"filter": filter, "limit": 1, "order_by": object{"field": "price"}}, nil), "")
 	ranked := c.search(object{"text": "blue", "filter": filter, "count": true})
 	requireLetters(c.t, "a", ranked, "blue")
 	require.Equal(c.t, 1, *ranked.Count)
@@ -280,7 +282,8 @@ func TestExistsFindsListingsWithoutAText(t *testing.T) {
 	requireMatches("d", object{"description": present})
 
 	c.requireRefusal("/v1/query", object{"filter": object{"title": "coat"}}, "expected only exists")
-	c.requireRefusal("/v1/purges", object{"filter": object{"$or": []object{{"title": absent}}}}, "which a purge or an update does not take")
+	c.requireRefusal("/v1/purges", object{"filter": object{"$or": []object{{"title": absent}}}},
+		"which a purge or an update does not take")
 }
 
 func TestExistsWorksForManyTextFields(t *testing.T) {
@@ -292,7 +295,9 @@ func TestExistsWorksForManyTextFields(t *testing.T) {
 		name := fmt.Sprintf("title_%02d", i)
 		fields[name], operations = "text", append(operations, newPut(name, object{name: "coat"}))
 	}
-	_, err := c.Init(t.Context(), &lagboundv1.InitRequest{Replicas: 1, Schema: &lagboundv1.Schema{Dimensions: 2, Fields: fields}})
+	_, err := c.Init(t.Context(), &lagboundv1.InitRequest{
+		Replicas: 1, Schema: &lagboundv1.Schema{Dimensions: 2, Fields: fields},
+	})
 	require.NoError(t, err)
 	c.writeOperations(operations...)
 	requireEachField := func() {

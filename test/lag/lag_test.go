@@ -180,7 +180,9 @@ func (r *run) startAdministration(kind writeKind, random *rand.Rand) {
 		}
 		_, err = r.client.DropIndex(r.t.Context(), &lagboundv1.DropIndexRequest{Field: field})
 		r.checkError(err)
-		_, err = r.client.AddIndex(r.t.Context(), &lagboundv1.AddIndexRequest{Field: field, Type: r.workload.getSchema().Fields[field]})
+		_, err = r.client.AddIndex(r.t.Context(), &lagboundv1.AddIndexRequest{
+			Field: field, Type: r.workload.getSchema().Fields[field],
+		})
 	case textRebuild:
 		_, err = r.client.SetText(r.t.Context(), &lagboundv1.SetTextRequest{Text: &lagboundv1.TextSettings{Language: "de"}})
 	default:
@@ -189,7 +191,9 @@ func (r *run) startAdministration(kind writeKind, random *rand.Rand) {
 }
 
 // sendBatch sends operations once. With hasProbe, a probe follows them.
-func (r *run) sendBatch(operations []*lagboundv1.Operation, hasProbe bool, phaseName string) (appliedCount int, retryDelay time.Duration) {
+func (r *run) sendBatch(
+	operations []*lagboundv1.Operation, hasProbe bool, phaseName string,
+) (appliedCount int, retryDelay time.Duration) {
 	var patch *lagboundv1.Operation
 	if hasProbe {
 		patch = r.probes.createPatch()

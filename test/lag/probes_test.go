@@ -51,7 +51,9 @@ func createProbes(t *testing.T, connection *client.Client, embedding []float32) 
 	}
 	request := &lagboundv1.WriteRequest{}
 	for i := range probeRecordCount {
-		put := &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("probe-", i), Embedding: embedding}
+		put := &lagboundv1.Operation{
+			Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("probe-", i), Embedding: embedding,
+		}
 		request.Operations = append(request.Operations, put)
 		p.freeIDs <- put.Id
 	}

@@ -18,7 +18,9 @@ import (
 
 // TestRepeatedElasticBatchCompletesWithAShortLagBound covers H184.
 func TestRepeatedElasticBatchCompletesWithAShortLagBound(t *testing.T) {
-	cluster := clustertest.NewCluster(t, localcluster.Config{Binary: *binary, NodeCount: 1, Environment: []string{"GOMAXPROCS=2"}})
+	cluster := clustertest.NewCluster(t, localcluster.Config{
+		Binary: *binary, NodeCount: 1, Environment: []string{"GOMAXPROCS=2"},
+	})
 	require.NoError(t, cluster.StartNodes())
 	w := workload{dimensions: 768, metric: "l2", idCount: 1 << 20, putCount: new(atomic.Int64)}
 	_, err := cluster.Init(t.Context(), &lagboundv1.InitRequest{Schema: w.getSchema(), Replicas: 1, LagBoundMs: 200})

@@ -57,7 +57,9 @@ var transitions = []transition{{
 	adjustWorkload: func(w *workload, random *rand.Rand) {
 		w.listCount, w.listLength, w.keywordBytes = chooseValue(random, 15, 30), 64, 8
 	},
-	phases: []phase{{putsOfFields, 8, 100, 1000}, {putsOfFields, 8, 100, 1000}, {pricePatches, 8, 999, 3}, {deletes, 16, 999, 3}},
+	phases: []phase{
+		{putsOfFields, 8, 100, 1000}, {putsOfFields, 8, 100, 1000}, {pricePatches, 8, 999, 3}, {deletes, 16, 999, 3},
+	},
 }, {
 	name: "costly embeddings that a leader takes for plain ones",
 	adjustWorkload: func(w *workload, random *rand.Rand) {

@@ -34,7 +34,8 @@ func startBrowser(t *testing.T) browser {
 		t.Skip("chromium is not on PATH")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.IgnoreCertErrors,
-		chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP "+foreignHost+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
+		chromedp.Flag("no-proxy-server", true),
+		chromedp.Flag("host-resolver-rules", "MAP "+foreignHost+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
 	ctx, cancel := context.WithTimeout(context.Background(), 3*clustertest.WaitTimeout)
 	t.Cleanup(cancel)
 	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, options...)
@@ -51,7 +52,8 @@ func (b browser) runActions(actions ...chromedp.Action[chromedp.Void]) {
 
 // evaluate returns the value of an expression or promise, as a string.
 func (b browser) evaluate(t require.TestingT, expression string) string {
-	value, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("Promise.resolve("+expression+").then(String)", chromedp.EvalAwaitPromise))
+	value, err := chromedp.Run(b.ctx,
+		chromedp.Evaluate[string]("Promise.resolve("+expression+").then(String)", chromedp.EvalAwaitPromise))
 	require.NoError(t, err)
 	return value
 }
@@ -70,13 +72,16 @@ func (b browser) fetch(url, options string) string {
 
 // startForeignServer returns the URL of an empty page.
 func startForeignServer(t *testing.T) string {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "<!doctype html>") }))
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, "<!doctype html>")
+	}))
 	t.Cleanup(server.Close)
 	return server.URL
 }
 
 func (b browser) submitSearch(target, filter string) {
-	b.evaluate(b.t, fmt.Sprintf("document.getElementById('target').value = %q, document.getElementById('filter').value = %q", target, filter))
+	b.evaluate(b.t,
+		fmt.Sprintf("document.getElementById('target').value = %q, document.getElementById('filter').value = %q", target, filter))
 	b.runActions(chromedp.Click(chromedp.CSS("#run-search")))
 }
 
@@ -115,7 +120,8 @@ func TestDashboardShowsClusterAndSearches(t *testing.T) {
 	b.waitForText("#search-error", "INVALID_ARGUMENT")
 
 	waitUntil(t, func(collect *assert.CollectT) {
-		code, body = c.sendRequest("POST", c.nodes[1].GetURL("/v1/purges"), c.getToken("write"), `{"filter": {"seller": "expired"}}`)
+		code, body = c.sendRequest("POST", c.nodes[1].GetURL("/v1/purges"), c.getToken("write"),
+			`{"filter": {"seller": "expired"}}`)
 		require.NotContains(collect, body, "this node was paused")
 	})
 	require.Equal(t, http.StatusOK, code, body)
@@ -145,7 +151,9 @@ func TestForeignPageCannotUseLoopbackNodeWithTLS(t *testing.T) {
 	b.runActions(chromedp.Navigate(startForeignServer(t)))
 	// The body is a gRPC frame with a PutRequest for the id "a".
 	const put = `{method: "POST", mode: %q, headers: {"Content-Type": "application/grpc"}, body: new Uint8Array([0, 0, 0, 0, 3, 10, 1, 97])}`
-	for _, url := range []string{"https://" + node.GRPCAddress + "/lagbound.v1.Lagbound/Put", "https://" + node.PeerAddress + "/lagbound.peer.v1.Data/Write"} {
+	for _, url := range []string{
+		"https://" + node.GRPCAddress + "/lagbound.v1.Lagbound/Put", "https://" + node.PeerAddress + "/lagbound.peer.v1.Data/Write",
+	} {
 		require.Equal(t, "failed", b.fetch(url, fmt.Sprintf(put, "cors")))
 		b.fetch(url, fmt.Sprintf(put, "no-cors"))
 	}

@@ -20,7 +20,9 @@ import (
 func TestDeletesRecoverFromALowerMemoryLimit(t *testing.T) {
 	// A checkpoint of 4,150 records fits the lower limit, and the replay after it does not.
 	for _, checkpointedCount := range []int{0, 4150} {
-		t.Run(fmt.Sprint("checkpointed-", checkpointedCount), func(t *testing.T) { checkRecoveryByDeletes(t, checkpointedCount, false) })
+		t.Run(fmt.Sprint("checkpointed-", checkpointedCount), func(t *testing.T) {
+			checkRecoveryByDeletes(t, checkpointedCount, false)
+		})
 	}
 }
 
@@ -73,7 +75,8 @@ func checkRecoveryByDeletes(t *testing.T, checkpointedCount int, usesPurge bool)
 	waitUntil(t, func(t *assert.CollectT) {
 		status, err := c.client.Status(c.t.Context(), &lagboundv1.StatusRequest{})
 		require.NoError(t, err)
-		require.Equal(t, len(c.nodes), strings.Count(strings.Join(status.GetWarnings(), "\n"), "more records than its index has memory for"), "%v", status)
+		require.Equal(t, len(c.nodes),
+			strings.Count(strings.Join(status.GetWarnings(), "\n"), "more records than its index has memory for"), "%v", status)
 	})
 	for _, test := range []struct {
 		method, path, body string
@@ -91,7 +94,9 @@ func checkRecoveryByDeletes(t *testing.T, checkpointedCount int, usesPurge bool)
 	}
 
 	if usesPurge {
-		_, err = c.client.CreatePurge(newContext(t), &lagboundv1.CreatePurgeRequest{Filter: client.Filter{"number": client.AtLeast(keptCount)}})
+		_, err = c.client.CreatePurge(newContext(t), &lagboundv1.CreatePurgeRequest{
+			Filter: client.Filter{"number": client.AtLeast(keptCount)},
+		})
 		require.NoError(t, err)
 		waitUntil(t, func(t *assert.CollectT) {
 			status, err := c.client.Status(c.t.Context(), &lagboundv1.StatusRequest{})

@@ -99,7 +99,8 @@ func TestRecoveredCopyServesAfterAnImmediateRestart(t *testing.T) {
 	c.waitUntilCopyAwaits(survivor, "n2, n3")
 	c.recoverWithout(survivor, lost...)
 	survivor.Kill()
-	forcedGroups := regexp.MustCompile(`without its lost majority.* group=(\d+)`).FindAllStringSubmatch(readFile(t, survivor.LogPath), -1)
+	forcedGroups := regexp.MustCompile(`without its lost majority.* group=(\d+)`).FindAllStringSubmatch(
+		readFile(t, survivor.LogPath), -1)
 	require.NotEmpty(t, forcedGroups)
 	isForced := map[string]bool{}
 	for _, match := range forcedGroups {

@@ -96,9 +96,10 @@ func (b browser) openTwelveNodes() *statusServer {
 			Name: name, State: lagboundv1.NodeState_NODE_STATE_LIVE,
 			MemoryBytes: 90 - i, MemoryLimitBytes: 100, DiskBytes: 1 << 20, DiskCapacityBytes: 100 << 20,
 		})
-		s.status.Shards = append(s.status.Shards, &lagboundv1.ShardStatus{Id: i, Leader: name, Replicas: []*lagboundv1.ReplicaStatus{
-			{Node: name, State: lagboundv1.ReplicaState_REPLICA_STATE_SERVING},
-		}})
+		s.status.Shards = append(s.status.Shards,
+			&lagboundv1.ShardStatus{Id: i, Leader: name, Replicas: []*lagboundv1.ReplicaStatus{
+				{Node: name, State: lagboundv1.ReplicaState_REPLICA_STATE_SERVING},
+			}})
 	}
 	routes := http.NewServeMux()
 	routes.Handle("/", dashboard.NewHandler())

@@ -34,14 +34,18 @@ type testCluster struct {
 // newCluster starts no node.
 func newCluster(t *testing.T, config localcluster.Config) *testCluster {
 	cluster := clustertest.NewCluster(t, config)
-	return &testCluster{Cluster: cluster, t: t, nodes: cluster.GetNodes(), client: clustertest.NewClient(t, cluster.GetClientConfig())}
+	return &testCluster{
+		Cluster: cluster, t: t, nodes: cluster.GetNodes(), client: clustertest.NewClient(t, cluster.GetClientConfig()),
+	}
 }
 
 // startCluster returns an initialized cluster with embeddings of 2 dimensions.
 func startCluster(t *testing.T, config localcluster.Config) *testCluster {
 	c := newCluster(t, config)
 	require.NoError(t, c.StartNodes())
-	_, err := c.Init(newContext(t), &lagboundv1.InitRequest{Replicas: uint32(min(config.NodeCount, 3)), Schema: &lagboundv1.Schema{Dimensions: 2}})
+	_, err := c.Init(newContext(t), &lagboundv1.InitRequest{
+		Replicas: uint32(min(config.NodeCount, 3)), Schema: &lagboundv1.Schema{Dimensions: 2},
+	})
 	require.NoError(t, err)
 	return c
 }

@@ -54,7 +54,9 @@ func startLoad(t *testing.T, workloads ...workload) func() int {
 func (c *testCluster) newClientWorkload() workload {
 	return func(id string) error {
 		ctx := c.t.Context()
-		if _, err := c.client.Put(ctx, &lagboundv1.PutRequest{Id: id, Embedding: []float32{1, 2}, Fields: client.Fields{"price": client.Int64(1)}}); err != nil {
+		if _, err := c.client.Put(ctx, &lagboundv1.PutRequest{
+			Id: id, Embedding: []float32{1, 2}, Fields: client.Fields{"price": client.Int64(1)},
+		}); err != nil {
 			return err
 		}
 		if _, err := c.client.Get(ctx, &lagboundv1.GetRequest{Id: id}); err != nil {
@@ -84,7 +86,8 @@ func (c *testCluster) newHTTPWorkload() workload {
 		for offset := range c.nodes {
 			if i := (first + offset) % len(c.nodes); isReady[i].Load() {
 				if code, response := c.sendRequest(method, c.nodes[i].GetURL(path), "", body); code != http.StatusOK {
-					return fmt.Errorf("%s: %s %s on %s returned %d: %s", time.Now().Format(time.StampMilli), method, path, c.nodes[i].Name, code, strings.TrimSpace(response))
+					return fmt.Errorf("%s: %s %s on %s returned %d: %s",
+						time.Now().Format(time.StampMilli), method, path, c.nodes[i].Name, code, strings.TrimSpace(response))
 				}
 				return nil
 			}

@@ -40,10 +40,12 @@ func TestLostNodesStopOnMeetingASuccessor(t *testing.T) {
 		"W45: they have replacements":             {areLostReplaced: true, survivorJoinHost: "127.0.0.1"},
 		"W87: the survivor has an older disk":     {hasOlderDisk: true},
 		"an older disk moves after its repair":    {hasOlderDisk: true, areLostReplaced: true, movesAfterRecovery: true},
-		"the survivor never listed them":          {hasOlderDisk: true, areLostUnlisted: true, areLostReplaced: true, returnFirst: true},
-		"K13: they return first":                  {returnFirst: true, survivorJoinHost: "127.0.0.1"},
-		"they have moved too":                     {haveLostMoved: true},
-		"they have moved, and return first":       {haveLostMoved: true, returnFirst: true},
+		"the survivor never listed them": {
+			hasOlderDisk: true, areLostUnlisted: true, areLostReplaced: true, returnFirst: true,
+		},
+		"K13: they return first":            {returnFirst: true, survivorJoinHost: "127.0.0.1"},
+		"they have moved too":               {haveLostMoved: true},
+		"they have moved, and return first": {haveLostMoved: true, returnFirst: true},
 	}
 	for name, scenario := range map[string]lostMajority{
 		"the survivor moves":                   {},

@@ -30,7 +30,8 @@ import (
 
 // dialGRPC connects to the first node of a secure cluster.
 func (c *testCluster) dialGRPC() *grpc.ClientConn {
-	connection, err := grpc.NewClient(c.nodes[0].GRPCAddress, grpc.WithTransportCredentials(credentials.NewTLS(c.GetClientConfig().TLS)))
+	connection, err := grpc.NewClient(c.nodes[0].GRPCAddress,
+		grpc.WithTransportCredentials(credentials.NewTLS(c.GetClientConfig().TLS)))
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { require.NoError(c.t, connection.Close()) })
 	return connection
@@ -65,9 +66,9 @@ func TestMetricsFollowTheNode(t *testing.T) {
 		values, text := c.scrapeMetrics(t)
 		require.EqualValues(t, strings.Count(text, "lagbound_replica_is_leader{"), values["lagbound_shards"])
 		require.Subset(t, values, map[string]float64{
-			"lagbound_ready": 1, "lagbound_records": 100, "lagbound_index_lag_bound_seconds": 5, "lagbound_memory_limit_bytes": 512 << 20,
-			`lagbound_replica_serving{shard="1"}`: 1, `lagbound_replica_is_leader{shard="1"}`: 1, "lagbound_fenced_replicas": 0,
-			"lagbound_upgrade_pending": 0,
+			"lagbound_ready": 1, "lagbound_records": 100, "lagbound_index_lag_bound_seconds": 5,
+			"lagbound_memory_limit_bytes": 512 << 20, `lagbound_replica_serving{shard="1"}`: 1,
+			`lagbound_replica_is_leader{shard="1"}`: 1, "lagbound_fenced_replicas": 0, "lagbound_upgrade_pending": 0,
 			`lagbound_requests_total{code="OK",method="Init",protocol="grpc"}`:               1,
 			`lagbound_requests_total{code="NOT_FOUND",method="Get",protocol="http"}`:         1,
 			`lagbound_requests_total{code="NOT_FOUND",method="Get",protocol="grpc"}`:         1,
@@ -81,8 +82,10 @@ func TestMetricsFollowTheNode(t *testing.T) {
 	_, exported := c.scrapeMetrics(t)
 	onDemand := []string{"lagbound_write_refusals_total", "lagbound_purge_deleted_records", "lagbound_search_recall"}
 	documentation := readFile(t, "../../docs/operations/monitoring.md")
-	for _, name := range regexp.MustCompile(`lagbound_\w+`).FindAllString(readFile(t, "../../deploy/alerts.yml")+documentation, -1) {
-		require.True(t, slices.Contains(onDemand, name) || regexp.MustCompile(`(?m)^`+name+`(_bucket)?[ {]`).MatchString(exported), name)
+	for _, name := range regexp.MustCompile(`lagbound_\w+`).FindAllString(
+		readFile(t, "../../deploy/alerts.yml")+documentation, -1) {
+		require.True(t, slices.Contains(onDemand, name) ||
+			regexp.MustCompile(`(?m)^`+name+`(_bucket)?[ {]`).MatchString(exported), name)
 	}
 	for _, match := range regexp.MustCompile(`# TYPE (lagbound_\w+)`).FindAllStringSubmatch(exported, -1) {
 		require.Contains(t, documentation, "`"+match[1]+"`")
@@ -130,7 +133,9 @@ func TestStatusWarnsOfFencedReplica(t *testing.T) {
 	require.NoError(t, node.Stop(newContext(t)))
 	// Package host tests the failure that stores this mark.
 	log, err := wal.Open(wal.Config{
-		FS: vfs.Default, Directory: filepath.Join(node.DataDirectory, "current", "raft"), OnFailure: func(err error) { t.Error(err) },
+		FS: vfs.Default, Directory: filepath.Join(node.DataDirectory, "current", "raft"), OnFailure: func(err error) {
+			t.Error(err)
+		},
 	})
 	require.NoError(t, err)
 	state := log.GetState(2)

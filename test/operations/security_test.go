@@ -49,14 +49,19 @@ func TestNodeRefusesIncompleteCredentials(t *testing.T) {
 	own, other := t.TempDir(), t.TempDir()
 	requireSuccess(t, "certs", "--dir", own, "n1")
 	requireSuccess(t, "certs", "--dir", other, "n1")
-	node := []string{"node", "--name", "n1", "--data-dir", t.TempDir(), "--grpc-addr", "127.0.0.1:0", "--peer-addr", "127.0.0.1:0"}
+	node := []string{
+		"node", "--name", "n1", "--data-dir", t.TempDir(), "--grpc-addr", "127.0.0.1:0", "--peer-addr", "127.0.0.1:0",
+	}
 	loopback, wildcard := []string{"--http-addr", "127.0.0.1:0"}, []string{"--http-addr", "0.0.0.0:0"}
 	pair := []string{"--tls-cert", own + "/n1.crt", "--tls-key", own + "/n1.key"}
-	for _, partial := range [][]string{nil, {"--tokens-file", own + "/tokens"}, append([]string{"--tls-ca", own + "/ca.crt"}, pair...)} {
+	for _, partial := range [][]string{
+		nil, {"--tokens-file", own + "/tokens"}, append([]string{"--tls-ca", own + "/ca.crt"}, pair...),
+	} {
 		requireFailure(t, "other than loopback needs", slices.Concat(node, wildcard, partial)...)
 	}
 	requireFailure(t, "expected all three or none", slices.Concat(node, loopback, pair)...)
-	requireFailure(t, "not a node certificate of this cluster", slices.Concat(node, loopback, pair, []string{"--tls-ca", other + "/ca.crt"})...)
+	requireFailure(t, "not a node certificate of this cluster",
+		slices.Concat(node, loopback, pair, []string{"--tls-ca", other + "/ca.crt"})...)
 }
 
 func TestRolesApplyToEveryInterface(t *testing.T) {
@@ -93,7 +98,8 @@ func TestRolesApplyToEveryInterface(t *testing.T) {
 		require.Equal(t, expected, code, path)
 	}
 
-	requireFailure(t, "expected one token", append([]string{"count", "--token-file", c.GetCredentialPath("tokens")}, connection...)...)
+	requireFailure(t,
+		"expected one token", append([]string{"count", "--token-file", c.GetCredentialPath("tokens")}, connection...)...)
 	t.Setenv("LAGBOUND_TOKEN", c.getToken("read"))
 	require.Equal(t, "11\n", requireSuccess(t, append([]string{"count", "--consistency", "strong"}, connection...)...))
 	requireFailure(t, "UNAVAILABLE", "count", "--endpoints", node.GRPCAddress)
@@ -118,7 +124,8 @@ func TestClientCredentialsCannotActAsPeer(t *testing.T) {
 	require.ErrorContains(t, err, "certificate required")
 
 	// The client port has no peer service, even for an admin.
-	err = c.dialGRPC().Invoke(c.addToken("admin"), "/lagbound.peer.v1.Data/GetReport", &lagboundv1.StatusRequest{}, &lagboundv1.StatusResponse{})
+	err = c.dialGRPC().Invoke(c.addToken("admin"), "/lagbound.peer.v1.Data/GetReport", &lagboundv1.StatusRequest{},
+		&lagboundv1.StatusResponse{})
 	require.Contains(t, status.Convert(err).Message(), "unknown service")
 }
 
@@ -207,8 +214,15 @@ func TestBenchRunsOnSecureCluster(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, localcluster.Config{NodeCount: 1, Secure: true})
 	require.NoError(t, c.StartNodes())
-	connection := []string{"--endpoints", c.nodes[0].GRPCAddress, "--tls-ca", c.GetCredentialPath("ca.crt"), "--token-file", c.GetCredentialPath("admin.token")}
+	connection := []string{
+		"--endpoints", c.nodes[0].GRPCAddress, "--tls-ca", c.GetCredentialPath("ca.crt"),
+		"--token-file", c.GetCredentialPath("admin.token"),
+	}
 	requireSuccess(t, append([]string{"init", "--replicas", "1"}, connection...)...)
-	requireSuccess(t, append([]string{"bench", "--records", "500", "--duration", "0", "--recall-queries", "0", "--search-only-duration", "0"}, connection...)...)
-	requireSuccess(t, append([]string{"bench", "--records", "500", "--matrix", "--matrix-cell-duration", "1ms"}, connection...)...)
+	requireSuccess(t,
+		append([]string{
+			"bench", "--records", "500", "--duration", "0", "--recall-queries", "0", "--search-only-duration", "0",
+		}, connection...)...)
+	requireSuccess(t,
+		append([]string{"bench", "--records", "500", "--matrix", "--matrix-cell-duration", "1ms"}, connection...)...)
 }

@@ -62,7 +62,8 @@ func (b Build) CompilePatches(directory string) error {
 	for _, patch := range b.Patches {
 		packages = append(packages, "./"+filepath.Dir(patch.Path))
 	}
-	return b.runGo(filepath.Join(directory, "patched"), []string{"build"}, slices.Compact(slices.Sorted(slices.Values(packages)))...)
+	return b.runGo(filepath.Join(directory, "patched"), []string{"build"},
+		slices.Compact(slices.Sorted(slices.Values(packages)))...)
 }
 
 // runGo runs the go command on an overlay, whose files have paths that start with pathPrefix.

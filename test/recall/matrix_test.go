@@ -92,7 +92,8 @@ func writeMatrix(t *testing.T, matrix map[string]measurement) {
 	content := fmt.Appendln(nil, matrixHeader)
 	for _, name := range slices.Sorted(maps.Keys(matrix)) {
 		m := matrix[name]
-		content = fmt.Appendf(content, "%s\t%.3f\t%.3f\t%d\t%d\n", name, m.recall, m.lowestEffortRecall, m.codeCount, m.bitCodeCount)
+		content = fmt.Appendf(content, "%s\t%.3f\t%.3f\t%d\t%d\n", name, m.recall, m.lowestEffortRecall,
+			m.codeCount, m.bitCodeCount)
 	}
 	require.NoError(t, os.WriteFile(matrixPath, content, 0o600))
 }
@@ -104,7 +105,9 @@ func newIndex(t testing.TB, budget *memory.Budget, metric vector.Metric, dimensi
 	return newGatedIndex(t, budget, metric, dimensions, nil)
 }
 
-func newGatedIndex(t testing.TB, budget *memory.Budget, metric vector.Metric, dimensions int, gate *version.Gate) *index.Index {
+func newGatedIndex(
+	t testing.TB, budget *memory.Budget, metric vector.Metric, dimensions int, gate *version.Gate,
+) *index.Index {
 	schema, err := record.NewSchema(dimensions, metric, record.DefaultFieldTypes)
 	require.NoError(t, err)
 	// One worker builds the same graph in every run.
@@ -182,8 +185,9 @@ func measureClass(t *testing.T, x *index.Index, class searchClass) measurement {
 	}
 	count := len(class.searches)
 	return measurement{
-		recall: float64(foundCount) / float64(expectedCount), lowestEffortRecall: float64(lowestEffortFoundCount) / float64(expectedCount),
-		codeCount: work.CodeCount / count, bitCodeCount: work.BitCodeCount / count,
+		recall:             float64(foundCount) / float64(expectedCount),
+		lowestEffortRecall: float64(lowestEffortFoundCount) / float64(expectedCount),
+		codeCount:          work.CodeCount / count, bitCodeCount: work.BitCodeCount / count,
 	}
 }
 

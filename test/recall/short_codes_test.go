@@ -57,14 +57,18 @@ func rerank(candidates []index.Candidate, distances map[record.Key]float64) (res
 }
 
 // addSearch takes the keys and the embeddings of all rows.
-func (m *rerankMeasurement) addSearch(t *testing.T, x *index.Index, metric vector.Metric, keys []record.Key, rows []row, search workload.Search) {
+func (m *rerankMeasurement) addSearch(
+	t *testing.T, x *index.Index, metric vector.Metric, keys []record.Key, rows []row, search workload.Search,
+) {
 	// A coordinator repeats a search as an exact one after about so many reads.
 	const maxLimit = 2000
 	distances := make(map[record.Key]float64, len(rows))
 	for i, r := range rows {
 		distances[keys[i]] = vector.ComputePreciseDistance(metric, search.Embedding, r.embedding)
 	}
-	request := index.SearchRequest{Scope: convertFilter(search.Filter), Embedding: search.Embedding, Limit: len(rows), Exact: true}
+	request := index.SearchRequest{
+		Scope: convertFilter(search.Filter), Embedding: search.Embedding, Limit: len(rows), Exact: true,
+	}
 	candidates, err := x.Search(t.Context(), request)
 	require.NoError(t, err)
 	for _, candidate := range candidates {
@@ -91,7 +95,9 @@ func (m *rerankMeasurement) addSearch(t *testing.T, x *index.Index, metric vecto
 			m.violationCount++
 		}
 	}
-	m.foundCount += len(slices.DeleteFunc(slices.Clone(results), func(distance float64) bool { return distance > expected[resultCount-1] }))
+	m.foundCount += len(slices.DeleteFunc(slices.Clone(results), func(distance float64) bool {
+		return distance > expected[resultCount-1]
+	}))
 	m.searchCount, m.readCount, m.exactReadCount = m.searchCount+1, m.readCount+readCount, m.exactReadCount+exactReadCount
 }
 

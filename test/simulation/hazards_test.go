@@ -74,7 +74,8 @@ func listDirectedHazards() []directedHazard {
 		{"sole-survivor-confirms-itself", host, "TestSoleSurvivorNeedsAnotherRecovery",
 			replaceText(groupSource, "isSoleSurvivor && !config.TrustsDisk", "isSoleSurvivor && false")},
 		{"resume-in-data-directory", host, "TestWaiverEndsWithItsProcess", slices.Concat(
-			replaceText(confirmationSource, "wasWaiting = true", "wasWaiting = true\nh.log.WitnessStamp(uint64(node)+100, h.log.GetStamp())"),
+			replaceText(confirmationSource, "wasWaiting = true",
+				"wasWaiting = true\nh.log.WitnessStamp(uint64(node)+100, h.log.GetStamp())"),
 			replaceText(groupSource, "for _, node := range witnesses {", `for _, node := range witnesses {
 				if h.log.GetWitnessedStamp(uint64(node)+100).Counter > 0 { h.WaiveWitnesses([]transport.NodeID{node}) }`))},
 		{"mismatch-sets-data-aside", operations, "TestRollbackInPlaceExpiresUndoneCursorsAndRepeatsNoVersion", slices.Concat(
@@ -99,7 +100,8 @@ func listDirectedHazards() []directedHazard {
 	}
 }
 
-// listDirectedReverts returns the reverts that few seeds expose, so that no change of the simulation's draws leaves one untested.
+// listDirectedReverts returns the reverts that few seeds expose, so that no change of the simulation's
+// draws leaves one untested.
 func listDirectedReverts() (hazards []directedHazard) {
 	const host = "./internal/replication/host"
 	for _, hazard := range []directedHazard{

@@ -16,7 +16,8 @@ const SuccessorHeader = "lagbound-successor"
 // IdempotencyKeyHeader is an HTTP header, and gRPC metadata for the administrative calls, whose messages have no key.
 const IdempotencyKeyHeader = "idempotency-key"
 
-// CallStartHeader is an optional HTTP header and gRPC metadata of a write or an administrative request. It lists when the call began, as
+// CallStartHeader is an optional HTTP header and gRPC metadata of a write or an administrative request.
+// It lists when the call began, as
 // "CLOCK:MILLISECONDS" on each clock that an Error's NodeTime has named, so that a node can refuse a delayed attempt.
 const CallStartHeader = "lagbound-call-start"
 

@@ -18,7 +18,8 @@ func generateValue(random *rand.Rand) int64 {
 
 func generateBoost(random *rand.Rand) Boost {
 	return Boost{
-		Kind: Decay + Kind(random.IntN(2)), Weight: []float64{-0.5, 0.1, 100}[random.IntN(3)], Field: 3, Origin: generateValue(random),
+		Kind: Decay + Kind(random.IntN(2)), Weight: []float64{-0.5, 0.1, 100}[random.IntN(3)], Field: 3,
+		Origin:      generateValue(random),
 		LogicalType: []record.LogicalType{"", record.Float64, record.Timestamp}[random.IntN(3)],
 		Scale:       []float64{math.SmallestNonzeroFloat64, 1e-5, 30, 1e18, math.MaxFloat64}[random.IntN(5)],
 	}

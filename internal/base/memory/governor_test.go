@@ -21,7 +21,9 @@ func TestGovernorDecisions(t *testing.T) {
 	require.Zero(t, withheld)
 
 	// Memory outside the runtime has taken half of the margin.
-	runtimeLimit, withheld = plan.computeLimits(reading{resident: plan.Limit - plan.getMargin()/2, runtime: full, live: full / 2})
+	runtimeLimit, withheld = plan.computeLimits(reading{
+		resident: plan.Limit - plan.getMargin()/2, runtime: full, live: full / 2,
+	})
 	require.InDelta(t, full-plan.getMargin()/2, runtimeLimit, 1)
 	require.Zero(t, withheld)
 

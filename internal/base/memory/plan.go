@@ -14,7 +14,8 @@ const (
 	executableBytes = 36 * mebibyte
 	// A processor takes about 0.45 MiB of the runtime's memory outside any budget. See journal/memory-overshoot.md.
 	limitPerProcessor = 16 * mebibyte
-	// A transaction that applies log entries holds up to about 3 MiB, so all together take about a fifth of the runtime's memory.
+	// A transaction that applies log entries holds up to about 3 MiB, so all together take about a fifth of
+	// the runtime's memory.
 	runtimePerTransaction = 14 * mebibyte
 )
 

@@ -45,11 +45,13 @@ func checkPorts(firstPort int) (addresses [portsPerNode]string, err error) {
 	for i := range addresses {
 		port := firstPort + i
 		if port < 1 || port > math.MaxUint16 {
-			return addresses, fmt.Errorf("port %d is out of range, expected a base port that keeps every port from 1 to %d", port, math.MaxUint16)
+			return addresses, fmt.Errorf("port %d is out of range, expected a base port that keeps every port from 1 to %d",
+				port, math.MaxUint16)
 		}
 		addresses[i] = fmt.Sprintf("127.0.0.1:%d", port)
 		if err := checkPort(port); err != nil {
-			return addresses, fmt.Errorf("port %d is not available, so stop the process that uses it or choose another --base-port: %w", port, err)
+			return addresses, fmt.Errorf(
+				"port %d is not available, so stop the process that uses it or choose another --base-port: %w", port, err)
 		}
 	}
 	return addresses, nil

@@ -92,7 +92,9 @@ func (r Range) String() string { return fmt.Sprintf("%016x-%016x", r.First, r.La
 func Complement(ranges []Range) []Range {
 	var gaps []Range
 	first := uint64(0)
-	for _, keyRange := range slices.SortedFunc(slices.Values(ranges), func(a, b Range) int { return cmp.Compare(a.First, b.First) }) {
+	for _, keyRange := range slices.SortedFunc(slices.Values(ranges), func(a, b Range) int {
+		return cmp.Compare(a.First, b.First)
+	}) {
 		if keyRange.First > first {
 			gaps = append(gaps, Range{First: first, Last: keyRange.First - 1})
 		}

@@ -66,7 +66,8 @@ func TestAbsentValuesSortLastInBothDirections(t *testing.T) {
 	low, high, absent := Position{Value: NewKeyword("a")}, Position{Value: NewKeyword("b")}, Position{}
 	positions := []Position{absent, high, low}
 	require.Equal(t, []Position{low, high, absent}, slices.SortedFunc(slices.Values(positions), Order{HasField: true}.Compare))
-	require.Equal(t, []Position{high, low, absent}, slices.SortedFunc(slices.Values(positions), Order{HasField: true, Descending: true}.Compare))
+	require.Equal(t, []Position{high, low, absent},
+		slices.SortedFunc(slices.Values(positions), Order{HasField: true, Descending: true}.Compare))
 }
 
 func TestDivideAndComplementCoverAllKeys(t *testing.T) {
@@ -81,7 +82,10 @@ func TestDivideAndComplementCoverAllKeys(t *testing.T) {
 }
 
 func FuzzReadOperation(f *testing.F) {
-	operation := Operation{Kind: Patch, Key: NewKey("a"), ID: []byte("a"), HasIfVersion: true, IfVersion: 9, ClearPayload: true, Embedding: Embedding{}.AppendValues([]float32{1})}
+	operation := Operation{
+		Kind: Patch, Key: NewKey("a"), ID: []byte("a"), HasIfVersion: true, IfVersion: 9, ClearPayload: true,
+		Embedding: Embedding{}.AppendValues([]float32{1}),
+	}
 	f.Add(operation.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoder := wire.NewDecoder(data)

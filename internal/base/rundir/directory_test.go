@@ -68,7 +68,8 @@ func TestStampAndFactsBelongToOneNodeAddressAndBoot(t *testing.T) {
 		runProcess(t, original, synced, func(d *Directory) error { return d.RecordFact("a") })
 		other := original
 		modify(&other)
-		require.Equal(t, Absent, runProcess(t, other, synced, requireFact(false), recordSync(nextEpoch), (*Directory).StartTracking))
+		require.Equal(t, Absent,
+			runProcess(t, other, synced, requireFact(false), recordSync(nextEpoch), (*Directory).StartTracking))
 		require.Equal(t, Matching, runProcess(t, original, synced, requireFact(true)))
 	}
 }

@@ -74,7 +74,8 @@ func Decode(source io.Reader, format Format, decode func(io.Reader) error) error
 	}
 	version := binary.LittleEndian.Uint32(reader.unread)
 	if version < cmp.Or(format.OldestVersion, format.Version) || version > format.Version {
-		return fmt.Errorf("%w: %s has version %d, and this build reads version %d", ErrUnsupportedVersion, format.Name, version, format.Version)
+		return fmt.Errorf("%w: %s has version %d, and this build reads version %d",
+			ErrUnsupportedVersion, format.Name, version, format.Version)
 	}
 	reader.unread, reader.version = nil, version
 	if err := decode(reader); err != nil {

@@ -119,7 +119,9 @@ func (f *damageReportingFS) Create(name string, category vfs.DiskWriteCategory) 
 	return f.wrapFile(f.FS.Create(name, category))
 }
 
-func (f *damageReportingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (f *damageReportingFS) OpenReadWrite(
+	name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
 	return f.wrapFile(f.FS.OpenReadWrite(name, category, options...))
 }
 

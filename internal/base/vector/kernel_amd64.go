@@ -67,7 +67,9 @@ func computeCosinesVNNI(query *[blockBytes]byte, table []byte, slots []uint32, d
 // of computeEuclidean, clamped to float32.
 //
 //go:noescape
-func finishEuclideanAVX512(scale float32, squaredNorm uint32, scales []float32, squaredNorms, slots []uint32, distances []float32)
+func finishEuclideanAVX512(
+	scale float32, squaredNorm uint32, scales []float32, squaredNorms, slots []uint32, distances []float32,
+)
 
 //go:noescape
 func prefetchRows(table unsafe.Pointer, rowBytes, prefixBytes int, rows []uint32)

@@ -21,7 +21,9 @@ var kernels = []struct {
 
 // newKernelTable returns a cosine table whose first rows are the extreme codes.
 func newKernelTable(t testing.TB, random *rand.Rand, dimensions int) (*CodeTable, []uint32) {
-	embeddings := [][]float32{slices.Repeat([]float32{1}, dimensions), slices.Repeat([]float32{-1}, dimensions), make([]float32, dimensions)}
+	embeddings := [][]float32{
+		slices.Repeat([]float32{1}, dimensions), slices.Repeat([]float32{-1}, dimensions), make([]float32, dimensions),
+	}
 	slots := []uint32{0, 1, 2}
 	for len(slots) < 16 {
 		embeddings, slots = append(embeddings, generateEmbedding(random, dimensions, 1)), append(slots, uint32(len(slots)))
@@ -68,7 +70,8 @@ func TestDerivedScalesMatchStoredScales(t *testing.T) {
 			table.ComputeLinkDistances(source, slots[:count], actual[:])
 			require.InDeltaSlice(t, expected[:], actual[:], 2e-7)
 			var fromAVX2 [20]float32
-			computeCosinesAVX2((*[blockBytes]byte)(table.GetCode(source).components), table.components.Items, slots[:count], fromAVX2[:])
+			computeCosinesAVX2((*[blockBytes]byte)(table.GetCode(source).components), table.components.Items,
+				slots[:count], fromAVX2[:])
 			require.Equal(t, actual, fromAVX2)
 		}
 	}
@@ -108,7 +111,8 @@ func TestEuclideanKernelAgreesWithPortable(t *testing.T) {
 		slots := make([]uint32, rapid.IntRange(1, slotCount).Draw(r, "count"))
 		for i := range slots {
 			slots[i] = uint32(slotCount - 1 - i)
-			require.NoError(r, table.Encode(&code, rapid.SliceOfN(rapid.Float32Range(-math.MaxFloat32, math.MaxFloat32), 3, 3).Draw(r, "embedding")))
+			require.NoError(r, table.Encode(&code,
+				rapid.SliceOfN(rapid.Float32Range(-math.MaxFloat32, math.MaxFloat32), 3, 3).Draw(r, "embedding")))
 			table.SetCode(slots[i], &code)
 		}
 		distances := make([]float32, len(slots)+1)

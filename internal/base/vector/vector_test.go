@@ -77,7 +77,9 @@ func TestApproximateDistancesAreClose(t *testing.T) {
 				require.NoError(t, table.EncodeQuery(&query, a))
 				table.ComputeDistances(&query, []uint32{1, 0}, distances[:])
 				table.Close()
-				unit := map[Metric]float64{Cosine: 1, L2: 3 * magnitude, Dot: 3 * magnitude * magnitude * math.Sqrt(float64(dimensions))}[metric]
+				unit := map[Metric]float64{
+					Cosine: 1, L2: 3 * magnitude, Dot: 3 * magnitude * magnitude * math.Sqrt(float64(dimensions)),
+				}[metric]
 				require.InDelta(t, ComputeDistance(metric, a, b), distances[0], 0.02*unit)
 				require.InDelta(t, ComputeDistance(metric, a, a), distances[1], 0.02*unit)
 			}
@@ -100,7 +102,8 @@ func TestLowerBoundNeverExceedsExactDistance(t *testing.T) {
 			roundedDown, roundedUp := make([]float32, dimensions), make([]float32, dimensions)
 			for i := range embedding {
 				step := float64(random.IntN(1 + random.IntN(maxComponent)))
-				roundedDown[i], roundedUp[i] = float32((step+0.4999)/maxComponent*magnitude), float32((step+0.5001)/maxComponent*magnitude)
+				roundedDown[i], roundedUp[i] =
+					float32((step+0.4999)/maxComponent*magnitude), float32((step+0.5001)/maxComponent*magnitude)
 			}
 			roundedDown[0], roundedUp[0] = float32(magnitude), float32(magnitude)
 			embeddings = append(embeddings, embedding, roundedDown, roundedUp)

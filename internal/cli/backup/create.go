@@ -46,7 +46,8 @@ type writer struct {
 }
 
 // Create writes a backup that holds each shard as of one moment after the call
-// began, or after the one that it resumes did. It refuses a location that holds a complete backup, also one that completes meanwhile.
+// began, or after the one that it resumes did.
+// It refuses a location that holds a complete backup, also one that completes meanwhile.
 func Create(ctx context.Context, config Config) (*Manifest, error) {
 	if err := checkNoManifest(ctx, config.Storage); err != nil {
 		return nil, err
@@ -142,7 +143,8 @@ func newManifest(status *lagboundv1.StatusResponse) *Manifest {
 	now, schema := time.Now().UTC(), status.GetSchema()
 	manifest := &Manifest{
 		BackupID: now.Format("20060102T150405Z-") + strings.ToLower(rand.Text()[:8]), StartedAt: now,
-		Dimensions: schema.GetDimensions(), Metric: schema.GetMetric(), Fields: map[string]string{}, LagBoundMs: status.GetLagBoundMs(),
+		Dimensions: schema.GetDimensions(), Metric: schema.GetMetric(), Fields: map[string]string{},
+		LagBoundMs: status.GetLagBoundMs(),
 	}
 	maps.Copy(manifest.Fields, schema.GetFields())
 	manifest.Text = newTextSettings(status)

@@ -34,8 +34,12 @@ func (*snapshotService) GetRoutes(context.Context, *lagboundv1.GetRoutesRequest)
 	return &lagboundv1.GetRoutesResponse{Routes: []*lagboundv1.Route{{}}}, nil
 }
 
-func (s *snapshotService) ReadBackup(_ context.Context, request *lagboundv1.ReadBackupRequest) (*lagboundv1.ReadBackupResponse, error) {
-	page := &lagboundv1.ReadBackupResponse{LastHash: 1<<64 - 1, NextCursor: map[string]string{"": "first", "first": "last"}[request.Cursor]}
+func (s *snapshotService) ReadBackup(
+	_ context.Context, request *lagboundv1.ReadBackupRequest,
+) (*lagboundv1.ReadBackupResponse, error) {
+	page := &lagboundv1.ReadBackupResponse{
+		LastHash: 1<<64 - 1, NextCursor: map[string]string{"": "first", "first": "last"}[request.Cursor],
+	}
 	if request.Cursor == "" {
 		s.snapshotCount.Add(1)
 		return page, nil
@@ -67,7 +71,10 @@ func newTestConfig(t *testing.T, service lagboundv1.LagboundServer, onPart func(
 	connection, err := client.New(client.Config{Endpoints: []string{listener.Addr().String()}})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, connection.Close()) })
-	return Config{Storage: observedStorage{directoryStorage{vfs.NewMem(), "/backup"}, onPart}, Client: connection, Concurrency: 1, PartBytes: 1}
+	return Config{
+		Storage: observedStorage{directoryStorage{vfs.NewMem(), "/backup"}, onPart}, Client: connection,
+		Concurrency: 1, PartBytes: 1,
+	}
 }
 
 // S3 may complete a request that has timed out after any later one.

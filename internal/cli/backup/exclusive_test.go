@@ -123,7 +123,9 @@ func TestS3WithoutConditionalWritesNeedsASingleWriter(t *testing.T) {
 }
 
 func TestRetriedManifestWriteSucceeds(t *testing.T) {
-	for code, statusCode := range map[string]int{"InternalError": http.StatusInternalServerError, "ConditionalRequestConflict": http.StatusConflict} {
+	for code, statusCode := range map[string]int{
+		"InternalError": http.StatusInternalServerError, "ConditionalRequestConflict": http.StatusConflict,
+	} {
 		t.Run(code, func(t *testing.T) {
 			var attemptCount atomic.Int32
 			config := newStorageConfig(t, openMockBucket(t, func(writer http.ResponseWriter, storeObject func()) bool {

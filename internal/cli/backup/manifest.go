@@ -189,7 +189,8 @@ func ReadManifest(ctx context.Context, storage Storage) (*Manifest, error) {
 	}
 	digest, err := manifest.computeDigest()
 	if err == nil && digest != manifest.SHA256 {
-		err = fmt.Errorf("%w: %s has the SHA-256 digest %s, expected %s", safefile.ErrCorrupt, manifestName, digest, manifest.SHA256)
+		err = fmt.Errorf("%w: %s has the SHA-256 digest %s, expected %s",
+			safefile.ErrCorrupt, manifestName, digest, manifest.SHA256)
 	}
 	return manifest, err
 }

@@ -25,7 +25,9 @@ const (
 const releaseTimeout = 10 * time.Second
 
 // visitParts calls visit, concurrently, with the verified content of each part.
-func visitParts(ctx context.Context, config Config, manifest *Manifest, visit func(context.Context, *progress, Part, []byte) error) error {
+func visitParts(
+	ctx context.Context, config Config, manifest *Manifest, visit func(context.Context, *progress, Part, []byte) error,
+) error {
 	// Neighboring parts belong to one shard, so a random order spreads the load.
 	parts := slices.Clone(manifest.Parts)
 	rand.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
@@ -113,8 +115,9 @@ func CheckExpiryNotRestored(ctx context.Context, connection *client.Client, mani
 	if current := newManifest(status).Expiry; current == nil || *current != *manifest.getRestoredExpiry() {
 		return nil
 	}
-	return errors.New("--no-expiry is given, but the cluster has the backup's schedule, which the interrupted restore may have set: " +
-		"run `lagbound expiry clear` first, or omit --no-expiry to keep it")
+	return errors.New(
+		"--no-expiry is given, but the cluster has the backup's schedule, which the interrupted restore may have set: " +
+			"run `lagbound expiry clear` first, or omit --no-expiry to keep it")
 }
 
 // restoreExpiry sets the backup's schedule, unless the cluster has one. A cluster checks
@@ -150,7 +153,9 @@ func restorePart(
 	sendBatch := func() error {
 		for batchBytes = 0; len(batch) > 0; {
 			count := min(len(batch), maxCount)
-			_, err := connection.RestoreRecords(ctx, &lagboundv1.RestoreRecordsRequest{BackupId: manifest.BackupID, Records: batch[:count]})
+			_, err := connection.RestoreRecords(ctx, &lagboundv1.RestoreRecordsRequest{
+				BackupId: manifest.BackupID, Records: batch[:count],
+			})
 			switch {
 			case err == nil:
 				counter.add(countLiveRecords(batch[:count]))

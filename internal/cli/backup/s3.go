@@ -80,7 +80,8 @@ func newS3Storage(bucketAndPrefix string, config S3Config) (Storage, error) {
 	base := &url.URL{Scheme: "https", Host: getAmazonHost(config.Region)}
 	switch {
 	case config.Endpoint != "":
-		if base, err = url.Parse(config.Endpoint); err != nil || base.Host == "" || base.Scheme != "http" && base.Scheme != "https" {
+		if base, err = url.Parse(config.Endpoint); err != nil || base.Host == "" ||
+			base.Scheme != "http" && base.Scheme != "https" {
 			return nil, fmt.Errorf("--s3-endpoint is %q, expected a URL such as https://s3.example.com", config.Endpoint)
 		}
 	case !strings.Contains(bucket, "."):
@@ -89,7 +90,9 @@ func newS3Storage(bucketAndPrefix string, config S3Config) (Storage, error) {
 	}
 	base.Path = path.Join("/", base.Path, bucket, prefix)
 	// A redirect would send the signed request to a host that the user did not name.
-	client := &http.Client{Timeout: s3RequestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	client := &http.Client{Timeout: s3RequestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error {
+		return http.ErrUseLastResponse
+	}}
 	setWindow := func(options *aws.CredentialsCacheOptions) { options.ExpiryWindow = credentialsExpiryWindow }
 	return &s3Storage{
 		config: config, location: "s3://" + strings.TrimSuffix(bucketAndPrefix, "/"), base: *base, client: client,
@@ -181,7 +184,9 @@ func (s *s3Storage) DiscardObject(ctx context.Context, name string) {
 	_, _, _ = s.send(ctx, http.MethodDelete, name, nil, nil)
 }
 
-func (s *s3Storage) sendWithRetries(ctx context.Context, method, name string, header http.Header, body []byte) ([]byte, error) {
+func (s *s3Storage) sendWithRetries(
+	ctx context.Context, method, name string, header http.Header, body []byte,
+) ([]byte, error) {
 	for start, backoff := time.Now(), s3FirstBackoff; ; backoff = min(2*backoff, s3MaxBackoff) {
 		data, isRetryable, err := s.send(ctx, method, name, header, body)
 		if err == nil {
@@ -201,7 +206,9 @@ func (s *s3Storage) sendWithRetries(ctx context.Context, method, name string, he
 	}
 }
 
-func (s *s3Storage) send(ctx context.Context, method, name string, header http.Header, body []byte) (data []byte, isRetryable bool, err error) {
+func (s *s3Storage) send(
+	ctx context.Context, method, name string, header http.Header, body []byte,
+) (data []byte, isRetryable bool, err error) {
 	target := s.base
 	target.Path = path.Join(target.Path, name)
 	target.RawPath = httpbinding.EscapePath(target.Path, false)
@@ -253,7 +260,8 @@ func checkS3Response(response *http.Response, body []byte) (isRetryable bool, er
 		Code, Message string
 	}
 	hasError := xml.Unmarshal(body, &failure) == nil
-	isRetryable = isOK || response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests ||
+	isRetryable = isOK || response.StatusCode >= http.StatusInternalServerError ||
+		response.StatusCode == http.StatusTooManyRequests ||
 		failure.Code == "RequestTimeout" || failure.Code == "ConditionalRequestConflict"
 	switch {
 	case response.StatusCode == http.StatusPreconditionFailed:

@@ -21,7 +21,9 @@ import (
 func openMockS3(t *testing.T, handle http.HandlerFunc) Storage {
 	server := httptest.NewServer(handle)
 	t.Cleanup(server.Close)
-	storage, err := OpenStorage("s3://bucket/prefix", S3Config{Endpoint: server.URL, Region: "us-east-1", AccessKeyID: "key", SecretAccessKey: "secret"})
+	storage, err := OpenStorage("s3://bucket/prefix", S3Config{
+		Endpoint: server.URL, Region: "us-east-1", AccessKeyID: "key", SecretAccessKey: "secret",
+	})
 	require.NoError(t, err)
 	return storage
 }
@@ -78,7 +80,9 @@ func TestDefaultEndpointIsInTheRegionsPartition(t *testing.T) {
 		{"a", "cn-north-1", "https://a.s3.cn-north-1.amazonaws.com.cn/prefix"},
 		{"a", "eusc-de-east-1", "https://a.s3.eusc-de-east-1.amazonaws.eu/prefix"},
 	} {
-		storage, err := newS3Storage(test.bucket+"/prefix", S3Config{Region: test.region, AccessKeyID: "key", SecretAccessKey: "secret"})
+		storage, err := newS3Storage(test.bucket+"/prefix", S3Config{
+			Region: test.region, AccessKeyID: "key", SecretAccessKey: "secret",
+		})
 		require.NoError(t, err)
 		require.Equal(t, test.expected, storage.(*s3Storage).base.String())
 	}

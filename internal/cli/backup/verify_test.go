@@ -15,7 +15,9 @@ import (
 func TestVerifyComparesTheTypesOfValuesWithTheManifest(t *testing.T) {
 	config := Config{Storage: directoryStorage{vfs.NewMem(), "/backup"}, Concurrency: 1}
 	var buffer bytes.Buffer
-	_, err := protodelim.MarshalTo(&buffer, &lagboundv1.Record{Id: "a", Fields: client.Fields{"sizes": client.KeywordList("41")}})
+	_, err := protodelim.MarshalTo(&buffer, &lagboundv1.Record{
+		Id: "a", Fields: client.Fields{"sizes": client.KeywordList("41")},
+	})
 	require.NoError(t, err)
 	part, err := writePart(t.Context(), config.Storage, "1.part", buffer.Bytes(), 1)
 	require.NoError(t, err)

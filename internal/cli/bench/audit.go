@@ -37,7 +37,9 @@ func (r *runner) readBack(ctx context.Context) error {
 			}
 			listing, isLive := r.model.GetListing(uint32(slot))
 			for generation := range listing.Generation + 1 {
-				identities = append(identities, workload.Identity{Partition: listing.Partition, Slot: listing.Slot, Generation: generation})
+				identities = append(identities, workload.Identity{
+					Partition: listing.Partition, Slot: listing.Slot, Generation: generation,
+				})
 			}
 			if isLive {
 				liveCount++
@@ -59,7 +61,8 @@ func (r *runner) readBack(ctx context.Context) error {
 	}
 	liveCount, unresolvedCount := r.model.GetLiveCount(), r.model.GetUnresolvedCount()
 	if difference := int64(actualCount) - liveCount; max(difference, -difference) > unresolvedCount {
-		r.reportViolation(fmt.Errorf("count is %d; expected %d, with %d unresolved writes", actualCount, liveCount, unresolvedCount))
+		r.reportViolation(fmt.Errorf("count is %d; expected %d, with %d unresolved writes",
+			actualCount, liveCount, unresolvedCount))
 	}
 	results, err := exchangeValues(ctx, r, "read-back", ReadBackResult{
 		LiveCount: liveIDCount.Load(), DeletedCount: idCount.Load() - liveIDCount.Load(),
@@ -109,5 +112,7 @@ func (r *runner) measureVerify(ctx context.Context, service service) (VerifyResu
 	if err == nil && !response.GetConsistent() {
 		r.reportViolation(fmt.Errorf("verify is inconsistent: %v", response))
 	}
-	return VerifyResult{Consistent: response.GetConsistent(), RecordCount: response.GetRecordCount(), Seconds: time.Since(start).Seconds()}, err
+	return VerifyResult{
+		Consistent: response.GetConsistent(), RecordCount: response.GetRecordCount(), Seconds: time.Since(start).Seconds(),
+	}, err
 }

@@ -91,7 +91,8 @@ func (r *runner) prepareModel(ctx context.Context) error {
 	}
 	schema := status.GetSchema()
 	for name, expected := range map[string]string{
-		workload.SellerField: "keyword", workload.CategoryField: "keyword", workload.PriceField: "int64", workload.ExpiresAtField: "int64",
+		workload.SellerField: "keyword", workload.CategoryField: "keyword", workload.PriceField: "int64",
+		workload.ExpiresAtField: "int64",
 	} {
 		if actual := schema.GetFields()[name]; actual != expected {
 			return fmt.Errorf("the schema's field %s has type %q; expected %q, as in the default schema", name, actual, expected)

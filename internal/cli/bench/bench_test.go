@@ -44,7 +44,9 @@ func TestCorrectClusterHasNoViolation(t *testing.T) {
 	for _, byClient := range []bool{false, true} {
 		config := newTestConfig(t, cluster)
 		config.Burst = Burst{Factor: 3, Start: 100 * time.Millisecond, Length: 100 * time.Millisecond}
-		config.Purge = PurgeSchedule{Fraction: 0.2, Starts: []time.Duration{0, 300 * time.Millisecond}, ByClient: byClient, Nearest: byClient}
+		config.Purge = PurgeSchedule{
+			Fraction: 0.2, Starts: []time.Duration{0, 300 * time.Millisecond}, ByClient: byClient, Nearest: byClient,
+		}
 		config.RecallAfterLoad, config.SearchOnlyDuration = true, 100*time.Millisecond
 		report, err := Run(t.Context(), config)
 		require.NoError(t, err)
@@ -81,7 +83,8 @@ func TestCorrectClusterHasNoViolation(t *testing.T) {
 func TestPlantedDefectsAreViolations(t *testing.T) {
 	testtier.RequireIntegration(t)
 	for defect, expected := range map[defect]string{
-		losesEdits: "stale", ignoresDeletes: "deleted", omitsFromIndex: "lag bound exceeded", exceedsMemoryLimit: "peak RSS", failsVerify: "inconsistent",
+		losesEdits: "stale", ignoresDeletes: "deleted", omitsFromIndex: "lag bound exceeded", exceedsMemoryLimit: "peak RSS",
+		failsVerify: "inconsistent",
 	} {
 		t.Run(string(defect), func(t *testing.T) {
 			t.Parallel()
@@ -239,7 +242,10 @@ func TestClusterWithOtherRecordsIsRefused(t *testing.T) {
 
 func TestNodeUsageAccumulatesAcrossRestarts(t *testing.T) {
 	var usage NodeUsage
-	for _, status := range []*lagboundv1.NodeStatus{{CpuSeconds: 2, PeakMemoryBytes: 5}, {CpuSeconds: 10, PeakMemoryBytes: 9}, {CpuSeconds: 1, PeakMemoryBytes: 3}, {CpuSeconds: 4}} {
+	for _, status := range []*lagboundv1.NodeStatus{
+		{CpuSeconds: 2, PeakMemoryBytes: 5}, {CpuSeconds: 10, PeakMemoryBytes: 9},
+		{CpuSeconds: 1, PeakMemoryBytes: 3}, {CpuSeconds: 4},
+	} {
 		usage.addStatus(status)
 	}
 	require.Equal(t, NodeUsage{CPUSeconds: 14, PeakMemoryBytes: 9, RestartCount: 1, processCPUSeconds: 4}, usage)
@@ -251,7 +257,9 @@ func TestOpenLoopKeepsItsScheduleWhileRequestsBlock(t *testing.T) {
 	var offsetSum atomic.Int64
 	skippedCount := 0
 	openLoop{
-		start: start, duration: 10 * time.Second, rate: 1, maxInFlight: 4, burst: Burst{Factor: 2, Start: 2 * time.Second, Length: 3 * time.Second},
+		start: start, duration: 10 * time.Second, rate: 1, maxInFlight: 4, burst: Burst{
+			Factor: 2, Start: 2 * time.Second, Length: 3 * time.Second,
+		},
 		send: func(scheduled time.Time) {
 			offsetSum.Add(int64(scheduled.Sub(start)))
 			<-released

@@ -134,37 +134,44 @@ func (c *Config) Validate() error {
 	}
 	require(c.RecordCount >= 0 && c.RecordCount <= 1<<31, "records", c.RecordCount, "0 to 2147483648")
 	require(c.Partition >= 0 && c.Partition < c.PartitionCount && c.PartitionCount <= maxPartitionCount,
-		"partition", fmt.Sprintf("%d/%d", c.Partition, c.PartitionCount), fmt.Sprintf("i/n with 0 <= i < n <= %d", maxPartitionCount))
+		"partition", fmt.Sprintf("%d/%d", c.Partition, c.PartitionCount),
+		fmt.Sprintf("i/n with 0 <= i < n <= %d", maxPartitionCount))
 	require(t.Duration >= 0, "duration", t.Duration, "at least 0")
 	require(t.Concurrency > 0, "concurrency", t.Concurrency, "at least 1")
 	require(t.MaxInFlight > 0, "max-in-flight", t.MaxInFlight, "at least 1")
 	require(t.PayloadBytes >= 0 && t.PayloadBytes <= record.MaxPayloadBytes,
 		"payload-bytes", t.PayloadBytes, fmt.Sprintf("0 to %d", record.MaxPayloadBytes))
-	require(t.BatchSize > 0 && t.BatchSize <= record.MaxBatchSize, "batch-size", t.BatchSize, fmt.Sprintf("1 to %d", record.MaxBatchSize))
+	require(t.BatchSize > 0 && t.BatchSize <= record.MaxBatchSize, "batch-size", t.BatchSize,
+		fmt.Sprintf("1 to %d", record.MaxBatchSize))
 	require(t.SearchK > 0 && t.SearchK <= record.MaxResultCount, "k", t.SearchK, fmt.Sprintf("1 to %d", record.MaxResultCount))
 	require(c.RecallQueryCount >= 0, "recall-queries", c.RecallQueryCount, "at least 0")
 	require(c.ReadBackFraction >= 0 && c.ReadBackFraction <= 1, "read-back-fraction", c.ReadBackFraction, "0 to 1")
 	require(c.SearchOnlyDuration >= 0, "search-only-duration", c.SearchOnlyDuration, "at least 0")
-	require(c.WriteTimeout > 0 && c.WriteTimeout <= client.MaxWriteTimeout, "write-timeout", c.WriteTimeout, "above 0 and at most "+client.MaxWriteTimeout.String())
+	require(c.WriteTimeout > 0 && c.WriteTimeout <= client.MaxWriteTimeout, "write-timeout", c.WriteTimeout,
+		"above 0 and at most "+client.MaxWriteTimeout.String())
 	require(!c.PagesByClass || c.PagesDuration > 0, "pages-duration", c.PagesDuration, "above 0 with --pages-by-class")
 	require(c.PagesDuration == 0 ||
 		c.PagesDuration > 0 && c.PartitionCount == 1 && c.RecallQueryCount > 0 && c.MatrixCellDuration == 0,
 		"pages-duration", c.PagesDuration, "at least 0, with at least 1 of --recall-queries, and no --partition or --matrix")
 	require(c.SettleTimeout > 0, "settle-timeout", c.SettleTimeout, "above 0")
-	require(c.MatrixCellDuration == 0 || !c.hasRunPhase() && !c.RecallAfterLoad && c.PartitionCount == 1 && c.RecallQueryCount > 0, "matrix", true,
+	require(c.MatrixCellDuration == 0 ||
+		!c.hasRunPhase() && !c.RecallAfterLoad && c.PartitionCount == 1 && c.RecallQueryCount > 0, "matrix", true,
 		"at least 1 of --recall-queries, and no --duration, purge, fault, --recall-after-load or --partition with it")
 
 	withinRun := fmt.Sprintf("0 to --duration (%s)", t.Duration)
 	if c.Burst.Factor != 0 {
 		require(c.Burst.Factor >= 1 && c.Burst.Factor <= 1000, "burst-factor", c.Burst.Factor, "1 to 1000")
-		require(!t.ClosedLoop && t.Rates.Changes > 0, "burst-factor", c.Burst.Factor, "a --rate above 0 and no --closed-loop with it")
+		require(!t.ClosedLoop && t.Rates.Changes > 0, "burst-factor", c.Burst.Factor,
+			"a --rate above 0 and no --closed-loop with it")
 		require(c.Burst.Start >= 0 && c.Burst.Start < t.Duration, "burst-start", c.Burst.Start, withinRun)
-		require(c.Burst.Length > 0 && c.Burst.Start+c.Burst.Length <= t.Duration, "burst-length", c.Burst.Length, "above 0, ending within --duration")
+		require(c.Burst.Length > 0 && c.Burst.Start+c.Burst.Length <= t.Duration, "burst-length", c.Burst.Length,
+			"above 0, ending within --duration")
 	}
 	require(c.Purge.Fraction >= 0 && c.Purge.Fraction <= 1, "purge-fraction", c.Purge.Fraction, "0 to 1")
 	if starts := c.Purge.Starts; len(starts) > 0 {
 		require(c.Purge.Fraction != 0, "purge-fraction", 0, "above 0 with --purge-start")
-		require(len(starts) <= workload.MaxPurgeCount && slices.IsSorted(starts) && starts[0] >= 0 && slices.Max(starts) <= t.Duration,
+		require(len(starts) <= workload.MaxPurgeCount && slices.IsSorted(starts) && starts[0] >= 0 &&
+			slices.Max(starts) <= t.Duration,
 			"purge-start", starts, fmt.Sprintf("at most %d ascending times from %s", workload.MaxPurgeCount, withinRun))
 	}
 	require(c.WindowLength == 0 || c.WindowLength >= time.Second && c.WindowLength <= t.Duration && c.PartitionCount == 1,
@@ -178,7 +185,8 @@ func (c *Config) Validate() error {
 		require(steps.Duration > 0, "step-duration", steps.Duration, "above 0")
 	}
 	for _, fault := range c.Faults {
-		require(fault.Time >= 0 && fault.Time <= t.Duration, string(fault.Kind), fault.Node+"@"+fault.Time.String(), "a time from "+withinRun)
+		require(fault.Time >= 0 && fault.Time <= t.Duration, string(fault.Kind), fault.Node+"@"+fault.Time.String(),
+			"a time from "+withinRun)
 		require(fault.Downtime >= 0, "kill-downtime", fault.Downtime, "at least 0")
 	}
 	return errors.Join(problems...)

@@ -74,7 +74,9 @@ func (r *runner) measureFailover(ctx context.Context, failed []*localcluster.Nod
 func (r *runner) searchUntilAnswered(ctx context.Context, endpoint *client.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	request, read := &model.Request{Limit: recallK, Embedding: r.generator.ComputeQuery(r.newRandom().Uint64())}, r.model.BeginRead()
+	request, read := &model.Request{
+		Limit: recallK, Embedding: r.generator.ComputeQuery(r.newRandom().Uint64()),
+	}, r.model.BeginRead()
 	defer read.End()
 	for {
 		response, err := endpoint.Search(ctx, r.buildSearch(request))

@@ -60,7 +60,9 @@ func startFakeCluster(t *testing.T, defect defect) *fakeCluster {
 		defect: defect, endpoint: listener.Addr().String(),
 		records: map[string]*lagboundv1.Record{}, results: map[string]*lagboundv1.OperationResult{},
 	}
-	server := grpc.NewServer(grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	server := grpc.NewServer(grpc.UnaryInterceptor(func(
+		ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
+	) (any, error) {
 		f.mutex.Lock()
 		f.requestCount++
 		response, err := handler(ctx, request)
@@ -98,7 +100,10 @@ func (f *fakeCluster) applyOperation(operation *lagboundv1.Operation) *lagboundv
 	f.lastVersion++
 	id := operation.GetId()
 	previous := f.records[id]
-	next := &lagboundv1.Record{Id: id, Version: f.lastVersion, Fields: operation.GetFields(), Embedding: operation.GetEmbedding(), Payload: operation.GetPayload()}
+	next := &lagboundv1.Record{
+		Id: id, Version: f.lastVersion, Fields: operation.GetFields(), Embedding: operation.GetEmbedding(),
+		Payload: operation.GetPayload(),
+	}
 	switch kind := operation.GetOp(); {
 	case kind == lagboundv1.OperationKind_OPERATION_KIND_PUT:
 		f.records[id] = next
@@ -145,7 +150,9 @@ func matchesCondition(value *lagboundv1.Value, condition *lagboundv1.Condition) 
 func (f *fakeCluster) findMatches(filter map[string]*lagboundv1.Condition) []*lagboundv1.Record {
 	matches := slices.Collect(maps.Values(f.records))
 	for name, condition := range filter {
-		matches = slices.DeleteFunc(matches, func(r *lagboundv1.Record) bool { return !matchesCondition(r.GetFields()[name], condition) })
+		matches = slices.DeleteFunc(matches, func(r *lagboundv1.Record) bool {
+			return !matchesCondition(r.GetFields()[name], condition)
+		})
 	}
 	return matches
 }
@@ -164,7 +171,8 @@ func (f *fakeCluster) Query(_ context.Context, request *lagboundv1.QueryRequest)
 	}
 	matches := f.findMatches(request.GetFilter())
 	slices.SortFunc(matches, func(a, b *lagboundv1.Record) int {
-		return cmp.Or(cmp.Compare(a.GetFields()["price"].GetInt64(), b.GetFields()["price"].GetInt64()), cmp.Compare(a.GetId(), b.GetId()))
+		return cmp.Or(cmp.Compare(a.GetFields()["price"].GetInt64(), b.GetFields()["price"].GetInt64()),
+			cmp.Compare(a.GetId(), b.GetId()))
 	})
 	// The length of a cursor is its offset.
 	first := len(request.GetCursor())
@@ -184,7 +192,9 @@ func (f *fakeCluster) Search(_ context.Context, request *lagboundv1.SearchReques
 	for _, match := range f.findMatches(request.GetFilter()) {
 		if match.Embedding != nil {
 			distance := vector.ComputeDistance(vector.Cosine, request.GetEmbedding(), match.Embedding)
-			results = append(results, &lagboundv1.Record{Id: match.Id, Version: match.Version, Fields: match.Fields, Distance: proto.Float32(distance)})
+			results = append(results, &lagboundv1.Record{
+				Id: match.Id, Version: match.Version, Fields: match.Fields, Distance: proto.Float32(distance),
+			})
 		}
 	}
 	slices.SortFunc(results, func(a, b *lagboundv1.Record) int { return cmp.Compare(a.GetDistance(), b.GetDistance()) })
@@ -194,7 +204,9 @@ func (f *fakeCluster) Search(_ context.Context, request *lagboundv1.SearchReques
 	return &lagboundv1.SearchResponse{Records: results[:min(len(results), int(request.GetK()))]}, nil
 }
 
-func (f *fakeCluster) CreatePurge(_ context.Context, request *lagboundv1.CreatePurgeRequest) (*lagboundv1.CreatePurgeResponse, error) {
+func (f *fakeCluster) CreatePurge(
+	_ context.Context, request *lagboundv1.CreatePurgeRequest,
+) (*lagboundv1.CreatePurgeResponse, error) {
 	for _, match := range f.findMatches(request.GetFilter()) {
 		delete(f.records, match.GetId())
 	}
@@ -211,7 +223,10 @@ func (f *fakeCluster) Verify(context.Context, *lagboundv1.VerifyRequest) (*lagbo
 
 // Status reports one microsecond of CPU time per applied operation.
 func (f *fakeCluster) Status(context.Context, *lagboundv1.StatusRequest) (*lagboundv1.StatusResponse, error) {
-	node := &lagboundv1.NodeStatus{Name: "n1", HttpAddress: f.httpAddress, CpuSeconds: 1 + float64(f.lastVersion)/1e6, PeakMemoryBytes: 100, MemoryLimitBytes: 100}
+	node := &lagboundv1.NodeStatus{
+		Name: "n1", HttpAddress: f.httpAddress, CpuSeconds: 1 + float64(f.lastVersion)/1e6, PeakMemoryBytes: 100,
+		MemoryLimitBytes: 100,
+	}
 	node.WrittenBytes = 100 * f.lastVersion
 	if f.defect == exceedsMemoryLimit {
 		node.PeakMemoryBytes++

@@ -176,7 +176,9 @@ func (r *runner) resolveNode(ctx context.Context, fault Fault) (string, error) {
 // runFaults executes the faults in order of time. A fault's period lasts until the
 // failed nodes are ready or the next fault begins.
 func (r *runner) runFaults(ctx context.Context, start time.Time) error {
-	faults := slices.SortedStableFunc(slices.Values(r.config.Faults), func(a, b Fault) int { return cmp.Compare(a.Time, b.Time) })
+	faults := slices.SortedStableFunc(slices.Values(r.config.Faults), func(a, b Fault) int {
+		return cmp.Compare(a.Time, b.Time)
+	})
 	for index, fault := range faults {
 		if !concurrent.Sleep(ctx, time.Until(start.Add(fault.Time))) {
 			return context.Cause(ctx)

@@ -81,7 +81,8 @@ func (m matrixRun) runCell(ctx context.Context, name string, send func(target ta
 	end := time.Now().Add(m.config.MatrixCellDuration)
 	for round := 0; round < minCellRoundCount || round < maxCellRoundCount && time.Now().Before(end); round++ {
 		for i, service := range m.services {
-			if err := cmp.Or(send(target{service, protocolNames[i] + " " + name}, round*len(m.services)+i), context.Cause(ctx)); err != nil {
+			if err := cmp.Or(send(target{service, protocolNames[i] + " " + name}, round*len(m.services)+i),
+				context.Cause(ctx)); err != nil {
 				return fmt.Errorf("%s over %s: %w", name, protocolNames[i], err)
 			}
 		}
@@ -115,7 +116,9 @@ func (m matrixRun) measureRequests(ctx context.Context) (rows []RequestRow, err 
 		{"price edit", newWriter(workload.PriceEdit)},
 		{"delete", newWriter(workload.Delete)},
 	} {
-		if err := m.runCell(ctx, request.name, func(target target, _ int) error { return request.send(ctx, target, time.Now()) }); err != nil {
+		if err := m.runCell(ctx, request.name, func(target target, _ int) error {
+			return request.send(ctx, target, time.Now())
+		}); err != nil {
 			return rows, err
 		}
 		rows = append(rows, RequestRow{request.name, m.getCell(request.name)})

@@ -132,7 +132,9 @@ func (f filterRun) readPages(ctx context.Context, target target) error {
 		return workload.DecodeFields(record.GetFields()).Price == price
 	}
 	if !slices.EqualFunc(records, f.prices, hasPrice) {
-		f.reportViolation(fmt.Errorf("incomplete result: the %d records in the pages of class %q do not have the %d lowest prices", len(records), f.class.Name, len(f.prices)))
+		f.reportViolation(
+			fmt.Errorf("incomplete result: the %d records in the pages of class %q do not have the %d lowest prices",
+				len(records), f.class.Name, len(f.prices)))
 	}
 	return nil
 }

@@ -13,7 +13,8 @@ func (m *Matrix) writeTable(output io.Writer) error {
 	w := tabwriter.NewWriter(output, 0, 0, 1, ' ', 0)
 	fmt.Fprintln(w, "p50/p99 ms\tcount\tHTTP\tpage 1\tHTTP\tpages 2-5\tHTTP\tk=10\tHTTP\tk=100\tHTTP\trecall")
 	for _, row := range m.Filters {
-		cells, recalls := []string{row.Class, formatCell(row.Count), formatCell(row.FirstPage), formatCell(row.LaterPages)}, []string(nil)
+		cells, recalls :=
+			[]string{row.Class, formatCell(row.Count), formatCell(row.FirstPage), formatCell(row.LaterPages)}, []string(nil)
 		for _, search := range row.Searches {
 			recall := "-"
 			if search.Recall != nil {
@@ -29,8 +30,10 @@ func (m *Matrix) writeTable(output io.Writer) error {
 	}
 	fmt.Fprintf(w, "verify, s\t%s\t%s\n", formatNumber(m.Verify[0].Seconds), formatNumber(m.Verify[1].Seconds))
 	for _, row := range m.Restarts {
-		fmt.Fprintf(w, "restart after %s, s: read %s, HTTP %s; search %s, HTTP %s; ready %s\n", row.Signal, formatNumber(row.FirstRead[0]),
-			formatNumber(row.FirstRead[1]), formatNumber(row.FirstSearch[0]), formatNumber(row.FirstSearch[1]), formatNumber(row.ReadySeconds))
+		fmt.Fprintf(w, "restart after %s, s: read %s, HTTP %s; search %s, HTTP %s; ready %s\n",
+			row.Signal, formatNumber(row.FirstRead[0]),
+			formatNumber(row.FirstRead[1]), formatNumber(row.FirstSearch[0]), formatNumber(row.FirstSearch[1]),
+			formatNumber(row.ReadySeconds))
 	}
 	return w.Flush()
 }

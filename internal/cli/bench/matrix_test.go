@@ -19,7 +19,9 @@ import (
 
 // startHTTP serves the cluster through the real HTTP handler.
 func (f *fakeCluster) startHTTP(t *testing.T) {
-	handler := httpapi.NewServer(httpapi.Config{Service: f, Budget: memory.NewBudget("request", 32<<20), Logger: slog.New(slog.DiscardHandler)}).Handler
+	handler := httpapi.NewServer(httpapi.Config{
+		Service: f, Budget: memory.NewBudget("request", 32<<20), Logger: slog.New(slog.DiscardHandler),
+	}).Handler
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
@@ -52,7 +54,9 @@ func TestMatrixMeasuresEveryCell(t *testing.T) {
 	for protocol := range protocolNames {
 		require.EqualValues(t, 4*minCellRoundCount, report.Matrix.Filters[0].LaterPages[protocol].Succeeded)
 		for _, row := range report.Matrix.Filters {
-			for _, cell := range []ByProtocol[RequestStats]{row.Count, row.FirstPage, row.Searches[0].Latency, row.Searches[1].Latency} {
+			for _, cell := range []ByProtocol[RequestStats]{
+				row.Count, row.FirstPage, row.Searches[0].Latency, row.Searches[1].Latency,
+			} {
 				require.EqualValues(t, minCellRoundCount, cell[protocol].Succeeded, row.Class)
 			}
 			expected := new(1.0)

@@ -147,7 +147,8 @@ func (m *monitor) appendSample(ctx context.Context, second float64) {
 	}
 	m.timeline = append(m.timeline, sample)
 	if len(m.timeline)%progressSampleCount == 0 || sample.Phase != previous.Phase {
-		m.runner.printProgress("%5.0fs %-12s %7.0f changes/s  unserved %5.1f%%  %s", second, sample.Phase, sample.Goodput, 100*writes.computeUnservedShare(), clusterText)
+		m.runner.printProgress("%5.0fs %-12s %7.0f changes/s  unserved %5.1f%%  %s",
+			second, sample.Phase, sample.Goodput, 100*writes.computeUnservedShare(), clusterText)
 	}
 }
 
@@ -163,7 +164,9 @@ func (m *monitor) sampleStatus(ctx context.Context) (*ClusterSample, error) {
 	if len(status.GetMissingShards()) == 0 { // Otherwise a node that is cut off has answered.
 		m.runner.windows.Load().recordHealth(status.GetMaxIndexLagMs(), 0)
 	}
-	sample := &ClusterSample{MaxIndexLagMs: status.GetMaxIndexLagMs(), RecordCount: status.GetRecordCount(), TombstoneCount: status.GetTombstoneCount()}
+	sample := &ClusterSample{
+		MaxIndexLagMs: status.GetMaxIndexLagMs(), RecordCount: status.GetRecordCount(), TombstoneCount: status.GetTombstoneCount(),
+	}
 	for _, node := range status.GetNodes() {
 		if node.GetState() == lagboundv1.NodeState_NODE_STATE_DOWN || node.GetCpuSeconds() == 0 {
 			sample.DownNodeCount++

@@ -151,7 +151,8 @@ func (r *runner) measurePagesCases(ctx context.Context, cases []*pagesCase, phas
 			})
 		})
 	}
-	phase.SearchesAlone, phase.SearchesBesideFacets = recorder.computeStats(searchAlone), recorder.computeStats(searchBesideFacets)
+	phase.SearchesAlone, phase.SearchesBesideFacets =
+		recorder.computeStats(searchAlone), recorder.computeStats(searchBesideFacets)
 	phase.FacetsPerSecond = float64(recorder.computeStats(facetsBesideSearch).Succeeded) / r.config.PagesDuration.Seconds()
 	return nil
 }

@@ -49,7 +49,9 @@ func (r *runner) summarizeWrites(ctx context.Context, m measurement) (*WritePhas
 		return nil, err
 	}
 	seconds := time.Since(m.start).Seconds()
-	return &WritePhase{ChangeCount: changeCount, SecondsUntilSearchable: seconds, ChangesPerSecond: divide(float64(changeCount), seconds)}, nil
+	return &WritePhase{
+		ChangeCount: changeCount, SecondsUntilSearchable: seconds, ChangesPerSecond: divide(float64(changeCount), seconds),
+	}, nil
 }
 
 // waitUntilSearchable returns when the indexes cover every acknowledged change.
@@ -88,7 +90,8 @@ func (r *runner) finishWrites(ctx context.Context, m measurement, phase *WritePh
 		}
 		// A replica that still lacks a change of the phase lags by more than the time since its end.
 		hasBacklog := int64(sample.MaxIndexLagMs) > sampleStart.Sub(start).Milliseconds()
-		if !hasBacklog && sample.TombstoneCount == 0 && sample.RecoveringReplicaCount == 0 || time.Since(start) > r.config.SettleTimeout {
+		if !hasBacklog && sample.TombstoneCount == 0 && sample.RecoveringReplicaCount == 0 ||
+			time.Since(start) > r.config.SettleTimeout {
 			phase.SettleSeconds, phase.RemainingTombstoneCount = time.Since(start).Seconds(), sample.TombstoneCount
 			phase.CPUSeconds = sample.CPUSeconds - m.sample.CPUSeconds
 			phase.WrittenBytes = sample.WrittenBytes - m.sample.WrittenBytes

@@ -56,7 +56,9 @@ func (r *runner) sendProbe(ctx context.Context) {
 		return // Another write has already changed it.
 	}
 	fields := r.generator.ComputeFields(listing)
-	p.filter = workload.Filter{Seller: fields.Seller, ExpiresAt: workload.Range{Min: fields.ExpiresAt, End: fields.ExpiresAt + 1}}
+	p.filter = workload.Filter{
+		Seller: fields.Seller, ExpiresAt: workload.Range{Min: fields.ExpiresAt, End: fields.ExpiresAt + 1},
+	}
 
 	var polls sync.WaitGroup
 	endpoints := r.clients.byEndpoint

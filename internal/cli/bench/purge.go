@@ -32,9 +32,10 @@ func (r *runner) runPurges(ctx context.Context, start time.Time) error {
 		purgeStart := time.Now()
 		r.recorder.Load().setEvent("purge", true)
 		if r.config.Purge.ByClient {
-			err = processRanges(ctx, r.config.Traffic.Concurrency, len(purge.Slots), r.computePacedBatchSize(), func(first, end int) error {
-				return r.sendPaced(ctx, r.clients.newTarget(purgeDeleteRequest), purge.PlanDeletes(first, end)).err
-			})
+			err = processRanges(ctx, r.config.Traffic.Concurrency, len(purge.Slots), r.computePacedBatchSize(),
+				func(first, end int) error {
+					return r.sendPaced(ctx, r.clients.newTarget(purgeDeleteRequest), purge.PlanDeletes(first, end)).err
+				})
 		} else {
 			err = r.runPurgeJobInTurn(ctx, index, purge)
 		}
@@ -109,13 +110,15 @@ func (r *runner) runPurgeJob(ctx context.Context, filter client.Filter) error {
 			}
 		}
 		code := client.GetCode(err)
-		isRetryable := ctx.Err() == nil && (code == client.Unavailable || code == client.Overloaded || code == client.OutcomeUnknown)
+		isRetryable := ctx.Err() == nil &&
+			(code == client.Unavailable || code == client.Overloaded || code == client.OutcomeUnknown)
 		isStalled := time.Since(lastProgress) > r.config.WriteTimeout
 		if err != nil && (!isRetryable || isStalled) {
 			return err
 		}
 		if isStalled {
-			return fmt.Errorf("purge %s stayed at %d deleted records for --write-timeout (%s)", purgeID, deletedCount, r.config.WriteTimeout)
+			return fmt.Errorf("purge %s stayed at %d deleted records for --write-timeout (%s)",
+				purgeID, deletedCount, r.config.WriteTimeout)
 		}
 	}
 }

@@ -25,7 +25,9 @@ type sendFunc func(ctx context.Context, target target, scheduled time.Time) erro
 // sendRead measures one read, retrying it while the cluster is unavailable.
 // attempt returns the function that checks its answer, which is not timed.
 // The error of a failed read is recorded as well as returned.
-func (r *runner) sendRead(ctx context.Context, requestType string, scheduled time.Time, attempt func(context.Context) (func(model.Read) error, error)) error {
+func (r *runner) sendRead(ctx context.Context, requestType string, scheduled time.Time, attempt func(
+	context.Context,
+) (func(model.Read) error, error)) error {
 	request := r.beginRequest(requestType, scheduled)
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -99,13 +101,16 @@ func (r *runner) sendQuery(ctx context.Context, target target, scheduled time.Ti
 func (r *runner) sendSearch(ctx context.Context, target target, scheduled time.Time) error {
 	random := r.newRandom()
 	request := &model.Request{
-		Limit: r.config.Traffic.SearchK, Embedding: r.generator.ComputeQuery(random.Uint64()), Witness: r.model.DrawWitness(random, r.lagBound),
+		Limit: r.config.Traffic.SearchK, Embedding: r.generator.ComputeQuery(random.Uint64()),
+		Witness: r.model.DrawWitness(random, r.lagBound),
 	}
 	_, err := r.sendSearchRequest(ctx, target, scheduled, request)
 	return err
 }
 
-func (r *runner) sendSearchRequest(ctx context.Context, target target, scheduled time.Time, request *model.Request) (records []*lagboundv1.Record, err error) {
+func (r *runner) sendSearchRequest(
+	ctx context.Context, target target, scheduled time.Time, request *model.Request,
+) (records []*lagboundv1.Record, err error) {
 	err = r.sendRead(ctx, target.requestType, scheduled, func(ctx context.Context) (func(model.Read) error, error) {
 		response, err := target.Search(ctx, r.buildSearch(request))
 		records = response.GetRecords()
@@ -126,7 +131,9 @@ func buildQuery(request *model.Request) *lagboundv1.QueryRequest {
 }
 
 func (r *runner) buildSearch(request *model.Request) *lagboundv1.SearchRequest {
-	search := &lagboundv1.SearchRequest{Embedding: request.Embedding, Filter: request.Filter.ToProto(), K: new(uint32(request.Limit))}
+	search := &lagboundv1.SearchRequest{
+		Embedding: request.Embedding, Filter: request.Filter.ToProto(), K: new(uint32(request.Limit)),
+	}
 	search.Boosts = request.Ranking.BuildBoosts()
 	if request.Text != nil {
 		search.Text = request.Text.ToProto()

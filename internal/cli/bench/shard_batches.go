@@ -55,7 +55,9 @@ func (r *runner) computePacedBatchSize() int {
 
 // processByShard lists the identities of [0, count), and processes them in batches. Each shard has
 // its own batches, goroutines and batchProcessor, so one that stalls does not idle the others.
-func (r *runner) processByShard(ctx context.Context, count int, list identityLister, newProcessor func() batchProcessor) error {
+func (r *runner) processByShard(
+	ctx context.Context, count int, list identityLister, newProcessor func() batchProcessor,
+) error {
 	groups, err := groupByHashRange(ctx, count, list, max(1, r.report.Environment.ShardCount))
 	if err != nil {
 		return err

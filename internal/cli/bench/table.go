@@ -70,8 +70,10 @@ func writePhase(w io.Writer, title string, phase *WritePhase) {
 	if phase == nil {
 		return
 	}
-	fmt.Fprintf(w, "\n%s: %.0f searchable changes/s, %.1f us of CPU per change (%d changes in %.1f s, %d purged, %.1f CPU s)\n", title,
-		phase.ChangesPerSecond, phase.CPUMicrosecondsPerChange, phase.ChangeCount, phase.SecondsUntilSearchable, phase.PurgedCount, phase.CPUSeconds)
+	fmt.Fprintf(w,
+		"\n%s: %.0f searchable changes/s, %.1f us of CPU per change (%d changes in %.1f s, %d purged, %.1f CPU s)\n", title,
+		phase.ChangesPerSecond, phase.CPUMicrosecondsPerChange, phase.ChangeCount, phase.SecondsUntilSearchable,
+		phase.PurgedCount, phase.CPUSeconds)
 	fmt.Fprintf(w, "disk writes of all nodes: %.0f bytes per change (%s)\n",
 		phase.WrittenBytesPerChange, humanize.IBytes(phase.WrittenBytes))
 	fmt.Fprintln(w, "period\trequest\tsucceeded\tper s\trefused\tfailed\tunsent\tp50 ms\tp99 ms\tp99.9 ms\tmax ms")

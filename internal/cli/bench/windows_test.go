@@ -25,7 +25,8 @@ func TestWindowsCoverTheRun(t *testing.T) {
 		bounds = append(bounds, [2]float64{window.StartSecond, window.EndSecond})
 		require.EqualValues(t, 10*(window.EndSecond-window.StartSecond), window.Writes.Succeeded)
 	}
-	require.Equal(t, [][2]float64{{0, 10}, {10, 20}, {20, 23}, {23, 33}, {33, 43}, {38, 48}, {48, 52}, {52, 57}, {57, 60}}, bounds)
+	require.Equal(t,
+		[][2]float64{{0, 10}, {10, 20}, {20, 23}, {23, 33}, {33, 43}, {38, 48}, {48, 52}, {52, 57}, {57, 60}}, bounds)
 }
 
 func TestWindowsNameTheirMissedTargets(t *testing.T) {

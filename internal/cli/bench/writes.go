@@ -131,7 +131,8 @@ func (w *batchWrite) sendAttempt(ctx context.Context, service service, key strin
 // sendChanges sends and measures one batch of the mix.
 func (r *runner) sendChanges(ctx context.Context, scheduled time.Time) writeOutcome {
 	request := r.beginRequest(writeRequest, scheduled)
-	outcome := r.writeBatch(ctx, r.clients.measured, r.model.PlanBatch(r.newRandom(), r.config.Traffic.Mix, r.config.Traffic.BatchSize), dropRefusals)
+	outcome := r.writeBatch(ctx, r.clients.measured,
+		r.model.PlanBatch(r.newRandom(), r.config.Traffic.Mix, r.config.Traffic.BatchSize), dropRefusals)
 	request.finish(outcome.counts)
 	request.recorder.recordOutage(scheduled, outcome.counts.Succeeded > 0)
 	r.recordError(writeRequest, outcome.err)

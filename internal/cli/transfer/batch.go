@@ -129,7 +129,9 @@ func (r *batchReader) readBatch() *batch {
 		}
 		switch {
 		case row.Err != nil:
-			result.rejections = append(result.rejections, Rejection{row.Position, apierror.From(row.Err, apierror.InvalidArgument).Message})
+			result.rejections = append(result.rejections, Rejection{
+				row.Position, apierror.From(row.Err, apierror.InvalidArgument).Message,
+			})
 		case earlier != nil && isOutdated(earlier.operation, row.Operation):
 			result.skippedCount++
 		case earlier != nil:

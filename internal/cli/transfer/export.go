@@ -88,7 +88,8 @@ func (c *ExportConfig) readPages(ctx context.Context, cursor string, consume fun
 func (c *ExportConfig) queryPages(ctx context.Context, cursor string, pages chan<- *lagboundv1.QueryResponse) error {
 	for limit := initialPageLimit; ; {
 		page, err := c.Cluster.Query(ctx, &lagboundv1.QueryRequest{
-			Filter: c.Filter, Limit: new(uint32(limit)), Cursor: cursor, WithEmbedding: true, Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG,
+			Filter: c.Filter, Limit: new(uint32(limit)), Cursor: cursor, WithEmbedding: true,
+			Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG,
 		})
 		switch {
 		case ctx.Err() != nil:
@@ -100,7 +101,8 @@ func (c *ExportConfig) queryPages(ctx context.Context, cursor string, pages chan
 		case err != nil:
 			return err
 		}
-		cursor, limit = page.GetNextCursor(), min(max(limit*targetPageBytes/(proto.Size(page)+1), 1), 4*limit, record.MaxResultCount)
+		cursor, limit =
+			page.GetNextCursor(), min(max(limit*targetPageBytes/(proto.Size(page)+1), 1), 4*limit, record.MaxResultCount)
 		select {
 		case pages <- page:
 		case <-ctx.Done():

@@ -57,7 +57,9 @@ type fileExporter struct {
 // Until then, PATH.partial holds the records and PATH.checkpoint the progress, from
 // which resume continues if it exists.
 func ExportFile(ctx context.Context, config ExportConfig, path string, resume bool) (recordCount int64, err error) {
-	e := &fileExporter{ExportConfig: config, checkpoint: checkpointFile{path: path + ".checkpoint", format: exportCheckpointFormat}}
+	e := &fileExporter{
+		ExportConfig: config, checkpoint: checkpointFile{path: path + ".checkpoint", format: exportCheckpointFormat},
+	}
 	// The partial file's lock also guards the checkpoint.
 	if e.partial, err = openOutputFile(path+".partial", path); err != nil {
 		return 0, err

@@ -13,7 +13,10 @@ import (
 )
 
 func newExportConfig(t *testing.T, format rowformat.Format) ExportConfig {
-	return ExportConfig{Cluster: &fakeCluster{recordCount: 3000, queryBudget: 100}, Schema: newSchema(t), Format: format, OnProgress: func(int64) {}}
+	return ExportConfig{
+		Cluster: &fakeCluster{recordCount: 3000, queryBudget: 100}, Schema: newSchema(t), Format: format,
+		OnProgress: func(int64) {},
+	}
 }
 
 func requireContent(t *testing.T, path, expected string) {

@@ -87,7 +87,9 @@ func Import(ctx context.Context, config ImportConfig) (ImportSummary, error) {
 	}
 	i := &importer{ImportConfig: config, unsavedIDs: map[string]int64{}}
 	i.checkpoint = checkpointFile{path: config.CheckpointPath, format: importCheckpointFormat}
-	i.writer = batchWriter{cluster: config.Cluster, schema: config.Schema, policy: config.UncertainPolicy, timeout: config.Timeout}
+	i.writer = batchWriter{
+		cluster: config.Cluster, schema: config.Schema, policy: config.UncertainPolicy, timeout: config.Timeout,
+	}
 	unlock, err := i.checkpoint.acquireLock()
 	if err != nil {
 		return ImportSummary{}, err

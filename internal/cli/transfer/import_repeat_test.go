@@ -43,7 +43,9 @@ func (c *keyedCluster) Write(_ context.Context, request *lagboundv1.WriteRequest
 	case isReused && saved.isApplied:
 		result.Error = &lagboundv1.Error{Code: client.InvalidArgument, Reason: lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED}
 	case isReused:
-		result.Error = &lagboundv1.Error{Code: client.InvalidArgument, Reason: lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED_AFTER_FAILURE}
+		result.Error = &lagboundv1.Error{
+			Code: client.InvalidArgument, Reason: lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED_AFTER_FAILURE,
+		}
 	case saved.isApplied:
 	case operation.GetIfVersion() != c.version:
 		c.attempts[request.IdempotencyKey] = savedAttempt{operation, false}

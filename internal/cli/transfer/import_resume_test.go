@@ -224,7 +224,8 @@ func (r *keyRecorder) Write(ctx context.Context, request *lagboundv1.WriteReques
 
 func TestMergeAfterAConflictTakesTheNextKey(t *testing.T) {
 	cluster := &keyRecorder{Cluster: &scriptedCluster{payloads: make([]string, 3), failures: []*lagboundv1.Error{
-		{Code: client.VersionConflict}, {Code: client.InvalidArgument, Reason: lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED_AFTER_FAILURE}, nil,
+		{Code: client.VersionConflict},
+		{Code: client.InvalidArgument, Reason: lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED_AFTER_FAILURE}, nil,
 	}}}
 	require.Empty(t, importTitle(t, cluster))
 	require.Equal(t, []string{cluster.keys[0], cluster.keys[0], cluster.keys[0] + "/1"}, cluster.keys)

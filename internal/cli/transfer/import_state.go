@@ -136,7 +136,8 @@ func (i *importer) checkSameCluster(ctx context.Context) error {
 	response, err := i.Cluster.Read(ctx, &lagboundv1.ReadRequest{Ids: i.state.SampleIDs})
 	hasRecord := func(result *lagboundv1.ReadResult) bool { return result.GetRecord() != nil }
 	if err == nil && !slices.ContainsFunc(response.GetRecords(), hasRecord) {
-		return fmt.Errorf("%w: this cluster has none of the last imported records, such as %q", ErrNotResumable, i.state.SampleIDs[0])
+		return fmt.Errorf("%w: this cluster has none of the last imported records, such as %q",
+			ErrNotResumable, i.state.SampleIDs[0])
 	}
 	return err
 }

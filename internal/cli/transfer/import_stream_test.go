@@ -56,7 +56,8 @@ func TestCheckpointCoversWrittenBatchesWhileTheStreamStalls(t *testing.T) {
 	f := newResumeFixture(t)
 	reader, writer := io.Pipe()
 	var err error
-	f.Input, err = OpenInput(io.MultiReader(strings.NewReader(f.rows), reader), rowformat.CSV, rowformat.ReadOptions{Schema: f.Schema})
+	f.Input, err = OpenInput(io.MultiReader(strings.NewReader(f.rows), reader), rowformat.CSV,
+		rowformat.ReadOptions{Schema: f.Schema})
 	require.NoError(t, err)
 	done := make(chan error)
 	go func() {

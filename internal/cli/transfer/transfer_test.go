@@ -80,7 +80,9 @@ func (c *fakeCluster) Query(_ context.Context, request *lagboundv1.QueryRequest)
 	start, _ := strconv.Atoi(request.Cursor)
 	end, response := start+int(request.GetLimit()), &lagboundv1.QueryResponse{}
 	for index := start; index < min(end, c.recordCount); index++ {
-		response.Records = append(response.Records, &lagboundv1.Record{Id: fmt.Sprint("m", index), Fields: client.Fields{"price": client.Int64(int64(index))}})
+		response.Records = append(response.Records, &lagboundv1.Record{
+			Id: fmt.Sprint("m", index), Fields: client.Fields{"price": client.Int64(int64(index))},
+		})
 	}
 	if end <= c.recordCount {
 		response.NextCursor = strconv.Itoa(end)
@@ -105,7 +107,10 @@ func newSchema(t *testing.T) *record.Schema {
 // newImportFixture writes a CSV file whose prices rise, and returns each id's last price.
 func newImportFixture(t *testing.T, rowCount int, selectID func(index int) int) (*importFixture, map[string]int64) {
 	directory, expected := t.TempDir(), map[string]int64{}
-	f := &importFixture{t: t, cluster: &fakeCluster{prices: map[string]int64{}}, path: filepath.Join(directory, "in.csv"), checkpointPath: filepath.Join(directory, "checkpoint")}
+	f := &importFixture{
+		t: t, cluster: &fakeCluster{prices: map[string]int64{}}, path: filepath.Join(directory, "in.csv"),
+		checkpointPath: filepath.Join(directory, "checkpoint"),
+	}
 	data := []byte("id,price\n")
 	for index := range rowCount {
 		id := fmt.Sprint("m", selectID(index))
@@ -123,8 +128,10 @@ func (f *importFixture) runImport(resume bool) (ImportSummary, error) {
 	input, err := OpenInput(file, rowformat.CSV, rowformat.ReadOptions{Schema: schema})
 	require.NoError(f.t, err)
 	return Import(f.t.Context(), ImportConfig{
-		Cluster: f.cluster, Schema: schema, Input: input, CheckpointPath: f.checkpointPath, Resume: resume, Concurrency: 4, MaxRejections: f.maxRejections,
-		OnRejection: func(rejection Rejection) { f.rejections = append(f.rejections, rejection) }, OnProgress: func(int64, float64) {},
+		Cluster: f.cluster, Schema: schema, Input: input, CheckpointPath: f.checkpointPath, Resume: resume, Concurrency: 4,
+		MaxRejections: f.maxRejections,
+		OnRejection:   func(rejection Rejection) { f.rejections = append(f.rejections, rejection) },
+		OnProgress:    func(int64, float64) {},
 	})
 }
 

@@ -35,16 +35,19 @@ type fashionDataset struct {
 func LoadFashionMNIST(directory string) (Dataset, error) {
 	var d fashionDataset
 	var err error
-	if d.images, err = readIDXFile(filepath.Join(directory, "train-images-idx3-ubyte.gz"), 3, FashionMNISTDimensions); err != nil {
+	if d.images, err = readIDXFile(filepath.Join(directory, "train-images-idx3-ubyte.gz"), 3,
+		FashionMNISTDimensions); err != nil {
 		return nil, err
 	}
-	if d.queries, err = readIDXFile(filepath.Join(directory, "t10k-images-idx3-ubyte.gz"), 3, FashionMNISTDimensions); err != nil {
+	if d.queries, err = readIDXFile(filepath.Join(directory, "t10k-images-idx3-ubyte.gz"), 3,
+		FashionMNISTDimensions); err != nil {
 		return nil, err
 	}
 	if d.labels, err = readIDXFile(filepath.Join(directory, "train-labels-idx1-ubyte.gz"), 1, 1); err != nil {
 		return nil, err
 	}
-	if imageCount := len(d.images) / FashionMNISTDimensions; len(d.labels) != imageCount || slices.Max(d.labels) >= fashionLabelCount {
+	if imageCount := len(d.images) / FashionMNISTDimensions; len(d.labels) != imageCount ||
+		slices.Max(d.labels) >= fashionLabelCount {
 		return nil, fmt.Errorf("%s has %d labels up to %d; expected %d labels below %d",
 			directory, len(d.labels), slices.Max(d.labels), imageCount, fashionLabelCount)
 	}

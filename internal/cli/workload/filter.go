@@ -35,7 +35,8 @@ type Filter struct {
 
 // Matches reports whether fields satisfy f.
 func (f *Filter) Matches(fields Fields) bool {
-	if !f.Price.contains(fields.Price) || !f.ExpiresAt.contains(fields.ExpiresAt) || (f.Seller != "" && f.Seller != fields.Seller) {
+	if !f.Price.contains(fields.Price) || !f.ExpiresAt.contains(fields.ExpiresAt) ||
+		(f.Seller != "" && f.Seller != fields.Seller) {
 		return false
 	}
 	if _, found := slices.BinarySearch(f.Categories, fields.Category); !found && len(f.Categories) > 0 {
@@ -130,7 +131,9 @@ func (g *Generator) BuildFilterClasses(selectivities ...float64) []FilterClass {
 		classes = append(classes, FilterClass{fmt.Sprintf("price %.3g%%", 100*selectivity), filter, selectivity})
 	}
 	for _, selectivity := range selectivities {
-		classes = append(classes, FilterClass{fmt.Sprintf("category %.3g%%", 100*selectivity), g.buildCategoryFilter(selectivity), selectivity})
+		classes = append(classes, FilterClass{
+			fmt.Sprintf("category %.3g%%", 100*selectivity), g.buildCategoryFilter(selectivity), selectivity,
+		})
 	}
 	return classes
 }

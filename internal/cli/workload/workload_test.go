@@ -104,7 +104,8 @@ func TestEachPurgeMatchesItsFraction(t *testing.T) {
 		generator := newTestGenerator(config, 16)
 		const listingCount = 10_000
 		for _, epoch := range []uint8{0, MaxPurgeCount - 1} {
-			current, next, foreign := generator.BuildPurgeFilter(0, epoch), generator.BuildPurgeFilter(0, epoch+1), generator.BuildPartitionFilter(1)
+			current, next, foreign :=
+				generator.BuildPurgeFilter(0, epoch), generator.BuildPurgeFilter(0, epoch+1), generator.BuildPartitionFilter(1)
 			matchCount := 0
 			for slot := range listingCount {
 				listing := newListing(slot)

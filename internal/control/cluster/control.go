@@ -54,7 +54,9 @@ func (l *liveness) runPlanner(model *placement.Cluster) {
 
 // recordPoll counts at most maxStep since the previous poll, so that a pause of
 // the leader is not taken for downtime of the others.
-func (l *liveness) recordPoll(now time.Time, maxStep time.Duration, nodes []metadata.Node, reports map[transport.NodeID]*peerpb.NodeReport) {
+func (l *liveness) recordPoll(
+	now time.Time, maxStep time.Duration, nodes []metadata.Node, reports map[transport.NodeID]*peerpb.NodeReport,
+) {
 	step := min(now.Sub(l.lastPoll), maxStep)
 	downtimes := make(map[transport.NodeID]time.Duration, len(nodes))
 	l.stableDuration += step
@@ -138,12 +140,13 @@ func (m *Manager) requestSplits(state *metadata.State, replicasByShard map[uint6
 			ids = append(ids, shard.ID)
 		}
 	}
-	_, err := concurrent.CallInParallel(m.lifetime, callTimeout, ids, func(ctx context.Context, id uint64) (*peerpb.SplitResponse, error) {
-		failpoint.Reach("cluster/split-reserved")
-		shard := state.FindShard(id)
-		request := &peerpb.SplitRequest{Range: peerpb.NewRange(shard.Range), NewShardId: shard.SplitID}
-		return m.requestSplit(ctx, metadata.FindLeader(replicasByShard[id]), request)
-	})
+	_, err := concurrent.CallInParallel(m.lifetime, callTimeout, ids,
+		func(ctx context.Context, id uint64) (*peerpb.SplitResponse, error) {
+			failpoint.Reach("cluster/split-reserved")
+			shard := state.FindShard(id)
+			request := &peerpb.SplitRequest{Range: peerpb.NewRange(shard.Range), NewShardId: shard.SplitID}
+			return m.requestSplit(ctx, metadata.FindLeader(replicasByShard[id]), request)
+		})
 	if err != nil {
 		m.config.Logger.Info("a shard did not split yet", "error", err)
 	}

@@ -28,7 +28,8 @@ func (m *Manager) Decommission(ctx context.Context, name string) error {
 			return nil
 		}
 		if ctx.Err() != nil || m.lifetime.Err() != nil {
-			return apierror.New(apierror.OutcomeUnknown, "node %s is still moving its replicas; repeat the request to wait for it", name)
+			return apierror.New(apierror.OutcomeUnknown,
+				"node %s is still moving its replicas; repeat the request to wait for it", name)
 		}
 		if time.Since(observed.lastPoll) >= m.config.PollInterval {
 			if err := m.checkHungDisks(ctx, &observed, state, name); err != nil {

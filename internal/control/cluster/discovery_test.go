@@ -26,7 +26,8 @@ func TestNewNodeAtAMembersAddressFollowsItsOwnJoin(t *testing.T) {
 
 		for range 3 {
 			_, err := c.nodes[0].getClientByAddress("n2:1").Discover(c.newContext(), &peerpb.DiscoverRequest{
-				Node: metadata.NewDescriptor(c.nodes[0].self), StateVersion: c.nodes[0].getStateVersion(), IncarnationId: c.nodes[0].getIncarnationID(),
+				Node: metadata.NewDescriptor(c.nodes[0].self), StateVersion: c.nodes[0].getStateVersion(),
+				IncarnationId: c.nodes[0].getIncarnationID(),
 			})
 			require.NoError(t, err)
 			staging.requireUndisturbed()

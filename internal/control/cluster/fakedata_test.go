@@ -181,7 +181,9 @@ func (d *fakeData) GetReport(context.Context, *peerpb.GetReportRequest) (*peerpb
 	if report := d.frozenReport.Load(); report != nil {
 		return report, nil
 	}
-	report := &peerpb.NodeReport{BuildVersion: d.buildVersion, PostponesFinalization: d.postponesFinalization, RecordCapacity: fakeRecordCapacity}
+	report := &peerpb.NodeReport{
+		BuildVersion: d.buildVersion, PostponesFinalization: d.postponesFinalization, RecordCapacity: fakeRecordCapacity,
+	}
 	for _, content := range d.listContents() {
 		if group := d.host.GetGroup(membership.GroupID(content.ID)); group != nil {
 			report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{
@@ -205,7 +207,9 @@ func (d *fakeData) Split(_ context.Context, request *peerpb.SplitRequest) (*peer
 			return &peerpb.SplitResponse{}, <-done
 		}
 	}
-	return &peerpb.SplitResponse{Refusal: &peerpb.Refusal{Error: apierror.New(apierror.Unavailable, "no shard has the range").ToProto()}}, nil
+	return &peerpb.SplitResponse{
+		Refusal: &peerpb.Refusal{Error: apierror.New(apierror.Unavailable, "no shard has the range").ToProto()},
+	}, nil
 }
 
 // fakeBackfill is the service of a node without records.

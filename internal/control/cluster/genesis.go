@@ -55,18 +55,22 @@ func (p *proposer) chooseState(ctx context.Context, nodes []metadata.Node, propo
 	}
 	failpoint.Reach("cluster/init-accepted")
 	// A node that misses the state, or is not in it, gets it through discovery.
-	_, err = concurrent.CallInParallel(ctx, voteTimeout, ids, func(ctx context.Context, id transport.NodeID) (*peerpb.PublishResponse, error) {
-		return m.getClient(id).Publish(ctx, newPublishRequest(proposal))
-	})
+	_, err = concurrent.CallInParallel(ctx, voteTimeout, ids,
+		func(ctx context.Context, id transport.NodeID) (*peerpb.PublishResponse, error) {
+			return m.getClient(id).Publish(ctx, newPublishRequest(proposal))
+		})
 	return err
 }
 
 // collectVotes succeeds if every node grants request. It returns the acceptor
 // with the newest accepted ballot.
-func (p *proposer) collectVotes(ctx context.Context, ids []transport.NodeID, request *peerpb.VoteRequest) (newest *peerpb.Acceptor, err error) {
-	responses, err := concurrent.CallInParallel(ctx, voteTimeout, ids, func(ctx context.Context, id transport.NodeID) (*peerpb.VoteResponse, error) {
-		return p.manager.getClient(id).Vote(ctx, request)
-	})
+func (p *proposer) collectVotes(
+	ctx context.Context, ids []transport.NodeID, request *peerpb.VoteRequest,
+) (newest *peerpb.Acceptor, err error) {
+	responses, err := concurrent.CallInParallel(ctx, voteTimeout, ids,
+		func(ctx context.Context, id transport.NodeID) (*peerpb.VoteResponse, error) {
+			return p.manager.getClient(id).Vote(ctx, request)
+		})
 	for _, response := range responses {
 		acceptor := response.GetAcceptor()
 		p.highestRound = max(p.highestRound, acceptor.GetPromisedBallot().GetRound())
@@ -102,7 +106,9 @@ func (m *Manager) serveVote(_ context.Context, request *peerpb.VoteRequest) (*pe
 	if compareBallots(request.Ballot, previous.GetPromisedBallot()) < 0 {
 		return &peerpb.VoteResponse{Acceptor: previous}, nil
 	}
-	next := &peerpb.Acceptor{PromisedBallot: request.Ballot, AcceptedBallot: previous.GetAcceptedBallot(), AcceptedState: previous.GetAcceptedState()}
+	next := &peerpb.Acceptor{
+		PromisedBallot: request.Ballot, AcceptedBallot: previous.GetAcceptedBallot(), AcceptedState: previous.GetAcceptedState(),
+	}
 	if len(request.State) > 0 {
 		next.AcceptedBallot, next.AcceptedState = request.Ballot, request.State
 	}

@@ -251,8 +251,8 @@ func (n *testNode) start() *testNode {
 	})
 	require.NoError(t, err)
 	data.host, err = host.Open(host.Config{
-		FS: crashtest.FS{MemFS: n.fs}, Directory: "/raft", Transport: peers, Logger: logger, Budget: memory.NewBudget("raft", 16<<20),
-		OnFailure: func(err error) { failures <- err },
+		FS: crashtest.FS{MemFS: n.fs}, Directory: "/raft", Transport: peers, Logger: logger,
+		Budget: memory.NewBudget("raft", 16<<20), OnFailure: func(err error) { failures <- err },
 		StageSnapshot: func(
 			group membership.GroupID, state membership.AppliedState, stream io.Reader,
 		) (host.StagedSnapshot, error) {

@@ -63,16 +63,20 @@ func parseInitRequest(request *lagboundv1.InitRequest) (*initOptions, error) {
 	case replicaCount > maxReplicaCount:
 		return nil, apierror.New(apierror.InvalidArgument, "replicas is %d, expected 1 to %d", replicaCount, maxReplicaCount)
 	case nodeCount > metadata.MaxNodeCount:
-		return nil, apierror.New(apierror.InvalidArgument, "expect_nodes is %d, expected at most %d", nodeCount, metadata.MaxNodeCount)
+		return nil, apierror.New(apierror.InvalidArgument, "expect_nodes is %d, expected at most %d",
+			nodeCount, metadata.MaxNodeCount)
 	case nodeCount < replicaCount:
-		return nil, apierror.New(apierror.InvalidArgument, "replicas is %d, but expect_nodes is %d, and each replica needs its own node", replicaCount, nodeCount)
+		return nil, apierror.New(apierror.InvalidArgument,
+			"replicas is %d, but expect_nodes is %d, and each replica needs its own node", replicaCount, nodeCount)
 	case request.GetShards() > placement.MaxShardCount:
-		return nil, apierror.New(apierror.InvalidArgument, "shards is %d, expected 1 to %d", request.GetShards(), placement.MaxShardCount)
+		return nil, apierror.New(apierror.InvalidArgument, "shards is %d, expected 1 to %d",
+			request.GetShards(), placement.MaxShardCount)
 	case len(request.GetExpectedRecordCounts()) > record.MaxHashRangeCount:
 		return nil, apierror.New(apierror.InvalidArgument, "expected_record_counts has %d elements, expected at most %d",
 			len(request.GetExpectedRecordCounts()), record.MaxHashRangeCount)
 	case lagBoundMs < uint64(minLagBound.Milliseconds()) || lagBoundMs > uint64(maxLagBound.Milliseconds()):
-		return nil, apierror.New(apierror.InvalidArgument, "lag_bound_ms is %d, expected %d to %d", lagBoundMs, minLagBound.Milliseconds(), maxLagBound.Milliseconds())
+		return nil, apierror.New(apierror.InvalidArgument, "lag_bound_ms is %d, expected %d to %d",
+			lagBoundMs, minLagBound.Milliseconds(), maxLagBound.Milliseconds())
 	}
 	return &initOptions{
 		schema: schema, replicaCount: int(replicaCount), shardCount: int(request.GetShards()),
@@ -138,7 +142,8 @@ func (m *Manager) createCluster(ctx context.Context, proposer *proposer, cluster
 	}
 	nodes, hasAnswered, hasFoundCluster := m.discoverer.CollectReachableNodes(ctx)
 	if hasFoundCluster {
-		return apierror.New(apierror.Unavailable, "the cluster exists already, but node %s has not joined it yet", m.config.Self.Name)
+		return apierror.New(apierror.Unavailable, "the cluster exists already, but node %s has not joined it yet",
+			m.config.Self.Name)
 	}
 	// Shorter names first, so that n2 precedes n10.
 	slices.SortFunc(nodes, func(a, b metadata.Node) int {
@@ -225,7 +230,8 @@ func checkSchema(existing, requested *record.Schema) error {
 	}
 	for _, field := range requested.Fields {
 		if declared, _ := existing.FindField(field.Name); declared.GetTypeName() != field.GetTypeName() {
-			return apierror.New(apierror.InvalidArgument, "the cluster exists already, without the %s field %q", field.GetTypeName(), field.Name)
+			return apierror.New(apierror.InvalidArgument, "the cluster exists already, without the %s field %q",
+				field.GetTypeName(), field.Name)
 		}
 	}
 	return nil
@@ -234,10 +240,12 @@ func checkSchema(existing, requested *record.Schema) error {
 // checkExplicitOptions ignores the counts of shards and nodes, which change after init.
 func checkExplicitOptions(existing *metadata.State, request *lagboundv1.InitRequest) error {
 	if count := int(request.GetReplicas()); count != 0 && count != existing.ReplicaCount {
-		return apierror.New(apierror.InvalidArgument, "replicas is %d, but the cluster exists already with %d", count, existing.ReplicaCount)
+		return apierror.New(apierror.InvalidArgument, "replicas is %d, but the cluster exists already with %d",
+			count, existing.ReplicaCount)
 	}
 	if boundMs := int64(request.GetLagBoundMs()); boundMs != 0 && boundMs != existing.LagBound.Milliseconds() {
-		return apierror.New(apierror.InvalidArgument, "lag_bound_ms is %d, but the cluster exists already with %d", boundMs, existing.LagBound.Milliseconds())
+		return apierror.New(apierror.InvalidArgument, "lag_bound_ms is %d, but the cluster exists already with %d",
+			boundMs, existing.LagBound.Milliseconds())
 	}
 	return nil
 }

@@ -188,7 +188,8 @@ func (m *Manager) adoptState(state *metadata.EncodedState) error {
 	}
 	if previous == nil {
 		m.recordLeaderContact()
-		m.config.Logger.Info("joined the cluster", "cluster_id", fmt.Sprintf("%016x", state.ClusterID), "node_count", len(state.Nodes))
+		m.config.Logger.Info("joined the cluster", "cluster_id", fmt.Sprintf("%016x", state.ClusterID),
+			"node_count", len(state.Nodes))
 	}
 	m.reportDeparture(state.State)
 	return nil

@@ -187,7 +187,8 @@ func TestLiveNodeKeepsItsName(t *testing.T) {
 func TestReplacementKeepsEveryMajority(t *testing.T) {
 	state := newTestState(t, 3)
 	require.NoError(t, state.AdmitNode(newJoiningNode(11, "n1"), 1, nil))
-	requireCode(t, state.Clone().AdmitNode(newJoiningNode(12, "n2"), 2, nil), apierror.Unavailable, "start n2 on its previous data directory")
+	requireCode(t, state.Clone().AdmitNode(newJoiningNode(12, "n2"), 2, nil), apierror.Unavailable,
+		"start n2 on its previous data directory")
 	requireCode(t, state.Clone().AdmitNode(newJoiningNode(21, "n1"), 1, nil), apierror.Unavailable, "has just joined")
 	for _, shard := range state.ListGroups() {
 		require.ElementsMatch(t, []transport.NodeID{11, 2, 3}, shard.Target)
@@ -199,7 +200,8 @@ func TestReplacementKeepsEveryMajority(t *testing.T) {
 // An empty directory may be a wrong mount, and the node that is down may never return.
 func TestReplacementWaitsForALiveMajority(t *testing.T) {
 	state := newTestState(t, 3)
-	requireCode(t, state.Clone().AdmitNode(newJoiningNode(11, "n1"), 1, []transport.NodeID{1, 2}), apierror.Unavailable, "1 live replicas of 3")
+	requireCode(t, state.Clone().AdmitNode(newJoiningNode(11, "n1"), 1, []transport.NodeID{1, 2}), apierror.Unavailable,
+		"1 live replicas of 3")
 	require.NoError(t, state.AdmitNode(newJoiningNode(11, "n1"), 1, []transport.NodeID{1}))
 }
 
@@ -264,7 +266,9 @@ func TestLostLeaderIsReplacedAndCleansUpOnReturn(t *testing.T) {
 		leader.crash()
 		state := c.waitUntilSettled()
 		require.Len(t, state.Metadata.Members, 3)
-		require.False(t, slices.ContainsFunc(state.ListGroups(), func(shard *metadata.Shard) bool { return shard.HasReplica(leader.self.ID) }))
+		require.False(t, slices.ContainsFunc(state.ListGroups(), func(shard *metadata.Shard) bool {
+			return shard.HasReplica(leader.self.ID)
+		}))
 
 		leader.start()
 		c.waitUntil(func(t *assert.CollectT) {
@@ -292,14 +296,17 @@ func TestDecommissionOfTheLeader(t *testing.T) {
 
 		remaining := c.listRunningNodes()[0]
 		require.NoError(t, remaining.Decommission(c.newContext(), leader.self.Name))
-		requireCode(t, remaining.Decommission(c.newContext(), remaining.self.Name), apierror.InvalidArgument, "would leave 2 live nodes")
+		requireCode(t, remaining.Decommission(c.newContext(), remaining.self.Name), apierror.InvalidArgument,
+			"would leave 2 live nodes")
 	})
 }
 
 // suspendPublishing stops the leader's publish loop from updating one node that is not a metadata voter.
 func (c *testCluster) suspendPublishing() (leader, stale *testNode) {
 	leader = c.waitForLeader()
-	stale = c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return !leader.GetState().Metadata.HasReplica(node.self.ID) })]
+	stale = c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool {
+		return !leader.GetState().Metadata.HasReplica(node.self.ID)
+	})]
 	// The leader publishes nothing to a node that has a call in flight.
 	c.waitUntil(func(t *assert.CollectT) {
 		leader.publisher.mutex.Lock()

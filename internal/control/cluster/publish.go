@@ -109,12 +109,13 @@ func (m *Manager) logPublishFailure(state *metadata.EncodedState, err error) {
 func (m *Manager) PublishAndWait(ctx context.Context, timeout time.Duration) (unconfirmed []metadata.Node) {
 	state := m.localCopy.current.Load()
 	nodes := state.ListNonVacantNodes()
-	responses, err := concurrent.CallInParallel(ctx, timeout, metadata.ListNodeIDs(nodes), func(ctx context.Context, id transport.NodeID) (*peerpb.PublishResponse, error) {
-		if id == m.config.Self.ID {
-			return &peerpb.PublishResponse{}, nil
-		}
-		return m.publishToMember(ctx, id, state)
-	})
+	responses, err := concurrent.CallInParallel(ctx, timeout, metadata.ListNodeIDs(nodes),
+		func(ctx context.Context, id transport.NodeID) (*peerpb.PublishResponse, error) {
+			if id == m.config.Self.ID {
+				return &peerpb.PublishResponse{}, nil
+			}
+			return m.publishToMember(ctx, id, state)
+		})
 	m.logPublishFailure(state, err)
 	return slices.DeleteFunc(nodes, func(node metadata.Node) bool { return responses[node.ID] != nil })
 }

@@ -27,7 +27,9 @@ func TestOpenMakesARenamedRegisterDurable(t *testing.T) {
 		require.NoError(t, node.fs.Rename(path+".tmp", path))
 
 		config := node.config
-		config.FS, config.Transport = node.fs, transport.New(transport.Config{AdvertiseAddress: node.self.PeerAddress, Listener: bufconn.Listen(1)})
+		config.FS, config.Transport = node.fs, transport.New(transport.Config{
+			AdvertiseAddress: node.self.PeerAddress, Listener: bufconn.Listen(1),
+		})
 		defer config.Transport.Close()
 		manager, err := Open(config)
 		require.NoError(t, err)

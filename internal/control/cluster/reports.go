@@ -104,7 +104,8 @@ func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string
 			group = "the metadata"
 		}
 		warnings = append(warnings, fmt.Sprintf(
-			"the replica of %s on %s is fenced: it may hold acknowledged writes that the other replicas lost, so copy its data directory before any repair", group, name))
+			"the replica of %s on %s is fenced: it may hold acknowledged writes that the other replicas lost, "+
+				"so copy its data directory before any repair", group, name))
 	}
 	for _, replica := range report.GetReplicas() {
 		subject := fmt.Sprintf("the replica of shard %d on %s", replica.GetShard().GetId(), name)
@@ -124,7 +125,8 @@ func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string
 	}
 	if slices.ContainsFunc(report.GetReplicas(), (*peerpb.ReplicaReport).GetIndexFull) {
 		warnings = append(warnings, fmt.Sprintf(
-			"node %s has more records than its index has memory for, which is about %d: delete records by id, or raise --memory-limit", name, report.EstimateCapacity(report)))
+			"node %s has more records than its index has memory for, which is about %d: "+
+				"delete records by id, or raise --memory-limit", name, report.EstimateCapacity(report)))
 	}
 	if report.GetDiskFull() {
 		warnings = append(warnings, fmt.Sprintf("node %s has too little free disk for anything but deletes", name))
@@ -133,24 +135,27 @@ func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string
 }
 
 // PollNodes omits the nodes that do not answer in time. asLeader tells them that this node leads the metadata group.
-func (m *Manager) PollNodes(ctx context.Context, ids []transport.NodeID, asLeader bool) map[transport.NodeID]*peerpb.PollResponse {
+func (m *Manager) PollNodes(
+	ctx context.Context, ids []transport.NodeID, asLeader bool,
+) map[transport.NodeID]*peerpb.PollResponse {
 	request := &peerpb.PollRequest{}
 	if asLeader {
 		request.Leader = uint64(m.config.Self.ID)
 	}
-	responses, err := concurrent.CallInParallel(ctx, pollTimeout, ids, func(ctx context.Context, id transport.NodeID) (*peerpb.PollResponse, error) {
-		send := func(ctx context.Context, client peerpb.ClusterClient) (*peerpb.PollResponse, error) {
-			return client.Poll(ctx, request)
-		}
-		switch {
-		case id == m.config.Self.ID:
-			return m.servePoll(ctx, request)
-		case asLeader:
-			// Raft has no relay, so a node that answers only through one must not count as live in the placement.
-			return send(ctx, m.getClient(id))
-		}
-		return callWithRelay(ctx, m, id, send)
-	})
+	responses, err := concurrent.CallInParallel(ctx, pollTimeout, ids,
+		func(ctx context.Context, id transport.NodeID) (*peerpb.PollResponse, error) {
+			send := func(ctx context.Context, client peerpb.ClusterClient) (*peerpb.PollResponse, error) {
+				return client.Poll(ctx, request)
+			}
+			switch {
+			case id == m.config.Self.ID:
+				return m.servePoll(ctx, request)
+			case asLeader:
+				// Raft has no relay, so a node that answers only through one must not count as live in the placement.
+				return send(ctx, m.getClient(id))
+			}
+			return callWithRelay(ctx, m, id, send)
+		})
 	if err != nil {
 		m.config.Logger.Debug("a node did not answer a poll", "error", err)
 	}
@@ -195,7 +200,9 @@ func (m *Manager) HasLeaderContact() bool {
 
 // newReportedModel is NewModel for a node that does not track downtimes: it
 // counts on no node without a report.
-func (m *Manager) newReportedModel(state *metadata.State, reports map[transport.NodeID]*peerpb.NodeReport) *placement.Cluster {
+func (m *Manager) newReportedModel(
+	state *metadata.State, reports map[transport.NodeID]*peerpb.NodeReport,
+) *placement.Cluster {
 	model := metadata.NewModel(state, reports, func(transport.NodeID) time.Duration { return m.config.ReplaceAfter })
 	model.ReplaceAfter = m.config.ReplaceAfter
 	return model

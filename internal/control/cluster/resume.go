@@ -28,7 +28,9 @@ func (m *Manager) Resume(ctx context.Context, request *lagboundv1.ResumeRequest)
 	if err != nil {
 		return nil, err
 	}
-	recipients := slices.DeleteFunc(metadata.ListNodeIDs(state.Nodes), func(id transport.NodeID) bool { return slices.Contains(absent, id) })
+	recipients := slices.DeleteFunc(metadata.ListNodeIDs(state.Nodes), func(id transport.NodeID) bool {
+		return slices.Contains(absent, id)
+	})
 	responses, _ := concurrent.CallInParallel(ctx, resumeTimeout, recipients, // The response names the nodes that failed.
 		func(ctx context.Context, id transport.NodeID) (*peerpb.WaiveWitnessesResponse, error) {
 			client := peerpb.NewConfirmationClient(m.config.Transport.GetConnection(id))

@@ -63,11 +63,15 @@ func FuzzDecodeState(f *testing.F) {
 func TestObservationIgnoresOlderReports(t *testing.T) {
 	state := newTestState(t, 3)
 	observe := func(appliedIndex uint64, nodes ...uint64) {
-		info := &peerpb.ShardInfo{Id: 1, Range: peerpb.NewRange(state.Shards[0].Range), AppliedIndex: appliedIndex, NextReplicaId: 5}
+		info := &peerpb.ShardInfo{
+			Id: 1, Range: peerpb.NewRange(state.Shards[0].Range), AppliedIndex: appliedIndex, NextReplicaId: 5,
+		}
 		for _, node := range nodes {
 			info.Members = append(info.Members, &peerpb.Member{Node: node, Learner: node == 4})
 		}
-		state.ObserveReplicas(map[uint64][]metadata.ReportedReplica{1: {{NodeID: 1, ReplicaReport: &peerpb.ReplicaReport{Shard: info}}}})
+		state.ObserveReplicas(map[uint64][]metadata.ReportedReplica{
+			1: {{NodeID: 1, ReplicaReport: &peerpb.ReplicaReport{Shard: info}}},
+		})
 	}
 	observe(20, 3, 2, 1, 4)
 	observe(19, 1, 2, 3)
@@ -92,9 +96,13 @@ func TestInitialNodesAreClearedWhenTheLastReplicaAppears(t *testing.T) {
 	report := &peerpb.ReplicaReport{Shard: &peerpb.ShardInfo{
 		AppliedIndex: 11, NextReplicaId: 4, Members: []*peerpb.Member{{Node: 1}, {Node: 2}, {Node: 3}},
 	}}
-	shard.ObserveConfiguration([]metadata.ReportedReplica{{NodeID: 1, ReplicaReport: report}, {NodeID: 2, ReplicaReport: report}})
+	shard.ObserveConfiguration([]metadata.ReportedReplica{
+		{NodeID: 1, ReplicaReport: report}, {NodeID: 2, ReplicaReport: report},
+	})
 	require.Len(t, shard.InitialNodes, 3)
-	shard.ObserveConfiguration([]metadata.ReportedReplica{{NodeID: 1, ReplicaReport: report}, {NodeID: 2, ReplicaReport: report}, {NodeID: 3, ReplicaReport: report}})
+	shard.ObserveConfiguration([]metadata.ReportedReplica{
+		{NodeID: 1, ReplicaReport: report}, {NodeID: 2, ReplicaReport: report}, {NodeID: 3, ReplicaReport: report},
+	})
 	require.Empty(t, shard.InitialNodes)
 }
 

@@ -64,7 +64,9 @@ func (m *Manager) commitAndPublish(ctx context.Context, mutate func(*metadata.St
 }
 
 // commitUpdate is the part of Update that holds updateToken, so it waits only for a majority.
-func (m *Manager) commitUpdate(ctx context.Context, mutate func(*metadata.State) error) (_ *metadata.State, mustPublish bool, _ error) {
+func (m *Manager) commitUpdate(
+	ctx context.Context, mutate func(*metadata.State) error,
+) (_ *metadata.State, mustPublish bool, _ error) {
 	select {
 	case m.updateToken <- struct{}{}:
 		defer func() { <-m.updateToken }()
@@ -93,7 +95,9 @@ func (m *Manager) commitUpdate(ctx context.Context, mutate func(*metadata.State)
 }
 
 // swapState replaces base with next if base is still the newest state.
-func (m *Manager) swapState(ctx context.Context, base, next *metadata.State) (result *metadata.State, isApplied bool, err error) {
+func (m *Manager) swapState(
+	ctx context.Context, base, next *metadata.State,
+) (result *metadata.State, isApplied bool, err error) {
 	updateID := rand.Uint64()
 	next.Version = base.Version + 1
 	next.UpdateIDs = metadata.AppendToHistory(base.UpdateIDs, updateID, metadata.UpdateHistoryLength)
@@ -101,13 +105,16 @@ func (m *Manager) swapState(ctx context.Context, base, next *metadata.State) (re
 	if err != nil {
 		return nil, false, err
 	}
-	if result, err = m.exchangeWithLeader(ctx, &peerpb.ExchangeRequest{StateVersion: base.Version, State: encoded.Data}); err != nil {
+	if result, err = m.exchangeWithLeader(ctx, &peerpb.ExchangeRequest{
+		StateVersion: base.Version, State: encoded.Data,
+	}); err != nil {
 		return nil, false, err
 	}
 	isApplied = slices.Contains(result.UpdateIDs, updateID)
 	if !isApplied && result.Version-base.Version > metadata.UpdateHistoryLength {
 		return nil, false, apierror.New(apierror.OutcomeUnknown,
-			"the cluster metadata changed %d times during the update, and remembers only %d", result.Version-base.Version, metadata.UpdateHistoryLength)
+			"the cluster metadata changed %d times during the update, and remembers only %d",
+			result.Version-base.Version, metadata.UpdateHistoryLength)
 	}
 	return result, isApplied, nil
 }

@@ -19,7 +19,8 @@ func (c *Cluster) CheckDecommission(id NodeID) error {
 	p := trial.updateRoles()
 	name := p.nodesByID[id].Name
 	if remainingCount := countMatches(p.eligible, (*Node).isLive); remainingCount < c.ReplicaCount {
-		return fmt.Errorf("decommissioning %s would leave %d live nodes, fewer than the %d replicas of each shard; add a node first",
+		return fmt.Errorf(
+			"decommissioning %s would leave %d live nodes, fewer than the %d replicas of each shard; add a node first",
 			name, remainingCount, c.ReplicaCount)
 	}
 	for i := range c.Shards {
@@ -29,7 +30,8 @@ func (c *Cluster) CheckDecommission(id NodeID) error {
 		}
 	}
 	if required, available := p.findShortage(p.isDecommissioning); required > available {
-		return fmt.Errorf("decommissioning %s needs room for %.0f records, and the nodes that could take them have room for %.0f; add a node first",
+		return fmt.Errorf(
+			"decommissioning %s needs room for %.0f records, and the nodes that could take them have room for %.0f; add a node first",
 			name, required, available)
 	}
 	return nil
@@ -90,8 +92,10 @@ func (c *Cluster) GetWarnings() []string {
 	}
 	warnings := appendWarning(nil, "shards without a live majority", unavailable)
 	warnings = appendWarning(warnings, "shards without a leader", leaderless)
-	warnings = appendWarning(warnings, fmt.Sprintf("under-replicated shards, with fewer than %d live replicas", c.ReplicaCount), underReplicated)
-	warnings = appendWarning(warnings, fmt.Sprintf("shards with more than %d of their replicas in one zone", p.zoneLimit), concentrated)
+	warnings = appendWarning(warnings,
+		fmt.Sprintf("under-replicated shards, with fewer than %d live replicas", c.ReplicaCount), underReplicated)
+	warnings = appendWarning(warnings, fmt.Sprintf("shards with more than %d of their replicas in one zone", p.zoneLimit),
+		concentrated)
 	warnings = p.appendVitalZones(warnings)
 	warnings = appendWarning(warnings, "nodes that are down", down)
 	warnings = p.appendWaitingRepairs(warnings)
@@ -109,7 +113,8 @@ func (p *planner) appendVitalZones(warnings []string) []string {
 	}
 	for _, zone := range slices.Sorted(maps.Keys(shardsByZone)) {
 		warnings = appendWarning(warnings,
-			fmt.Sprintf("the loss of zone %s would stop shards, until nodes in enough other zones hold them", zone), shardsByZone[zone])
+			fmt.Sprintf("the loss of zone %s would stop shards, until nodes in enough other zones hold them", zone),
+			shardsByZone[zone])
 	}
 	return warnings
 }
@@ -136,11 +141,13 @@ func (p *planner) appendWaitingRepairs(warnings []string) []string {
 		}
 	}
 	for _, zone := range slices.Sorted(maps.Keys(awaitedByZone)) {
-		warnings = appendWarning(warnings, fmt.Sprintf("repairs wait for zone %s, because no other zone may get a majority of a shard; "+
-			"start these nodes, add nodes in that zone or a new one, or decommission them", zone), awaitedByZone[zone])
+		warnings = appendWarning(warnings,
+			fmt.Sprintf("repairs wait for zone %s, because no other zone may get a majority of a shard; "+
+				"start these nodes, add nodes in that zone or a new one, or decommission them", zone), awaitedByZone[zone])
 	}
 	return appendWarning(warnings, fmt.Sprintf("repairs wait for room, because no node in a suitable zone has the disk space "+
-		"and would stay below %.0f%% of its capacity and processors; add nodes, or start or decommission these", 100*repairFillLimit), blocked)
+		"and would stay below %.0f%% of its capacity and processors; add nodes, or start or decommission these",
+		100*repairFillLimit), blocked)
 }
 
 // listIrreplaceableNodes names the nodes whose replicas would not fit on the

@@ -184,7 +184,9 @@ func (c *Cluster) PlaceInitially() {
 			candidates := listMatches(p.copysets[shard.Copyset].nodes, func(node *Node) bool {
 				return !slices.Contains(shard.Target, node.ID) && p.countInZone(shard.Target, node.Zone) < p.zoneLimit
 			})
-			node := slices.MinFunc(candidates, func(a, b *Node) int { return compareLoads(p.getLoad(a, shard.Fraction), p.getLoad(b, shard.Fraction)) })
+			node := slices.MinFunc(candidates, func(a, b *Node) int {
+				return compareLoads(p.getLoad(a, shard.Fraction), p.getLoad(b, shard.Fraction))
+			})
 			shard.Target = append(shard.Target, node.ID)
 			p.usage[node.ID].fraction += shard.Fraction
 		}

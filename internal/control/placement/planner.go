@@ -50,9 +50,12 @@ type planner struct {
 }
 
 func newPlanner(cluster *Cluster) *planner {
-	p := &planner{Cluster: cluster, nodesByID: map[NodeID]*Node{}, usage: map[NodeID]*usage{}, hasMoved: map[*Shard]bool{}, zoneLimit: 1}
+	p := &planner{
+		Cluster: cluster, nodesByID: map[NodeID]*Node{}, usage: map[NodeID]*usage{}, hasMoved: map[*Shard]bool{}, zoneLimit: 1,
+	}
 	p.mayNeedSuccessor = slices.ContainsFunc(cluster.Nodes, func(node Node) bool {
-		return node.Copyset != 0 && !node.Decommissioning && !node.isLive() && node.Downtime < min(minOutageDuration, p.ReplaceAfter)
+		return node.Copyset != 0 && !node.Decommissioning && !node.isLive() &&
+			node.Downtime < min(minOutageDuration, p.ReplaceAfter)
 	})
 	p.findDownZones()
 	for i := range cluster.Nodes {

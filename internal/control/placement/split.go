@@ -35,7 +35,9 @@ func (p *planner) startSplit(shard *Shard) {
 // the blocked ones whose parts would fit. Neither helps while every node holds
 // every shard.
 func (p *planner) splitOversizedShards(blocked []*Shard) {
-	smallestCapacity := float64(slices.MinFunc(p.eligible, func(a, b *Node) int { return cmp.Compare(a.Capacity, b.Capacity) }).Capacity)
+	smallestCapacity := float64(slices.MinFunc(p.eligible, func(a, b *Node) int {
+		return cmp.Compare(a.Capacity, b.Capacity)
+	}).Capacity)
 	for _, shard := range blocked {
 		source, fillLimit := p.findLostNode(shard), drainFillLimit
 		if source != 0 {

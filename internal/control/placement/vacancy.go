@@ -30,7 +30,8 @@ func (p *planner) assignSuccessors() (hasChanged bool) {
 	return hasChanged
 }
 
-// canSucceed lets a node that has just joined or returned succeed at once. A node that was idle before waits for ReplaceAfter.
+// canSucceed lets a node that has just joined or returned succeed at once.
+// A node that was idle before waits for ReplaceAfter.
 func (p *planner) canSucceed(node, down *Node) bool {
 	isLost := down.Downtime >= p.ReplaceAfter || down.Decommissioning
 	switch {

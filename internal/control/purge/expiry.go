@@ -30,9 +30,11 @@ func NewExpiry(field string, intervalSeconds uint64, dailyAt string) (metadata.E
 	case field == "":
 		return expiry, apierror.New(apierror.InvalidArgument, "field is empty, expected the name of an int64 or timestamp field")
 	case (intervalSeconds == 0) == (dailyAt == ""):
-		return expiry, apierror.New(apierror.InvalidArgument, "interval_seconds is %d and daily_at is %.16q, expected exactly one of them", intervalSeconds, dailyAt)
+		return expiry, apierror.New(apierror.InvalidArgument,
+			"interval_seconds is %d and daily_at is %.16q, expected exactly one of them", intervalSeconds, dailyAt)
 	case intervalSeconds > maxExpiryInterval:
-		return expiry, apierror.New(apierror.InvalidArgument, "interval_seconds is %d, expected 1 to %d", intervalSeconds, maxExpiryInterval)
+		return expiry, apierror.New(apierror.InvalidArgument, "interval_seconds is %d, expected 1 to %d",
+			intervalSeconds, maxExpiryInterval)
 	case dailyAt != "":
 		parsed, err := time.Parse("15:04", dailyAt)
 		if err != nil {
@@ -120,7 +122,8 @@ func replaceExpiry(state *metadata.State, expiry metadata.Expiry, now clusterTim
 func findExpiryField(schema *record.Schema, name string) (record.Field, error) {
 	field, _ := schema.FindField(name)
 	if !canHoldTimes(field) || schema.Dropped.Contains(field.ID) {
-		return field, apierror.New(apierror.InvalidArgument, "field is %.64q, expected an int64 or timestamp field that has an index", name)
+		return field, apierror.New(apierror.InvalidArgument,
+			"field is %.64q, expected an int64 or timestamp field that has an index", name)
 	}
 	return field, nil
 }

@@ -118,7 +118,8 @@ func (r *JobRequest) GetEffectiveFilter(state *metadata.State) record.Filter {
 func (m *Manager) CreateJob(ctx context.Context, request JobRequest) (uint64, error) {
 	encodedFilter := request.Filter.Encode()
 	if limit := maxFilterBytes - len(request.Patch); len(encodedFilter) > limit {
-		return 0, apierror.NewTooLarge("filter has %d bytes, above the limit of %d for a purge or update", len(encodedFilter), limit)
+		return 0, apierror.NewTooLarge("filter has %d bytes, above the limit of %d for a purge or update",
+			len(encodedFilter), limit)
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -208,10 +209,12 @@ func checkCapacity(state *metadata.State, added metadata.Purge) error {
 		filterBytes += len(job.Filter) + len(job.Patch)
 	}
 	if activeCount >= maxActiveJobs {
-		return apierror.NewOverloaded(time.Second, "%d purges and updates are running, and the limit is %d", activeCount, maxActiveJobs)
+		return apierror.NewOverloaded(time.Second, "%d purges and updates are running, and the limit is %d",
+			activeCount, maxActiveJobs)
 	}
 	if filterBytes > maxFilterBytes {
-		return apierror.NewOverloaded(time.Second, "the filters of running purges would have %d bytes, above the limit of %d", filterBytes, maxFilterBytes)
+		return apierror.NewOverloaded(time.Second, "the filters of running purges would have %d bytes, above the limit of %d",
+			filterBytes, maxFilterBytes)
 	}
 	return nil
 }

@@ -24,7 +24,9 @@ func (r *Router) GetConnection(node transport.NodeID) grpc.ClientConnInterface {
 // call. It starts with this node and ends with the suspects. Each call has timeout,
 // and ends sooner if its node answers no probe.
 // It returns nil on success, and otherwise the failure of every node.
-func (r *Router) CallAnyReplica(ctx context.Context, shard *Shard, timeout time.Duration, call func(context.Context, transport.NodeID) (*peerpb.Refusal, error)) []*apierror.Error {
+func (r *Router) CallAnyReplica(ctx context.Context, shard *Shard, timeout time.Duration, call func(
+	context.Context, transport.NodeID,
+) (*peerpb.Refusal, error)) []*apierror.Error {
 	getRank := func(node transport.NodeID) int {
 		switch {
 		case r.isSuspect(node):

@@ -55,7 +55,9 @@ func TestStragglerIsHedgedWithoutBecomingASuspect(t *testing.T) {
 }
 
 func TestCallThatAwaitsAnIndexIsHedgedEarlyWithinTheBudget(t *testing.T) {
-	for _, test := range []struct{ awaitsIndex, hasBudget, isEarly bool }{{true, true, true}, {true, false, false}, {false, true, false}} {
+	for _, test := range []struct{ awaitsIndex, hasBudget, isEarly bool }{
+		{true, true, true}, {true, false, false}, {false, true, false},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			router := newTestRouter(t, newRingState(3))
 			if !test.hasBudget {

@@ -121,5 +121,6 @@ func (r *Router) newIsolationError() error {
 	if len(r.GetTable().findMinorityZone(r.self)) > 1 {
 		peers = "node outside its zone"
 	}
-	return apierror.New(apierror.Unavailable, "this node has heard from no %s for %s", peers, r.transport.GetSilence().Round(time.Millisecond))
+	return apierror.New(apierror.Unavailable, "this node has heard from no %s for %s",
+		peers, r.transport.GetSilence().Round(time.Millisecond))
 }

@@ -74,7 +74,9 @@ func TestSoleVoterIsNeverIsolated(t *testing.T) {
 }
 
 func TestOnlyAZoneWithoutAMajorityIsIgnored(t *testing.T) {
-	for zones, expected := range map[string]map[transport.NodeID]bool{"abcabc": {1: true, 4: true}, "ababab": nil, "aaaaaa": nil} {
+	for zones, expected := range map[string]map[transport.NodeID]bool{
+		"abcabc": {1: true, 4: true}, "ababab": nil, "aaaaaa": nil,
+	} {
 		state := newRingState(6)
 		for i, zone := range zones {
 			state.Nodes = append(state.Nodes, metadata.Node{ID: transport.NodeID(i + 1), Zone: string(zone)})

@@ -44,7 +44,9 @@ type LeaderCall struct {
 // leaders or a better path are known, or after a timeout. The error is Unavailable if
 // the call certainly had no effect, and OutcomeUnknown if it may have had one,
 // unless the node itself reported another code.
-func (r *Router) CallLeader(ctx context.Context, call LeaderCall, send func(context.Context, peerpb.DataClient) error) *apierror.Error {
+func (r *Router) CallLeader(
+	ctx context.Context, call LeaderCall, send func(context.Context, peerpb.DataClient) error,
+) *apierror.Error {
 	node := call.Shards[0].Leader
 	if err := ctx.Err(); err != nil {
 		return apierror.From(err, apierror.Unavailable)
@@ -71,7 +73,8 @@ func (r *Router) CallLeader(ctx context.Context, call LeaderCall, send func(cont
 	// probe takes that risk in its place.
 	if !call.Repeatable && node != r.self && health.lastLeaderReply.getAge() > leaderIdleInterval &&
 		!r.joinLeaderProbe(callContext, node, relay, client) {
-		return apierror.New(apierror.Unavailable, "node %s, the last known leader, does not respond", r.GetTable().GetNodeName(node))
+		return apierror.New(apierror.Unavailable, "node %s, the last known leader, does not respond",
+			r.GetTable().GetNodeName(node))
 	}
 	isSent.Store(true)
 	err := send(callContext, client)
@@ -169,12 +172,16 @@ func (r *Router) CheckRouteChanged(failed *Shard) bool {
 
 // ShardStep makes one call to the leader of the shard that has exactly keyRange.
 // It reports whether the shard needs no further call.
-type ShardStep func(ctx context.Context, client peerpb.DataClient, keyRange record.Range) (done bool, refusal *peerpb.Refusal, err error)
+type ShardStep func(
+	ctx context.Context, client peerpb.DataClient, keyRange record.Range,
+) (done bool, refusal *peerpb.Refusal, err error)
 
 // StepShards repeats step on every shard in keyRange, concurrently, until it is
 // done. The ranges that are done partition keyRange, whatever splits happen. A
 // failed step is repeated if shouldRetry agrees. Both run concurrently.
-func (r *Router) StepShards(ctx context.Context, keyRange record.Range, step ShardStep, shouldRetry func(*apierror.Error) bool) error {
+func (r *Router) StepShards(
+	ctx context.Context, keyRange record.Range, step ShardStep, shouldRetry func(*apierror.Error) bool,
+) error {
 	for failureCount := 0; ; {
 		shards := r.GetTable().FindOverlapping(keyRange)
 		if len(shards) > 1 {
@@ -194,7 +201,8 @@ func (r *Router) StepShards(ctx context.Context, keyRange record.Range, step Sha
 			continue
 		}
 		changed := r.CheckRouteChanged(shard)
-		if !shouldRetry(err) || ctx.Err() != nil || !concurrent.Sleep(ctx, err.RetryAfter) || !changed && !WaitBeforeRetry(ctx, failureCount+2) {
+		if !shouldRetry(err) || ctx.Err() != nil || !concurrent.Sleep(ctx, err.RetryAfter) ||
+			!changed && !WaitBeforeRetry(ctx, failureCount+2) {
 			return NewShardError(shard.ID, err)
 		}
 		failureCount++
@@ -204,10 +212,11 @@ func (r *Router) StepShards(ctx context.Context, keyRange record.Range, step Sha
 func (r *Router) stepShard(ctx context.Context, shard *Shard, step ShardStep) (bool, *apierror.Error) {
 	var done bool
 	var refusal *peerpb.Refusal
-	cause := r.CallLeader(ctx, LeaderCall{Shards: []*Shard{shard}}, func(ctx context.Context, client peerpb.DataClient) (err error) {
-		done, refusal, err = step(ctx, client, shard.Range)
-		return err
-	})
+	cause := r.CallLeader(ctx, LeaderCall{Shards: []*Shard{shard}},
+		func(ctx context.Context, client peerpb.DataClient) (err error) {
+			done, refusal, err = step(ctx, client, shard.Range)
+			return err
+		})
 	if cause == nil && refusal != nil {
 		r.ApplyHints(refusal.Shards...)
 		cause = GetRefusalError(refusal)

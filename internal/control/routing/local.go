@@ -84,23 +84,33 @@ func (c *localClient) waitForAbandonedCalls() {
 	}
 }
 
-func (c *localClient) Write(ctx context.Context, request *peerpb.WriteRequest, _ ...grpc.CallOption) (*peerpb.WriteResponse, error) {
+func (c *localClient) Write(
+	ctx context.Context, request *peerpb.WriteRequest, _ ...grpc.CallOption,
+) (*peerpb.WriteResponse, error) {
 	return callWithDiskAccess(ctx, c, peerpb.DataServer.Write, request)
 }
 
-func (c *localClient) Read(ctx context.Context, request *peerpb.ReadRequest, _ ...grpc.CallOption) (*peerpb.ReadResponse, error) {
+func (c *localClient) Read(
+	ctx context.Context, request *peerpb.ReadRequest, _ ...grpc.CallOption,
+) (*peerpb.ReadResponse, error) {
 	return callWithDiskAccess(ctx, c, peerpb.DataServer.Read, request)
 }
 
-func (c *localClient) Search(ctx context.Context, request *peerpb.SearchRequest, _ ...grpc.CallOption) (*peerpb.SearchResponse, error) {
+func (c *localClient) Search(
+	ctx context.Context, request *peerpb.SearchRequest, _ ...grpc.CallOption,
+) (*peerpb.SearchResponse, error) {
 	return c.server.Search(ctx, request)
 }
 
-func (c *localClient) Query(ctx context.Context, request *peerpb.QueryRequest, _ ...grpc.CallOption) (*peerpb.QueryResponse, error) {
+func (c *localClient) Query(
+	ctx context.Context, request *peerpb.QueryRequest, _ ...grpc.CallOption,
+) (*peerpb.QueryResponse, error) {
 	return callWithDiskAccess(ctx, c, peerpb.DataServer.Query, request)
 }
 
-func (c *localClient) Count(ctx context.Context, request *peerpb.CountRequest, _ ...grpc.CallOption) (*peerpb.CountResponse, error) {
+func (c *localClient) Count(
+	ctx context.Context, request *peerpb.CountRequest, _ ...grpc.CallOption,
+) (*peerpb.CountResponse, error) {
 	return c.server.Count(ctx, request)
 }
 
@@ -134,22 +144,32 @@ func (c *localClient) GetTermStatistics(
 	return callWithDiskAccess(ctx, c, peerpb.DataServer.GetTermStatistics, request)
 }
 
-func (c *localClient) StepPurge(ctx context.Context, request *peerpb.StepPurgeRequest, _ ...grpc.CallOption) (*peerpb.StepPurgeResponse, error) {
+func (c *localClient) StepPurge(
+	ctx context.Context, request *peerpb.StepPurgeRequest, _ ...grpc.CallOption,
+) (*peerpb.StepPurgeResponse, error) {
 	return callWithDiskAccess(ctx, c, peerpb.DataServer.StepPurge, request)
 }
 
-func (c *localClient) StartChecksum(ctx context.Context, request *peerpb.StartChecksumRequest, _ ...grpc.CallOption) (*peerpb.StartChecksumResponse, error) {
+func (c *localClient) StartChecksum(
+	ctx context.Context, request *peerpb.StartChecksumRequest, _ ...grpc.CallOption,
+) (*peerpb.StartChecksumResponse, error) {
 	return c.server.StartChecksum(ctx, request)
 }
 
-func (c *localClient) Verify(ctx context.Context, request *peerpb.VerifyRequest, _ ...grpc.CallOption) (*peerpb.VerifyResponse, error) {
+func (c *localClient) Verify(
+	ctx context.Context, request *peerpb.VerifyRequest, _ ...grpc.CallOption,
+) (*peerpb.VerifyResponse, error) {
 	return callWithDiskAccess(ctx, c, peerpb.DataServer.Verify, request)
 }
 
-func (c *localClient) Split(ctx context.Context, request *peerpb.SplitRequest, _ ...grpc.CallOption) (*peerpb.SplitResponse, error) {
+func (c *localClient) Split(
+	ctx context.Context, request *peerpb.SplitRequest, _ ...grpc.CallOption,
+) (*peerpb.SplitResponse, error) {
 	return c.server.Split(ctx, request)
 }
 
-func (c *localClient) GetReport(ctx context.Context, request *peerpb.GetReportRequest, _ ...grpc.CallOption) (*peerpb.NodeReport, error) {
+func (c *localClient) GetReport(
+	ctx context.Context, request *peerpb.GetReportRequest, _ ...grpc.CallOption,
+) (*peerpb.NodeReport, error) {
 	return c.server.GetReport(ctx, request)
 }

@@ -25,7 +25,9 @@ func (firstNode) NodeID() transport.NodeID { return 1 }
 
 func (firstNode) GetConnection(transport.NodeID) grpc.ClientConnInterface { return nil }
 
-func (firstNode) TryStartCall(context.Context, transport.NodeID, string, any, any, transport.Completion) (transport.Call, bool) {
+func (firstNode) TryStartCall(
+	context.Context, transport.NodeID, string, any, any, transport.Completion,
+) (transport.Call, bool) {
 	return nil, false
 }
 
@@ -66,7 +68,9 @@ func TestTableKeepsNewestLeaderVotersAndBoundaries(t *testing.T) {
 		Id: 1, Range: peerpb.NewRange(halves[0]), Leader: 3, Term: 5, AppliedIndex: 20,
 		Members: []*peerpb.Member{{Node: 2}, {Node: 3}, {Node: 4, Learner: true}},
 	})
-	stale := &peerpb.ShardInfo{Id: 1, Range: peerpb.NewRange(whole), Leader: 2, Term: 4, AppliedIndex: 10, Members: []*peerpb.Member{{Node: 1}}}
+	stale := &peerpb.ShardInfo{
+		Id: 1, Range: peerpb.NewRange(whole), Leader: 2, Term: 4, AppliedIndex: 10, Members: []*peerpb.Member{{Node: 1}},
+	}
 	require.Same(t, table, table.applyHints(stale))
 
 	table = table.applyState(newRingState(3))

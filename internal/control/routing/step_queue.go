@@ -127,7 +127,8 @@ func (r *Router) stepShardIfResponsive(ctx context.Context, shard *Shard, step S
 	// A leader that fails its probes may still reply through a relay.
 	if health := r.getHealth(shard.Leader); health.failedProbe.Load() && health.lastLeaderReply.getAge() > probeTimeout {
 		if !health.stepPending.CompareAndSwap(false, true) {
-			err := apierror.New(apierror.Unavailable, "node %s, the last known leader, does not respond", r.GetTable().GetNodeName(shard.Leader))
+			err := apierror.New(apierror.Unavailable, "node %s, the last known leader, does not respond",
+				r.GetTable().GetNodeName(shard.Leader))
 			err.RetryAfter = suspectInterval
 			return false, err
 		}

@@ -82,7 +82,8 @@ func TestStepsOfAnUnresponsiveLeaderTakeOneTurn(t *testing.T) {
 		unblock()
 		return true
 	}
-	require.NoError(t, router.StepShardsWithin(t.Context(), StepLimit{semaphore.NewWeighted(2), 1}, record.FullRange, step, shouldRetry))
+	require.NoError(t,
+		router.StepShardsWithin(t.Context(), StepLimit{semaphore.NewWeighted(2), 1}, record.FullRange, step, shouldRetry))
 	require.Positive(t, failureCount.Load())
 	require.EqualValues(t, 2, callCount.Load())
 }

@@ -138,7 +138,8 @@ func (t *Table) applyHints(hints ...*peerpb.ShardInfo) *Table {
 			continue
 		}
 		keyRange := hint.Range.ToRange()
-		if next.FindShard(keyRange.First).Range.First != keyRange.First || next.FindShard(keyRange.Last).Range.Last != keyRange.Last {
+		if next.FindShard(keyRange.First).Range.First != keyRange.First ||
+			next.FindShard(keyRange.Last).Range.Last != keyRange.Last {
 			copyOnce()
 			next.addBoundary(keyRange.First)
 			next.addBoundary(keyRange.Last + 1) // wraps to 0, which is always a boundary

@@ -61,15 +61,17 @@ func (m *Manager) AddEmbedding(ctx context.Context, embedding record.EmbeddingSp
 
 func (m *Manager) checkEmbeddingMemory(ctx context.Context, state *metadata.State, embedding record.EmbeddingSpec) error {
 	request := &peerpb.EstimateEmbeddingRequest{Dimensions: uint32(embedding.Dimensions), Metric: uint32(embedding.Metric)}
-	return m.askNodes(ctx, state, func(ctx context.Context, node metadata.Node, client peerpb.BackfillClient) (refusal, err error) {
-		estimate, err := client.EstimateEmbedding(ctx, request)
-		if err == nil && estimate.RecordCount > estimate.RecordCapacity {
-			refusal = apierror.New(apierror.CapacityExceeded, "embedding %q needs about %d bytes on node %s, and --memory-limit "+
-				"leaves %d: the node holds %d records, and would have room for %d; drop an embedding, delete records or add nodes",
-				embedding.Name, estimate.RequiredBytes, node.Name, estimate.AvailableBytes, estimate.RecordCount, estimate.RecordCapacity)
-		}
-		return refusal, err
-	})
+	return m.askNodes(ctx, state,
+		func(ctx context.Context, node metadata.Node, client peerpb.BackfillClient) (refusal, err error) {
+			estimate, err := client.EstimateEmbedding(ctx, request)
+			if err == nil && estimate.RecordCount > estimate.RecordCapacity {
+				refusal = apierror.New(apierror.CapacityExceeded, "embedding %q needs about %d bytes on node %s, and --memory-limit "+
+					"leaves %d: the node holds %d records, and would have room for %d; drop an embedding, delete records or add nodes",
+					embedding.Name, estimate.RequiredBytes, node.Name, estimate.AvailableBytes, estimate.RecordCount,
+					estimate.RecordCapacity)
+			}
+			return refusal, err
+		})
 }
 
 // DropEmbedding undeclares an embedding. The nodes free its index at once, and the shards' leaders remove its values
@@ -95,7 +97,8 @@ func (m *Manager) DropEmbedding(ctx context.Context, name string) error {
 				return err
 			}
 			if slices.Contains(filter.ListEmbeddingParts(), embedding.PartID) {
-				return apierror.New(apierror.InvalidArgument, "job %d filters by the embedding %q; wait for it or cancel it", job.ID, name)
+				return apierror.New(apierror.InvalidArgument,
+					"job %d filters by the embedding %q; wait for it or cancel it", job.ID, name)
 			}
 		}
 		state.Schema.DropEmbedding(embedding)

@@ -122,15 +122,16 @@ func (m *Manager) checkMemory(ctx context.Context, state *metadata.State, field 
 	if request.IsText {
 		subject = "the new text index, which is built beside the present one,"
 	}
-	return m.askNodes(ctx, state, func(ctx context.Context, node metadata.Node, client peerpb.BackfillClient) (refusal, err error) {
-		estimate, err := client.EstimateField(ctx, request)
-		if err == nil && estimate.RequiredBytes > estimate.AvailableBytes {
-			refusal = apierror.New(apierror.CapacityExceeded,
-				"%s needs about %d bytes on node %s, and --memory-limit leaves %d; drop an index, delete records or add nodes",
-				subject, estimate.RequiredBytes, node.Name, estimate.AvailableBytes)
-		}
-		return refusal, err
-	})
+	return m.askNodes(ctx, state,
+		func(ctx context.Context, node metadata.Node, client peerpb.BackfillClient) (refusal, err error) {
+			estimate, err := client.EstimateField(ctx, request)
+			if err == nil && estimate.RequiredBytes > estimate.AvailableBytes {
+				refusal = apierror.New(apierror.CapacityExceeded,
+					"%s needs about %d bytes on node %s, and --memory-limit leaves %d; drop an index, delete records or add nodes",
+					subject, estimate.RequiredBytes, node.Name, estimate.AvailableBytes)
+			}
+			return refusal, err
+		})
 }
 
 // listNodesWithReplicas also returns the nodes that are about to get one.
@@ -165,7 +166,8 @@ func (m *Manager) askNodes(
 		}
 	}
 	if 2*failureCount >= len(nodes) {
-		return apierror.New(apierror.Unavailable, "%d of %d nodes did not report their free memory: %s", failureCount, len(nodes), apierror.From(failure, apierror.Unavailable).Message)
+		return apierror.New(apierror.Unavailable, "%d of %d nodes did not report their free memory: %s",
+			failureCount, len(nodes), apierror.From(failure, apierror.Unavailable).Message)
 	}
 	return nil
 }
@@ -178,7 +180,8 @@ func (m *Manager) DropIndex(ctx context.Context, name string) error {
 			return apierror.New(apierror.NotFound, "name %.64q names no field", name)
 		}
 		if state.Expiry.Field == name {
-			return apierror.New(apierror.InvalidArgument, "the expiry schedule uses the index on %q; run `lagbound expiry clear` first", name)
+			return apierror.New(apierror.InvalidArgument,
+				"the expiry schedule uses the index on %q; run `lagbound expiry clear` first", name)
 		}
 		// Only a purge that is active keeps its filter.
 		for _, job := range state.Purges {

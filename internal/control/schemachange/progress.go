@@ -33,7 +33,8 @@ func (m *Manager) collectReports(ctx context.Context, state *metadata.State) rep
 	responses := make([]*peerpb.GetProgressResponse, len(state.Nodes))
 	concurrent.RunParallel(len(state.Nodes), func(i int) {
 		var err error
-		if responses[i], err = peerpb.NewBackfillClient(m.router.GetConnection(state.Nodes[i].ID)).GetProgress(ctx, &peerpb.GetProgressRequest{}); err != nil {
+		if responses[i], err = peerpb.NewBackfillClient(m.router.GetConnection(state.Nodes[i].ID)).GetProgress(ctx,
+			&peerpb.GetProgressRequest{}); err != nil {
 			m.logger.Debug("a node did not report its backfill", "node", state.Nodes[i].Name, "error", err)
 		}
 	})
@@ -143,7 +144,9 @@ func (m *Manager) superviseBackfills(ctx context.Context) {
 
 // DescribeIndexes returns the state of each field's index, and a warning for
 // each node whose backfill is blocked.
-func (m *Manager) DescribeIndexes(ctx context.Context, state *metadata.State) (indexes []*lagboundv1.IndexStatus, warnings []string) {
+func (m *Manager) DescribeIndexes(
+	ctx context.Context, state *metadata.State,
+) (indexes []*lagboundv1.IndexStatus, warnings []string) {
 	schema := state.Schema
 	var collected reports
 	if schema.IsBuilding() {

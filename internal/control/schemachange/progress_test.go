@@ -34,7 +34,9 @@ func TestFieldNeedsTheCheckpointsOfAMajorityOfEachShard(t *testing.T) {
 }
 
 func TestReplacedNodesAreNotAskedForTheirFreeMemory(t *testing.T) {
-	state := &metadata.State{Shards: []metadata.Shard{{Members: []transport.NodeID{4, 5, 6}, Target: []transport.NodeID{5, 6, 7}}}}
+	state := &metadata.State{
+		Shards: []metadata.Shard{{Members: []transport.NodeID{4, 5, 6}, Target: []transport.NodeID{5, 6, 7}}},
+	}
 	for id := range transport.NodeID(8) {
 		state.Nodes = append(state.Nodes, metadata.Node{ID: id + 1})
 	}

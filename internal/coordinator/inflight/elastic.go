@@ -16,7 +16,8 @@ func MarkElastic(ctx context.Context) error {
 	}
 	elastic := r.limiter.budget.GetShare(memory.ElasticWrites)
 	if elastic.Used() > r.limiter.getShare(writeBacklogShare) || !r.share.TryTransfer(elastic, r.reservedBytes) {
-		return apierror.NewOverloaded(maxWait, "elastic writes hold %d bytes of request memory, and leave the rest to other requests",
+		return apierror.NewOverloaded(maxWait,
+			"elastic writes hold %d bytes of request memory, and leave the rest to other requests",
 			elastic.Used())
 	}
 	r.class, r.share = ElasticWrite, elastic

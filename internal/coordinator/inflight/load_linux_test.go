@@ -132,7 +132,8 @@ func newStalledHTTPSender(server *serverProcess, path string, length int, body s
 
 func newStalledGRPCReader(connections []*grpc.ClientConn) sender {
 	return func(ctx context.Context, clientIndex int) bool {
-		stream, err := connections[clientIndex%len(connections)].NewStream(ctx, &grpc.StreamDesc{}, lagboundv1.Lagbound_Read_FullMethodName)
+		stream, err := connections[clientIndex%len(connections)].NewStream(ctx, &grpc.StreamDesc{},
+			lagboundv1.Lagbound_Read_FullMethodName)
 		if err == nil && stream.SendMsg(&lagboundv1.ReadRequest{Ids: make([]string, 16)}) == nil {
 			<-ctx.Done()
 		}
@@ -196,7 +197,9 @@ func BenchmarkOverload(b *testing.B) {
 		{"grpc-32x16MiB", 32, func(b *testing.B, s *serverProcess) sender {
 			return newGRPCSender(dialAll(b, s, 32), edgetest.NewWriteRequest(255))
 		}},
-		{"grpc-1000-stalled-readers", 1000, func(b *testing.B, s *serverProcess) sender { return newStalledGRPCReader(dialAll(b, s, 50)) }},
+		{"grpc-1000-stalled-readers", 1000, func(b *testing.B, s *serverProcess) sender {
+			return newStalledGRPCReader(dialAll(b, s, 50))
+		}},
 		{"http-3000x64KiB", 3000, func(_ *testing.B, s *serverProcess) sender {
 			return newHTTPSender(s, "/v1/write", edgetest.NewWriteBody(1))
 		}},
@@ -234,7 +237,8 @@ func BenchmarkSmallWrite(b *testing.B) {
 		Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: "a", Embedding: make([]float32, 64),
 		Fields: map[string]*lagboundv1.Value{"price": {Kind: &lagboundv1.Value_Int64{Int64: 4200}}},
 	}}}
-	body := `{"operations":[{"op":"put","id":"a","fields":{"price":4200},"embedding":[0.12345678` + strings.Repeat(",-0.12345678", 63) + `]}]}`
+	body := `{"operations":[{"op":"put","id":"a","fields":{"price":4200},"embedding":[0.12345678` +
+		strings.Repeat(",-0.12345678", 63) + `]}]}`
 	for _, protocol := range []string{"grpc", "http"} {
 		b.Run(protocol, func(b *testing.B) {
 			server := startServerProcess(b, 0)

@@ -27,7 +27,9 @@ func (c BackupCursor) Encode(clusterID uint64) string {
 // ParseBackupCursor is the inverse of BackupCursor.Encode.
 func ParseBackupCursor(clusterID uint64, text string) (cursor BackupCursor, err error) {
 	err = decodeToken(backupCursorFormat, clusterID, text, func(decoder *wire.Decoder) {
-		cursor = BackupCursor{decoder.ReadUint64(), decoder.ReadUint64(), decoder.ReadUint64(), decoder.ReadUint64(), record.ReadKey(decoder)}
+		cursor = BackupCursor{
+			decoder.ReadUint64(), decoder.ReadUint64(), decoder.ReadUint64(), decoder.ReadUint64(), record.ReadKey(decoder),
+		}
 	})
 	return cursor, err
 }

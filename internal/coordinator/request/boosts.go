@@ -21,7 +21,8 @@ func parseBoosts(schema *record.Schema, filter record.Filter, messages []*lagbou
 		}
 		boosts = append(boosts, parsed)
 	}
-	if count := countFilterValues(boosts.ListConditions()); count > 0 && count+countFilterValues(filter) > record.MaxTotalFilterValues {
+	if count := countFilterValues(boosts.ListConditions()); count > 0 &&
+		count+countFilterValues(filter) > record.MaxTotalFilterValues {
 		return nil, newInvalidError("filter and boosts have %d values, above the limit of %d",
 			count+countFilterValues(filter), record.MaxTotalFilterValues)
 	}
@@ -75,7 +76,8 @@ func parseDecay(schema *record.Schema, message *lagboundv1.Decay) (parsed boost.
 		return parsed, addParameter(err, ".decay.origin")
 	}
 	if origin.IsAbsent() {
-		return parsed, newInvalidError(".decay.origin is missing, expected a value of the %s field %q", field.GetTypeName(), field.Name)
+		return parsed, newInvalidError(".decay.origin is missing, expected a value of the %s field %q",
+			field.GetTypeName(), field.Name)
 	}
 	parsed = boost.Boost{
 		Kind: boost.Decay, Field: field.ID, LogicalType: field.LogicalType, Origin: origin.Int64, Scale: message.HalfLife,

@@ -24,7 +24,9 @@ type Changes struct {
 }
 
 // ParseChanges validates message. Without a cursor, the result has one position for all keys.
-func ParseChanges(clusterID uint64, message *lagboundv1.ReadChangesRequest, maxPositionCount int) (changes Changes, err error) {
+func ParseChanges(
+	clusterID uint64, message *lagboundv1.ReadChangesRequest, maxPositionCount int,
+) (changes Changes, err error) {
 	if changes.Limit, err = parseCount("limit", message.Limit, record.MaxResultCount, record.MaxResultCount); err != nil {
 		return changes, err
 	}

@@ -64,7 +64,8 @@ func (q *Query) decodeCursor(schema *record.Schema, text string) (*Cursor, error
 		return nil, newInvalidError("cursor has version %d, expected %d: restart from the first page", version, cursorVersion)
 	}
 	if decoder.ReadUint64() != q.computeFingerprint() {
-		return nil, newInvalidError("cursor %.64q belongs to another filter, order_by or cluster, expected those of the first page", text)
+		return nil, newInvalidError(
+			"cursor %.64q belongs to another filter, order_by or cluster, expected those of the first page", text)
 	}
 	cursor := &Cursor{Position: record.ReadPosition(&decoder)}
 	q.TextFilter.readResolution(schema, &decoder)

@@ -44,7 +44,9 @@ func TestEncodedRecordMarshalsLikeRecordMessage(t *testing.T) {
 }
 
 func TestConvertersRejectFieldNewerThanSchema(t *testing.T) {
-	base := record.Record{ID: []byte("a"), Fields: record.Fields(nil).Append(record.FieldID(len(schema.Fields)), record.NewInt64(1))}
+	base := record.Record{
+		ID: []byte("a"), Fields: record.Fields(nil).Append(record.FieldID(len(schema.Fields)), record.NewInt64(1)),
+	}
 	for _, convert := range []RecordConverter{NewRecordMessage, NewEncodedRecord} {
 		_, err := convert(schema, base, nil)
 		require.ErrorContains(t, err, "which this node's schema lacks")

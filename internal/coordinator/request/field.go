@@ -15,9 +15,12 @@ func findIndexedField(schema *record.Schema, parameter, name string) (record.Fie
 	case field.LogicalType == record.Text:
 		err = newInvalidError("%s names the text field %q, expected a field of another type", parameter, name)
 	case schema.Building.Contains(field.ID):
-		err = newSchemaError(apierror.InvalidArgument, "%s names the field %q, whose index is still being built; status shows its progress", parameter, name)
+		err = newSchemaError(apierror.InvalidArgument,
+			"%s names the field %q, whose index is still being built; status shows its progress", parameter, name)
 	case schema.Dropped.Contains(field.ID):
-		err = newSchemaError(apierror.InvalidArgument, "%s names the field %q, whose index was dropped; `lagbound index add %s %s` builds it again", parameter, name, name, field.GetTypeName())
+		err = newSchemaError(apierror.InvalidArgument,
+			"%s names the field %q, whose index was dropped; `lagbound index add %s %s` builds it again",
+			parameter, name, name, field.GetTypeName())
 	}
 	return field, err
 }

@@ -48,7 +48,8 @@ func ParsePurgeFilter(schema *record.Schema, messages map[string]*lagboundv1.Con
 		return nil, newInvalidError("filter.$or has an empty alternative and would purge every record or update it, " +
 			"expected at least 1 condition with a value in each")
 	}
-	return nil, newInvalidError("filter is empty and would purge every record or update it, expected at least 1 condition with a value")
+	return nil, newInvalidError(
+		"filter is empty and would purge every record or update it, expected at least 1 condition with a value")
 }
 
 // isUnrestricted reports whether filter matches every record for lack of values.

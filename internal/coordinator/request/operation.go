@@ -59,7 +59,9 @@ func OmitsEmbedding(message *lagboundv1.Operation) bool {
 
 // Append appends the encoding of message, whose id has the given key, to buffer.
 // On an error it returns buffer unchanged.
-func (e *OperationEncoder) Append(buffer []byte, schema *record.Schema, key record.Key, message *lagboundv1.Operation) ([]byte, error) {
+func (e *OperationEncoder) Append(
+	buffer []byte, schema *record.Schema, key record.Key, message *lagboundv1.Operation,
+) ([]byte, error) {
 	return e.appendVerbatim(buffer, schema, key, message.KeepUnreadParts(), e.ProtectsEmbeddings && OmitsEmbedding(message))
 }
 
@@ -121,7 +123,9 @@ func (e *OperationEncoder) setContentAndEmbeddings(
 
 // setContent sets the fields and the payload of a put or a patch. In a
 // put, clearing a part is encoded like omitting it.
-func (e *OperationEncoder) setContent(operation *record.Operation, schema *record.Schema, message *lagboundv1.Operation) error {
+func (e *OperationEncoder) setContent(
+	operation *record.Operation, schema *record.Schema, message *lagboundv1.Operation,
+) error {
 	isPatch := operation.Kind == record.Patch
 	if err := e.encodeFields(schema, message.Fields, isPatch); err != nil {
 		return err

@@ -73,13 +73,18 @@ func TestInvalidInputNamesParameterValueAndLimit(t *testing.T) {
 	largeOperations := slices.Repeat([]*operationMessage{{Payload: strings.Repeat("1", 1<<16)}}, 257)
 
 	for expected, err := range map[string]error{
-		"id is empty, expected 1 to 256 bytes":                       checkOperation(&operationMessage{Op: put}),
-		"id has 257 bytes, above the limit of 256":                   checkOperation(&operationMessage{Op: put, Id: long}),
-		`id is "\xff", expected valid UTF-8`:                         checkOperation(&operationMessage{Op: put, Id: "\xff"}),
-		"op is missing or unknown (0)":                               checkOperation(&operationMessage{Id: "a"}),
-		"op is delete with fields, embedding or payload":             checkOperation(&operationMessage{Op: 3, Id: "a", Payload: "1"}),
-		"embedding and clear_embedding are both set":                 checkOperation(&operationMessage{Op: patch, Id: "a", Embedding: unit, ClearEmbedding: true}),
-		"payload and clear_payload are both set":                     checkOperation(&operationMessage{Op: patch, Id: "a", Payload: "1", ClearPayload: true}),
+		"id is empty, expected 1 to 256 bytes":     checkOperation(&operationMessage{Op: put}),
+		"id has 257 bytes, above the limit of 256": checkOperation(&operationMessage{Op: put, Id: long}),
+		`id is "\xff", expected valid UTF-8`:       checkOperation(&operationMessage{Op: put, Id: "\xff"}),
+		"op is missing or unknown (0)":             checkOperation(&operationMessage{Id: "a"}),
+		"op is delete with fields, embedding or payload": checkOperation(
+			&operationMessage{Op: 3, Id: "a", Payload: "1"}),
+		"embedding and clear_embedding are both set": checkOperation(&operationMessage{
+			Op: patch, Id: "a", Embedding: unit, ClearEmbedding: true,
+		}),
+		"payload and clear_payload are both set": checkOperation(&operationMessage{
+			Op: patch, Id: "a", Payload: "1", ClearPayload: true,
+		}),
 		`undeclared field "brand", expected one of [price, seller]`:  checkFields(fieldMap{"price": newInt64(1), "brand": {}}),
 		`fields.price is the string "12", expected an int64`:         checkFields(fieldMap{"price": newKeyword("12")}),
 		"fields.seller is the integer 7, expected a keyword":         checkFields(fieldMap{"seller": newInt64(7)}),
@@ -98,28 +103,33 @@ func TestInvalidInputNamesParameterValueAndLimit(t *testing.T) {
 		"idempotency_key has 257 bytes, above the limit of 256":      getError(ParseIdempotencyKey(long)),
 		"ids has 1001 elements, above the limit of 1000":             getError(ParseIDs(make([]string, 1001))),
 		"ids[1] is empty": getError(ParseIDs([]string{"a", ""})),
-		`filter names the undeclared field "brand"`:                 checkFilter(filterMap{"brand": {Eq: newInt64(1)}}),
-		"filter.price has no operator":                              checkFilter(filterMap{"price": nil}),
-		"filter.price is null, expected a value of type int64":      checkFilter(filterMap{"price": {Eq: &lagboundv1.Value{}}}),
-		`filter.price.gte is the string "1"`:                        checkFilter(filterMap{"price": {Gte: newKeyword("1")}}),
-		"filter.price.in has 1001 values, above the limit of 1000":  checkFilter(filterMap{"price": {In: tooManyValues}}),
-		"filter.price.not_in has 1001 values":                       checkFilter(filterMap{"price": {NotIn: tooManyValues}}),
-		"filter.seller.in[1] has 257 bytes, above the limit of 256": checkFilter(filterMap{"seller": {In: newList(newKeyword(""), newKeyword(long))}}),
-		"filter is empty":                                    getError(ParsePurgeFilter(schema, nil)),
-		"would purge every record":                           getError(ParsePurgeFilter(schema, filterMap{"seller": {NotIn: newList()}})),
-		"limit is 0, expected 1 to 1000":                     checkQuery(&lagboundv1.QueryRequest{Limit: new(uint32(0))}),
-		"limit is 1001, expected 1 to 1000":                  checkQuery(&lagboundv1.QueryRequest{Limit: new(uint32(1001))}),
-		"consistency is 9":                                   checkQuery(&lagboundv1.QueryRequest{Consistency: 9}),
-		`order_by.field names the undeclared field ""`:       checkQuery(&lagboundv1.QueryRequest{OrderBy: &lagboundv1.OrderBy{}}),
-		`cursor "AA" is malformed`:                           checkQuery(&lagboundv1.QueryRequest{Cursor: "AA"}),
-		"cursor has 262145 bytes, above the limit of 262144": checkQuery(&lagboundv1.QueryRequest{Cursor: strings.Repeat("A", 262145)}),
-		"embedding and like_id are both empty":               checkSearch(&lagboundv1.SearchRequest{}),
-		"embedding and like_id are both set":                 checkSearch(&lagboundv1.SearchRequest{Embedding: unit, LikeId: "a"}),
-		"like_id has 257 bytes, above the limit of 256":      checkSearch(&lagboundv1.SearchRequest{LikeId: long}),
-		"embedding has 1 dimensions, expected 2":             checkSearch(&lagboundv1.SearchRequest{Embedding: unit[:1]}),
-		"k is 0, expected 1 to 1000":                         checkSearch(&lagboundv1.SearchRequest{Embedding: unit, K: new(uint32(0))}),
-		"k is 1001, expected 1 to 1000":                      checkSearch(&lagboundv1.SearchRequest{Embedding: unit, K: new(uint32(1001))}),
-		"ef is 32769, expected 1 to 32768":                   checkSearch(&lagboundv1.SearchRequest{Embedding: unit, Ef: new(uint32(32769))}),
+		`filter names the undeclared field "brand"`:                checkFilter(filterMap{"brand": {Eq: newInt64(1)}}),
+		"filter.price has no operator":                             checkFilter(filterMap{"price": nil}),
+		"filter.price is null, expected a value of type int64":     checkFilter(filterMap{"price": {Eq: &lagboundv1.Value{}}}),
+		`filter.price.gte is the string "1"`:                       checkFilter(filterMap{"price": {Gte: newKeyword("1")}}),
+		"filter.price.in has 1001 values, above the limit of 1000": checkFilter(filterMap{"price": {In: tooManyValues}}),
+		"filter.price.not_in has 1001 values":                      checkFilter(filterMap{"price": {NotIn: tooManyValues}}),
+		"filter.seller.in[1] has 257 bytes, above the limit of 256": checkFilter(filterMap{
+			"seller": {In: newList(newKeyword(""), newKeyword(long))},
+		}),
+		"filter is empty": getError(ParsePurgeFilter(schema, nil)),
+		"would purge every record": getError(ParsePurgeFilter(schema,
+			filterMap{"seller": {NotIn: newList()}})),
+		"limit is 0, expected 1 to 1000":               checkQuery(&lagboundv1.QueryRequest{Limit: new(uint32(0))}),
+		"limit is 1001, expected 1 to 1000":            checkQuery(&lagboundv1.QueryRequest{Limit: new(uint32(1001))}),
+		"consistency is 9":                             checkQuery(&lagboundv1.QueryRequest{Consistency: 9}),
+		`order_by.field names the undeclared field ""`: checkQuery(&lagboundv1.QueryRequest{OrderBy: &lagboundv1.OrderBy{}}),
+		`cursor "AA" is malformed`:                     checkQuery(&lagboundv1.QueryRequest{Cursor: "AA"}),
+		"cursor has 262145 bytes, above the limit of 262144": checkQuery(
+			&lagboundv1.QueryRequest{Cursor: strings.Repeat("A", 262145)}),
+		"embedding and like_id are both empty":          checkSearch(&lagboundv1.SearchRequest{}),
+		"embedding and like_id are both set":            checkSearch(&lagboundv1.SearchRequest{Embedding: unit, LikeId: "a"}),
+		"like_id has 257 bytes, above the limit of 256": checkSearch(&lagboundv1.SearchRequest{LikeId: long}),
+		"embedding has 1 dimensions, expected 2":        checkSearch(&lagboundv1.SearchRequest{Embedding: unit[:1]}),
+		"k is 0, expected 1 to 1000":                    checkSearch(&lagboundv1.SearchRequest{Embedding: unit, K: new(uint32(0))}),
+		"k is 1001, expected 1 to 1000": checkSearch(
+			&lagboundv1.SearchRequest{Embedding: unit, K: new(uint32(1001))}),
+		"ef is 32769, expected 1 to 32768": checkSearch(&lagboundv1.SearchRequest{Embedding: unit, Ef: new(uint32(32769))}),
 	} {
 		require.ErrorContains(t, err, expected)
 		cause := apierror.From(err, apierror.Unavailable)
@@ -135,9 +145,12 @@ func TestValuesAtLimitsRoundTrip(t *testing.T) {
 			Id: long, Fields: fieldMap{"seller": newKeyword(long), "price": newInt64(math.MinInt64)},
 			Embedding: []float32{math.SmallestNonzeroFloat32, -math.MaxFloat32}, Payload: payload,
 		}
-		operation, err := encodeOperation(&operationMessage{Op: put, Id: long, Fields: expected.Fields, Embedding: expected.Embedding, Payload: payload})
+		operation, err := encodeOperation(&operationMessage{
+			Op: put, Id: long, Fields: expected.Fields, Embedding: expected.Embedding, Payload: payload,
+		})
 		require.NoError(t, err)
-		actual, err := NewRecordMessage(schema, record.Record{ID: operation.ID, Fields: operation.Fields, Payload: operation.Payload}, operation.Embedding)
+		actual, err := NewRecordMessage(schema,
+			record.Record{ID: operation.ID, Fields: operation.Fields, Payload: operation.Payload}, operation.Embedding)
 		require.NoError(t, err)
 		require.True(t, proto.Equal(expected, actual))
 	}
@@ -181,8 +194,10 @@ func TestConditionIsConjunctionOfItsOperators(t *testing.T) {
 		}
 		message := &lagboundv1.Condition{
 			Eq: drawOperand(func(operand int64) bool { return value == operand }), NotIn: drawList(false),
-			Gt: drawOperand(func(operand int64) bool { return value > operand }), Gte: drawOperand(func(operand int64) bool { return value >= operand }),
-			Lt: drawOperand(func(operand int64) bool { return value < operand }), Lte: drawOperand(func(operand int64) bool { return value <= operand }),
+			Gt:  drawOperand(func(operand int64) bool { return value > operand }),
+			Gte: drawOperand(func(operand int64) bool { return value >= operand }),
+			Lt:  drawOperand(func(operand int64) bool { return value < operand }),
+			Lte: drawOperand(func(operand int64) bool { return value <= operand }),
 		}
 		if rapid.Bool().Draw(t, "hasIn") {
 			message.In = drawList(true)

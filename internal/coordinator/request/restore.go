@@ -8,7 +8,8 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
-// maxRenumberingBytes bounds the growth of a record's fields under other field IDs, of which those from 32 take one more byte.
+// maxRenumberingBytes bounds the growth of a record's fields under other field IDs, of which those from
+// 32 take one more byte.
 const maxRenumberingBytes = record.MaxFieldCount - 32
 
 // RestoredRecord is an encoded put whose IfVersion is the record's version, or the delete of a delete marker.
@@ -29,7 +30,8 @@ func ParseRestoredRecords(
 	records, size := make([]RestoredRecord, len(messages)), 0
 	for i, message := range messages {
 		if version := message.GetVersion(); version == 0 && !message.GetDeleted() || version > maxVersion {
-			return nil, newInvalidError("records[%d].version is %d, expected 1 to %d, the max_version of the restore", i, version, maxVersion)
+			return nil, newInvalidError("records[%d].version is %d, expected 1 to %d, the max_version of the restore",
+				i, version, maxVersion)
 		}
 		key, version := record.NewKey(message.Id), max(message.Version, minVersion)
 		operation := &lagboundv1.Operation{

@@ -22,7 +22,8 @@ const (
 // SearchCursor lists the records of a search's earlier pages. No position could replace the list, because
 // an edit moves a record, and an approximate search finds some records late. It is nil on the first page.
 //
-// Its token holds the search's fingerprint and each record's key. With group_by, it also holds the seed and each record's group.
+// Its token holds the search's fingerprint and each record's key.
+// With group_by, it also holds the seed and each record's group.
 // Before the records it has what the first page has looked up: the resolution of each text query, and the embedding of
 // like_id. Later pages therefore survive new term statistics, and the sale of that listing.
 type SearchCursor struct {

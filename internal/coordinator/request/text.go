@@ -102,7 +102,8 @@ func parseTextFilter(schema *record.Schema, messages map[string]*lagboundv1.Cond
 // parseTextPresence parses a condition on a text field. The caller names the parameter with addParameter.
 func parseTextPresence(schema *record.Schema, field record.Field, message *lagboundv1.Condition) (record.Condition, error) {
 	if collectOperators(message) != existsOperator {
-		return record.Condition{}, newInvalidError(" names the text field %q, expected only exists, or $text to search it", field.Name)
+		return record.Condition{}, newInvalidError(" names the text field %q, expected only exists, or $text to search it",
+			field.Name)
 	}
 	isField := func(indexed record.Field) bool { return indexed.ID == field.ID }
 	if schema.Text.Index == nil || schema.Dropped.Contains(field.ID) || !slices.ContainsFunc(schema.Text.Index.Fields, isField) {

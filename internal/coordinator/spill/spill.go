@@ -100,9 +100,11 @@ func (f *File) Store(record *lagboundv1.Record) (*lagboundv1.Record, error) {
 	location, err := f.appendRecord(record)
 	switch {
 	case errors.Is(err, memory.ErrExhausted):
-		f.storeError = apierror.NewOverloaded(retryDelay, "the response does not fit in memory, and other responses use the %d bytes of disk space for that", f.area.Budget.Limit())
+		f.storeError = apierror.NewOverloaded(retryDelay,
+			"the response does not fit in memory, and other responses use the %d bytes of disk space for that", f.area.Budget.Limit())
 	case err != nil:
-		f.storeError = apierror.New(apierror.Unavailable, "the response does not fit in memory, and cannot be held on disk: %v", err)
+		f.storeError = apierror.New(apierror.Unavailable,
+			"the response does not fit in memory, and cannot be held on disk: %v", err)
 	default:
 		placeholder := &lagboundv1.Record{}
 		f.extents[placeholder] = location

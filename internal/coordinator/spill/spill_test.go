@@ -16,7 +16,9 @@ import (
 )
 
 func newTestArea(isDiskFull bool) *Area {
-	return &Area{FS: vfs.NewMem(), Path: "spill", Budget: memory.NewBudget("spill", 2500), IsDiskFull: func() bool { return isDiskFull }}
+	return &Area{FS: vfs.NewMem(), Path: "spill", Budget: memory.NewBudget("spill", 2500), IsDiskFull: func() bool {
+		return isDiskFull
+	}}
 }
 
 func newTestRecord(id string) *lagboundv1.Record {

@@ -58,7 +58,9 @@ func TestRotation(t *testing.T) {
 		tokens, path, err := loadTokens(t, "read "+readToken+"\r\n")
 		require.NoError(t, err)
 		require.NoError(t, tokens.Authorize("bearer "+readToken, auth.Read))
-		for _, text := range []string{"write " + writeToken, "writer " + writeToken, "invalid\nread " + readToken + "\nwrite " + writeToken} {
+		for _, text := range []string{
+			"write " + writeToken, "writer " + writeToken, "invalid\nread " + readToken + "\nwrite " + writeToken,
+		} {
 			require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 			time.Sleep(time.Second)
 			require.ErrorContains(t, tokens.Authorize("Bearer "+readToken, auth.Read), "UNAUTHENTICATED")
@@ -138,9 +140,12 @@ func TestBothServersEnforceRolesOverTLS(t *testing.T) {
 	servers := edgetest.Start(t, httpapi.Config{
 		Service: &edgetest.Service{}, Tokens: tokens, TLS: &tls.Config{Certificates: certificateSource.TLS.Certificates},
 	})
-	connection := servers.Dial(t, grpc.WithTransportCredentials(credentials.NewTLS(client.Transport.(*http.Transport).TLSClientConfig)))
+	connection := servers.Dial(t,
+		grpc.WithTransportCredentials(credentials.NewTLS(client.Transport.(*http.Transport).TLSClientConfig)))
 
-	for role, token := range map[auth.Role]string{auth.Anonymous: "unknown", auth.Read: readToken, auth.Write: writeToken, auth.Admin: adminToken} {
+	for role, token := range map[auth.Role]string{
+		auth.Anonymous: "unknown", auth.Read: readToken, auth.Write: writeToken, auth.Admin: adminToken,
+	} {
 		for _, test := range []struct {
 			required          auth.Role
 			method, path, rpc string

@@ -69,7 +69,8 @@ func (t *Tokens) Authorize(authorization string, required Role) error {
 	}
 	scheme, token, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		return apierror.New(apierror.Unauthenticated, `the request needs the header "Authorization: Bearer TOKEN" with a token of role %s`, required)
+		return apierror.New(apierror.Unauthenticated,
+			`the request needs the header "Authorization: Bearer TOKEN" with a token of role %s`, required)
 	}
 	if err := t.CheckReadable(); err != nil {
 		return err
@@ -78,7 +79,8 @@ func (t *Tokens) Authorize(authorization string, required Role) error {
 	case role == Anonymous:
 		return apierror.New(apierror.Unauthenticated, "the bearer token is unknown")
 	case role < required:
-		return apierror.New(apierror.PermissionDenied, "the bearer token has role %s, and the request needs role %s", role, required)
+		return apierror.New(apierror.PermissionDenied,
+			"the bearer token has role %s, and the request needs role %s", role, required)
 	default:
 		return nil
 	}

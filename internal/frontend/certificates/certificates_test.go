@@ -18,7 +18,8 @@ func issueIdentity(t *testing.T) (*Identity, *tls.Certificate) {
 	_, err := Issue(directory, []Subject{{Name: "n1"}}, time.Hour)
 	require.NoError(t, err)
 	identity, err := LoadIdentity(Paths{
-		Authority: filepath.Join(directory, AuthorityFile), Certificate: filepath.Join(directory, "n1.crt"), Key: filepath.Join(directory, "n1.key"),
+		Authority: filepath.Join(directory, AuthorityFile), Certificate: filepath.Join(directory, "n1.crt"),
+		Key: filepath.Join(directory, "n1.key"),
 	}, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	authority, _, err := openAuthority(directory)

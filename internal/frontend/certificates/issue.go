@@ -124,7 +124,8 @@ func generateTokens() (files []file) {
 
 func newNodeTemplate(subject Subject, lifetime time.Duration) (*x509.Certificate, error) {
 	if !namePattern.MatchString(subject.Name) || subject.Name == "ca" {
-		return nil, fmt.Errorf(`name is %q, expected up to 63 letters, digits, dots, hyphens and underscores, other than "ca"`, subject.Name)
+		return nil, fmt.Errorf(
+			`name is %q, expected up to 63 letters, digits, dots, hyphens and underscores, other than "ca"`, subject.Name)
 	}
 	if lifetime <= 0 {
 		return nil, fmt.Errorf("lifetime is %s, expected a positive duration", lifetime)
@@ -148,7 +149,9 @@ func newNodeTemplate(subject Subject, lifetime time.Duration) (*x509.Certificate
 }
 
 // createCertificate signs template for a new key. A nil authority makes it self-signed.
-func createCertificate(name string, template *x509.Certificate, authority *tls.Certificate) (*tls.Certificate, []file, error) {
+func createCertificate(
+	name string, template *x509.Certificate, authority *tls.Certificate,
+) (*tls.Certificate, []file, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, nil, err

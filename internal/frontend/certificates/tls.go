@@ -111,7 +111,8 @@ func verifyNode(chain []*x509.Certificate, roots *x509.CertPool) (expiry time.Ti
 		options.KeyUsages = []x509.ExtKeyUsage{usage}
 		verified, err := chain[0].Verify(options)
 		if err != nil {
-			return expiry, fmt.Errorf("%q, issued by %q, is not a node certificate of this cluster: %w", chain[0].Subject.CommonName, chain[0].Issuer.CommonName, err)
+			return expiry, fmt.Errorf("%q, issued by %q, is not a node certificate of this cluster: %w",
+				chain[0].Subject.CommonName, chain[0].Issuer.CommonName, err)
 		}
 		for _, certificate := range verified[0] {
 			if certificate.NotAfter.Before(expiry) {
@@ -169,7 +170,9 @@ func (i *Identity) NewPeerConfig() *tls.Config {
 		return nil
 	}
 	config.MinVersion, config.SessionTicketsDisabled = tls.VersionTLS13, true
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &i.getMaterial().certificate, nil }
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &i.getMaterial().certificate, nil
+	}
 	// VerifyConnection replaces the built-in verification, whose CAs cannot be reloaded.
 	config.ClientAuth, config.InsecureSkipVerify = tls.RequireAnyClientCert, true
 	config.VerifyConnection = func(state tls.ConnectionState) error {

@@ -18,7 +18,8 @@ var files embed.FS
 
 // contentTypes replaces package mime, whose answers depend on the machine.
 var contentTypes = map[string]string{
-	".html": "text/html; charset=utf-8", ".css": "text/css; charset=utf-8", ".js": "text/javascript; charset=utf-8", ".svg": "image/svg+xml",
+	".html": "text/html; charset=utf-8", ".css": "text/css; charset=utf-8", ".js": "text/javascript; charset=utf-8",
+	".svg": "image/svg+xml",
 }
 
 // NewHandler serves "/" and the files under /assets/.

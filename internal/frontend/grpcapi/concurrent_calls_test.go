@@ -109,7 +109,9 @@ type blockedCountService struct {
 	pendingCalls sync.WaitGroup
 }
 
-func (s *blockedCountService) Count(ctx context.Context, request *lagboundv1.CountRequest) (*lagboundv1.CountResponse, error) {
+func (s *blockedCountService) Count(
+	ctx context.Context, request *lagboundv1.CountRequest,
+) (*lagboundv1.CountResponse, error) {
 	release, err := inflight.ReserveFanOut(ctx, s.budget, 50<<10)
 	if err != nil {
 		return nil, err

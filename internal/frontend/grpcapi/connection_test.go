@@ -78,5 +78,6 @@ func TestAbandonedHandshakesReleaseTheirSlots(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 	}
-	require.Eventually(t, func() bool { _, err := dialSilently(t, listener); return err == nil }, 3*handshakeTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { _, err := dialSilently(t, listener); return err == nil },
+		3*handshakeTimeout, time.Millisecond)
 }

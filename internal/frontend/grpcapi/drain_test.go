@@ -70,7 +70,9 @@ func (s *largeQueryService) Query(ctx context.Context, request *lagboundv1.Query
 	s.pendingCalls.Wait()
 	c := getConnection(ctx)
 	c.socket.(*drainingSocket).connection.Store(c)
-	return &lagboundv1.QueryResponse{Records: []*lagboundv1.Record{{Payload: strings.Repeat(request.Cursor, drainPayloadBytes)}}}, nil
+	return &lagboundv1.QueryResponse{
+		Records: []*lagboundv1.Record{{Payload: strings.Repeat(request.Cursor, drainPayloadBytes)}},
+	}, nil
 }
 
 // recordingSocket keeps all bytes that it has read in content.

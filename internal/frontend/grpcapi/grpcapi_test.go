@@ -44,7 +44,9 @@ func TestChunkedDecodingPreservesRequest(t *testing.T) {
 		}
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		expected := &lagboundv1.WriteRequest{Operations: rapid.SliceOfN(operation, 0, 20).Draw(t, "operations"), IdempotencyKey: rapid.String().Draw(t, "key")}
+		expected := &lagboundv1.WriteRequest{
+			Operations: rapid.SliceOfN(operation, 0, 20).Draw(t, "operations"), IdempotencyKey: rapid.String().Draw(t, "key"),
+		}
 		response, err := client.Write(context.Background(), expected)
 		require.NoError(t, err)
 		require.Len(t, response.Results, len(expected.Operations))
@@ -132,7 +134,8 @@ func TestCanceledCallsReleaseMemoryAndKeepConnection(t *testing.T) {
 			for i := range 1000 {
 				ctx, cancel := context.WithCancel(t.Context())
 				time.AfterFunc(time.Duration(i%200)*time.Microsecond, cancel)
-				if _, err := client.Read(ctx, &lagboundv1.ReadRequest{Ids: []string{"a"}}); err != nil && status.Code(err) != codes.Canceled {
+				if _, err := client.Read(ctx, &lagboundv1.ReadRequest{Ids: []string{"a"}}); err != nil &&
+					status.Code(err) != codes.Canceled {
 					t.Errorf("expected success or cancellation, got %v", err)
 				}
 			}
@@ -166,12 +169,13 @@ func TestStalledClientsReleaseMemory(t *testing.T) {
 
 func TestHealthFollowsReadiness(t *testing.T) {
 	var isReady atomic.Bool
-	client := grpc_health_v1.NewHealthClient(edgetest.Start(t, httpapi.Config{Service: &edgetest.Service{}, CheckReady: func() error {
-		if !isReady.Load() {
-			return errors.New("not initialized")
-		}
-		return nil
-	}}).Dial(t))
+	client := grpc_health_v1.NewHealthClient(
+		edgetest.Start(t, httpapi.Config{Service: &edgetest.Service{}, CheckReady: func() error {
+			if !isReady.Load() {
+				return errors.New("not initialized")
+			}
+			return nil
+		}}).Dial(t))
 	watch, err := client.Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{})
 	require.NoError(t, err)
 	for _, expected := range []string{"NOT_SERVING", "SERVING"} {
@@ -192,7 +196,9 @@ func TestReflectionDescribesService(t *testing.T) {
 	stream, err := grpc_reflection_v1.NewServerReflectionClient(connection).ServerReflectionInfo(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, stream.Send(&grpc_reflection_v1.ServerReflectionRequest{
-		MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: "lagbound.v1.Lagbound.Search"},
+		MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_FileContainingSymbol{
+			FileContainingSymbol: "lagbound.v1.Lagbound.Search",
+		},
 	}))
 	response, err := stream.Recv()
 	require.NoError(t, err)

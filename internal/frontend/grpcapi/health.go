@@ -31,7 +31,9 @@ func (s *healthServer) getStatus(serviceName string) grpc_health_v1.HealthCheckR
 	}
 }
 
-func (s *healthServer) Check(_ context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+func (s *healthServer) Check(
+	_ context.Context, request *grpc_health_v1.HealthCheckRequest,
+) (*grpc_health_v1.HealthCheckResponse, error) {
 	servingStatus := s.getStatus(request.GetService())
 	if servingStatus == grpc_health_v1.HealthCheckResponse_SERVICE_UNKNOWN {
 		return nil, status.Errorf(codes.NotFound, "service %.100q is unknown", request.GetService())

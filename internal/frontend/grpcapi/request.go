@@ -62,7 +62,8 @@ func readMessageLength(stream transportStream) (int, error) {
 		return 0, newIncompleteError(err)
 	}
 	if header[0] != 0 {
-		return 0, apierror.New(apierror.InvalidArgument, "the request's compression flag is %d, expected an uncompressed message", header[0])
+		return 0, apierror.New(apierror.InvalidArgument,
+			"the request's compression flag is %d, expected an uncompressed message", header[0])
 	}
 	length := binary.BigEndian.Uint32(header[1:])
 	return int(length), inflight.CheckRequestSize(int64(length))

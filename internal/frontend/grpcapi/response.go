@@ -43,12 +43,14 @@ func (c *call) encodeResponse(message proto.Message) (*encodedResponse, error) {
 	}
 	response.buffer = response.Get(max(size, minResponseBufferBytes))
 	var err error
-	if *response.buffer, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend((*response.buffer)[:0], message); err != nil {
+	if *response.buffer, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend((*response.buffer)[:0],
+		message); err != nil {
 		return nil, fmt.Errorf("encode the response: %w", err)
 	}
 	// A queued response cannot be withdrawn, so a timeout closes the connection.
 	response.transfer = c.server.limiter.StartTransfer(func(*inflight.Transfer) {
-		c.server.config.Logger.Warn("closing a gRPC connection that does not read its responses", "client", c.connection.RemoteAddr())
+		c.server.config.Logger.Warn("closing a gRPC connection that does not read its responses",
+			"client", c.connection.RemoteAddr())
 		_ = c.connection.socket.Close()
 	})
 	response.transfer.AddProgress(size)

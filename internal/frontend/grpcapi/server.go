@@ -152,7 +152,9 @@ func (s *server) authorize(ctx context.Context, role auth.Role) error {
 
 // interceptStream admits a streaming call. Such calls may last indefinitely, so
 // their number is limited and each is charged a full window.
-func (s *server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+func (s *server) interceptStream(
+	service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler,
+) error {
 	s.startQueue.removeCall(stream.Context())
 	serviceName, rpcName, _ := strings.Cut(strings.TrimPrefix(info.FullMethod, "/"), "/")
 	role, _ := getPolicy(serviceName, rpcName)

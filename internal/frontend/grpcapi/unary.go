@@ -137,7 +137,8 @@ func (m unaryMethod) admitCall(ctx context.Context, isSecondaryRead bool) (*infl
 		return m.server.limiter.AdmitSecondaryRead(ctx)
 	}
 	if m.class == inflight.Write {
-		return m.server.limiter.Admit(ctx, m.class.ApplyElasticHeader(metadata.ValueFromIncomingContext(ctx, lagboundv1.ElasticHeader)))
+		return m.server.limiter.Admit(ctx,
+			m.class.ApplyElasticHeader(metadata.ValueFromIncomingContext(ctx, lagboundv1.ElasticHeader)))
 	}
 	return m.server.limiter.Admit(ctx, m.class)
 }

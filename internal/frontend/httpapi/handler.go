@@ -177,7 +177,8 @@ func (h *handler) findRoute(e *exchange) (route, error) {
 	allowed := strings.Join(slices.Sorted(maps.Keys(routes)), ", ")
 	e.writer.Header().Set("Allow", allowed)
 	e.errorStatus = http.StatusMethodNotAllowed
-	return route{}, apierror.New(apierror.InvalidArgument, "method is %.20s, and path %.100q allows %s", e.request.Method, path, allowed)
+	return route{}, apierror.New(apierror.InvalidArgument, "method is %.20s, and path %.100q allows %s",
+		e.request.Method, path, allowed)
 }
 
 // parseQuery refuses unknown parameters: ignoring a misplaced if_version or
@@ -192,7 +193,8 @@ func parseQuery(rawQuery string, route route) (url.Values, error) {
 	}
 	for key, values := range query {
 		if !slices.Contains(route.queryKeys, key) {
-			return nil, apierror.New(apierror.InvalidArgument, "query parameter %.100q is unknown; %s %s takes %q", key, route.method, route.path, route.queryKeys)
+			return nil, apierror.New(apierror.InvalidArgument, "query parameter %.100q is unknown; %s %s takes %q",
+				key, route.method, route.path, route.queryKeys)
 		}
 		if len(values) > 1 {
 			return nil, apierror.New(apierror.InvalidArgument, "query parameter %s appears %d times, expected once", key, len(values))

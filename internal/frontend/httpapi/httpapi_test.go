@@ -35,7 +35,8 @@ type reply struct {
 // sendRequest takes headers as alternating names and values.
 func sendRequest(t *testing.T, servers edgetest.Servers, method, target, body string, headers ...string) reply {
 	t.Helper()
-	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+servers.HTTPAddress+target, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+servers.HTTPAddress+target,
+		strings.NewReader(body))
 	require.NoError(t, err)
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Add(headers[i], headers[i+1])
@@ -97,7 +98,8 @@ func TestPathHeaderAndQueryReachService(t *testing.T) {
 		requireReply(t, actual, 200, `{"version":1,`)
 		service.requireRequest(t, &lagboundv1.PutRequest{Id: id, Payload: "[1, 2]", IdempotencyKey: "k"})
 	}
-	requireReply(t, sendRequest(t, servers, "DELETE", "/v1/records/%2E%2E?if_version=0", ""), 200, `{"version":2,"found":false,"applied":false}`)
+	requireReply(t, sendRequest(t, servers, "DELETE", "/v1/records/%2E%2E?if_version=0", ""),
+		200, `{"version":2,"found":false,"applied":false}`)
 	service.requireRequest(t, &lagboundv1.DeleteRequest{Id: "..", IfVersion: new(uint64(0))})
 	servers.WaitUntilIdle(t)
 }
@@ -139,7 +141,8 @@ func TestErrorStatuses(t *testing.T) {
 		504: errors.New("m"),
 		507: apierror.New(apierror.CapacityExceeded, "m"),
 	} {
-		actual := sendRequest(t, edgetest.Start(t, httpapi.Config{Service: &recordingService{err: err}}), "PUT", "/v1/records/a", "{}")
+		actual := sendRequest(t, edgetest.Start(t, httpapi.Config{Service: &recordingService{err: err}}),
+			"PUT", "/v1/records/a", "{}")
 		requireReply(t, actual, status, `"message":"m"`)
 		if status == http.StatusTooManyRequests {
 			require.Equal(t, "2", actual.header.Get("Retry-After"))
@@ -150,8 +153,10 @@ func TestErrorStatuses(t *testing.T) {
 
 func TestInvalidOperationFailsAlone(t *testing.T) {
 	servers := edgetest.Start(t, httpapi.Config{Service: &edgetest.Service{}})
-	actual := sendRequest(t, servers, "POST", "/v1/write", `{"operations":[{"op":"put","id":"a"},{"op":"put","id":"b","embedding":[]}]}`)
-	requireReply(t, actual, 200, `{"results":[{"version":1,"found":false,"applied":false},{"error":{"code":"INVALID_ARGUMENT","message":"operations[1].embedding is an empty`)
+	actual := sendRequest(t, servers,
+		"POST", "/v1/write", `{"operations":[{"op":"put","id":"a"},{"op":"put","id":"b","embedding":[]}]}`)
+	requireReply(t, actual, 200,
+		`{"results":[{"version":1,"found":false,"applied":false},{"error":{"code":"INVALID_ARGUMENT","message":"operations[1].embedding is an empty`)
 }
 
 func TestRequestSizeLimit(t *testing.T) {
@@ -160,7 +165,8 @@ func TestRequestSizeLimit(t *testing.T) {
 	body += strings.Repeat(" ", record.MaxRequestBytes-len(body))
 	for _, encoding := range []string{"identity", "chunked"} {
 		requireReply(t, sendRequest(t, servers, "POST", "/v1/write", body, "Transfer-Encoding", encoding), 200, "results")
-		requireReply(t, sendRequest(t, servers, "POST", "/v1/write", body+" ", "Transfer-Encoding", encoding), 413, "limit of 16777216")
+		requireReply(t, sendRequest(t, servers, "POST", "/v1/write", body+" ", "Transfer-Encoding", encoding), 413,
+			"limit of 16777216")
 	}
 	servers.WaitUntilIdle(t)
 }
@@ -210,7 +216,9 @@ func TestStalledClientsReleaseMemory(t *testing.T) {
 func TestIdleConnectionsYieldToNewOnes(t *testing.T) {
 	t.Parallel()
 	const connectionLimit = 32
-	servers := edgetest.Start(t, httpapi.Config{Service: &edgetest.Service{}, Budget: memory.NewBudget("requests", connectionLimit*32<<10)})
+	servers := edgetest.Start(t, httpapi.Config{
+		Service: &edgetest.Service{}, Budget: memory.NewBudget("requests", connectionLimit*32<<10),
+	})
 	oldest := dialHTTP(t, servers, "")
 	for range 2 * connectionLimit {
 		dialHTTP(t, servers, "GET /healthz HT")
@@ -222,7 +230,9 @@ func TestIdleConnectionsYieldToNewOnes(t *testing.T) {
 
 func TestForeignPagesAreRefused(t *testing.T) {
 	page := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "dashboard") })
-	servers := edgetest.Start(t, httpapi.Config{Service: &edgetest.Service{}, Dashboard: page, AllowedHosts: []string{"proxy.test"}})
+	servers := edgetest.Start(t, httpapi.Config{
+		Service: &edgetest.Service{}, Dashboard: page, AllowedHosts: []string{"proxy.test"},
+	})
 	for _, headers := range [][]string{
 		{"Host", "other.test"},
 		{"Host", "localhost.other.test", "Origin", "http://localhost.other.test"},
@@ -246,7 +256,9 @@ func TestForeignPagesAreRefused(t *testing.T) {
 }
 
 func TestOperatorRoutes(t *testing.T) {
-	servers := edgetest.Start(t, httpapi.Config{Service: &edgetest.Service{}, CheckReady: func() error { return errors.New("not initialized") }})
+	servers := edgetest.Start(t, httpapi.Config{
+		Service: &edgetest.Service{}, CheckReady: func() error { return errors.New("not initialized") },
+	})
 	requireReply(t, sendRequest(t, servers, "GET", "/readyz", ""), 503, "not initialized")
 	requireReply(t, sendRequest(t, servers, "HEAD", "/healthz", ""), 200, "")
 	requireReply(t, sendRequest(t, servers, "GET", "/debug/pprof/goroutine?debug=1", ""), 200, "goroutine profile")

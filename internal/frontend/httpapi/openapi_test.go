@@ -119,7 +119,9 @@ func (sampleService) CreatePurge(context.Context, *lagboundv1.CreatePurgeRequest
 	return newSample[lagboundv1.CreatePurgeResponse](), nil
 }
 
-func (sampleService) CreateUpdate(context.Context, *lagboundv1.CreateUpdateRequest) (*lagboundv1.CreateUpdateResponse, error) {
+func (sampleService) CreateUpdate(
+	context.Context, *lagboundv1.CreateUpdateRequest,
+) (*lagboundv1.CreateUpdateResponse, error) {
 	return newSample[lagboundv1.CreateUpdateResponse](), nil
 }
 
@@ -127,7 +129,9 @@ func (sampleService) GetUpdate(context.Context, *lagboundv1.GetUpdateRequest) (*
 	return newSample[lagboundv1.GetUpdateResponse](), nil
 }
 
-func (sampleService) CancelUpdate(context.Context, *lagboundv1.CancelUpdateRequest) (*lagboundv1.CancelUpdateResponse, error) {
+func (sampleService) CancelUpdate(
+	context.Context, *lagboundv1.CancelUpdateRequest,
+) (*lagboundv1.CancelUpdateResponse, error) {
 	return newSample[lagboundv1.CancelUpdateResponse](), nil
 }
 
@@ -173,7 +177,9 @@ func (sampleService) FinalizeUpgrade(
 	return newSample[lagboundv1.FinalizeUpgradeResponse](), nil
 }
 
-func (sampleService) Decommission(context.Context, *lagboundv1.DecommissionRequest) (*lagboundv1.DecommissionResponse, error) {
+func (sampleService) Decommission(
+	context.Context, *lagboundv1.DecommissionRequest,
+) (*lagboundv1.DecommissionResponse, error) {
 	return newSample[lagboundv1.DecommissionResponse](), nil
 }
 
@@ -185,19 +191,27 @@ func (sampleService) ReadBackup(context.Context, *lagboundv1.ReadBackupRequest) 
 	return newSample[lagboundv1.ReadBackupResponse](), nil
 }
 
-func (sampleService) BeginRestore(context.Context, *lagboundv1.BeginRestoreRequest) (*lagboundv1.BeginRestoreResponse, error) {
+func (sampleService) BeginRestore(
+	context.Context, *lagboundv1.BeginRestoreRequest,
+) (*lagboundv1.BeginRestoreResponse, error) {
 	return newSample[lagboundv1.BeginRestoreResponse](), nil
 }
 
-func (sampleService) RestoreRecords(context.Context, *lagboundv1.RestoreRecordsRequest) (*lagboundv1.RestoreRecordsResponse, error) {
+func (sampleService) RestoreRecords(
+	context.Context, *lagboundv1.RestoreRecordsRequest,
+) (*lagboundv1.RestoreRecordsResponse, error) {
 	return newSample[lagboundv1.RestoreRecordsResponse](), nil
 }
 
-func (sampleService) FinishRestore(context.Context, *lagboundv1.FinishRestoreRequest) (*lagboundv1.FinishRestoreResponse, error) {
+func (sampleService) FinishRestore(
+	context.Context, *lagboundv1.FinishRestoreRequest,
+) (*lagboundv1.FinishRestoreResponse, error) {
 	return newSample[lagboundv1.FinishRestoreResponse](), nil
 }
 
-func (sampleService) AbortRestore(context.Context, *lagboundv1.AbortRestoreRequest) (*lagboundv1.AbortRestoreResponse, error) {
+func (sampleService) AbortRestore(
+	context.Context, *lagboundv1.AbortRestoreRequest,
+) (*lagboundv1.AbortRestoreResponse, error) {
 	return newSample[lagboundv1.AbortRestoreResponse](), nil
 }
 
@@ -209,11 +223,15 @@ func (sampleService) DropIndex(context.Context, *lagboundv1.DropIndexRequest) (*
 	return newSample[lagboundv1.DropIndexResponse](), nil
 }
 
-func (sampleService) AddEmbedding(context.Context, *lagboundv1.AddEmbeddingRequest) (*lagboundv1.AddEmbeddingResponse, error) {
+func (sampleService) AddEmbedding(
+	context.Context, *lagboundv1.AddEmbeddingRequest,
+) (*lagboundv1.AddEmbeddingResponse, error) {
 	return newSample[lagboundv1.AddEmbeddingResponse](), nil
 }
 
-func (sampleService) DropEmbedding(context.Context, *lagboundv1.DropEmbeddingRequest) (*lagboundv1.DropEmbeddingResponse, error) {
+func (sampleService) DropEmbedding(
+	context.Context, *lagboundv1.DropEmbeddingRequest,
+) (*lagboundv1.DropEmbeddingResponse, error) {
 	return newSample[lagboundv1.DropEmbeddingResponse](), nil
 }
 
@@ -241,7 +259,8 @@ type openAPIOperation struct {
 // newValidator checks JSON text against a schema of document. Every object
 // schema is closed, so an undocumented key in a response fails too.
 func newValidator(t *testing.T, document string) func(reference, text string) {
-	parsed, err := jsonschema.UnmarshalJSON(strings.NewReader(strings.ReplaceAll(document, `"properties":`, `"unevaluatedProperties": false, "properties":`)))
+	parsed, err := jsonschema.UnmarshalJSON(
+		strings.NewReader(strings.ReplaceAll(document, `"properties":`, `"unevaluatedProperties": false, "properties":`)))
 	require.NoError(t, err)
 	compiler := jsonschema.NewCompiler()
 	require.NoError(t, compiler.AddResource("openapi.json", parsed))

@@ -42,7 +42,8 @@ func listOperatorRoutes(config Config) []route {
 			e.writer.Header().Set("X-Frame-Options", "DENY")
 			return e.delegate(config.Dashboard, 0, pageTimeout)
 		}
-		routes = append(routes, newPageRoute("/", auth.Anonymous, serveDashboard), newPageRoute("/assets/{file}", auth.Anonymous, serveDashboard))
+		routes = append(routes, newPageRoute("/", auth.Anonymous, serveDashboard),
+			newPageRoute("/assets/{file}", auth.Anonymous, serveDashboard))
 	}
 	return routes
 }
@@ -54,7 +55,8 @@ func newPageRoute(path string, role auth.Role, serve func(*exchange) error) rout
 // delegate passes the request to a handler that needs size bytes of memory.
 func (e *exchange) delegate(handler http.Handler, size int64, timeout time.Duration) error {
 	if e.request.ContentLength != 0 {
-		return apierror.New(apierror.InvalidArgument, "the request has a body, and %s %.100q takes none", e.request.Method, e.request.URL.Path)
+		return apierror.New(apierror.InvalidArgument, "the request has a body, and %s %.100q takes none",
+			e.request.Method, e.request.URL.Path)
 	}
 	if err := e.reservation.ReserveHeadroom(size); err != nil {
 		return err

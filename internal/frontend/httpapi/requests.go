@@ -36,7 +36,8 @@ func (e *exchange) getIdempotencyKey() (string, error) {
 	case len(keys) == 0:
 		return "", nil
 	case len(keys) > 1 || !utf8.ValidString(keys[0]):
-		return "", apierror.New(apierror.InvalidArgument, "Idempotency-Key is %.100q, expected one value in UTF-8", keys[:min(len(keys), 2)])
+		return "", apierror.New(apierror.InvalidArgument, "Idempotency-Key is %.100q, expected one value in UTF-8",
+			keys[:min(len(keys), 2)])
 	default:
 		return keys[0], nil
 	}

@@ -135,7 +135,8 @@ func (e *exchange) writeError(err *apierror.Error) {
 	}
 	e.writer.WriteHeader(status)
 	// Each failure below means that the client is gone or has stopped sending.
-	if _, writeError := e.writer.Write(body); writeError == nil && mustDrain && http.NewResponseController(e.writer).Flush() == nil {
+	if _, writeError := e.writer.Write(body); writeError == nil && mustDrain &&
+		http.NewResponseController(e.writer).Flush() == nil {
 		_, _ = io.CopyN(io.Discard, e.request.Body, maxDrainBytes)
 	}
 }

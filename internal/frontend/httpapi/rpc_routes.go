@@ -35,7 +35,8 @@ func listRPCRoutes(service lagboundv1.LagboundServer) []route {
 		newRPCRoute(http.MethodPost, "/v1/facets", "Facets", newBodyParser(jsonapi.DecodeFacetsRequest), service.Facets),
 		newRPCRoute(http.MethodPost, "/v1/search", "Search", newBodyParser(jsonapi.DecodeSearchRequest), service.Search),
 		newRPCRoute(http.MethodPost, "/v1/suggest", "Suggest", newBodyParser(jsonapi.DecodeSuggestRequest), service.Suggest),
-		newRPCRoute(http.MethodPost, "/v1/purges", "CreatePurge", newBodyParser(jsonapi.DecodeCreatePurgeRequest), service.CreatePurge),
+		newRPCRoute(http.MethodPost, "/v1/purges", "CreatePurge", newBodyParser(jsonapi.DecodeCreatePurgeRequest),
+			service.CreatePurge),
 		newRPCRoute(http.MethodGet, purgePath, "GetPurge", parseGetPurge, service.GetPurge),
 		newRPCRoute(http.MethodDelete, purgePath, "CancelPurge", parseCancelPurge, service.CancelPurge),
 		newRPCRoute(http.MethodPost, "/v1/updates", "CreateUpdate",
@@ -48,7 +49,8 @@ func listRPCRoutes(service lagboundv1.LagboundServer) []route {
 		newRPCRoute(http.MethodPost, "/v1/finalize-upgrade", "FinalizeUpgrade",
 			parseEmpty[lagboundv1.FinalizeUpgradeRequest], service.FinalizeUpgrade),
 		newRPCRoute(http.MethodPost, "/v1/init", "Init", newBodyParser(jsonapi.DecodeInitRequest), service.Init),
-		newRPCRoute(http.MethodPost, "/v1/decommission", "Decommission", newBodyParser(jsonapi.DecodeDecommissionRequest), service.Decommission),
+		newRPCRoute(http.MethodPost, "/v1/decommission", "Decommission", newBodyParser(jsonapi.DecodeDecommissionRequest),
+			service.Decommission),
 		newRPCRoute(http.MethodPost, "/v1/resume", "Resume", newBodyParser(jsonapi.DecodeResumeRequest), service.Resume),
 		newRPCRoute(http.MethodPost, "/v1/recover", "Recover", newBodyParser(jsonapi.DecodeRecoverRequest), service.Recover),
 		newRPCRoute(http.MethodPost, "/v1/fork", "Fork", newBodyParser(jsonapi.DecodeForkRequest), service.Fork),
@@ -59,12 +61,18 @@ func listRPCRoutes(service lagboundv1.LagboundServer) []route {
 		newRPCRoute(http.MethodDelete, embeddingPath, "DropEmbedding", parseDropEmbedding, service.DropEmbedding),
 		newRPCRoute(http.MethodPut, expiryPath, "SetExpiry", newBodyParser(jsonapi.DecodeSetExpiryRequest), service.SetExpiry),
 		newRPCRoute(http.MethodDelete, expiryPath, "ClearExpiry", parseEmpty[lagboundv1.ClearExpiryRequest], service.ClearExpiry),
-		newRPCRoute(http.MethodPost, "/v1/changes", "ReadChanges", newBodyParser(jsonapi.DecodeReadChangesRequest), service.ReadChanges),
-		newRPCRoute(http.MethodPost, "/v1/backup/read", "ReadBackup", newBodyParser(jsonapi.DecodeReadBackupRequest), service.ReadBackup),
-		newRPCRoute(http.MethodPost, "/v1/restore/begin", "BeginRestore", newBodyParser(jsonapi.DecodeBeginRestoreRequest), service.BeginRestore),
-		newRPCRoute(http.MethodPost, "/v1/restore/records", "RestoreRecords", newBodyParser(jsonapi.DecodeRestoreRecordsRequest), service.RestoreRecords),
-		newRPCRoute(http.MethodPost, "/v1/restore/finish", "FinishRestore", newBodyParser(jsonapi.DecodeFinishRestoreRequest), service.FinishRestore),
-		newRPCRoute(http.MethodPost, "/v1/restore/abort", "AbortRestore", newBodyParser(jsonapi.DecodeAbortRestoreRequest), service.AbortRestore),
+		newRPCRoute(http.MethodPost, "/v1/changes", "ReadChanges", newBodyParser(jsonapi.DecodeReadChangesRequest),
+			service.ReadChanges),
+		newRPCRoute(http.MethodPost, "/v1/backup/read", "ReadBackup", newBodyParser(jsonapi.DecodeReadBackupRequest),
+			service.ReadBackup),
+		newRPCRoute(http.MethodPost, "/v1/restore/begin", "BeginRestore", newBodyParser(jsonapi.DecodeBeginRestoreRequest),
+			service.BeginRestore),
+		newRPCRoute(http.MethodPost, "/v1/restore/records", "RestoreRecords",
+			newBodyParser(jsonapi.DecodeRestoreRecordsRequest), service.RestoreRecords),
+		newRPCRoute(http.MethodPost, "/v1/restore/finish", "FinishRestore", newBodyParser(jsonapi.DecodeFinishRestoreRequest),
+			service.FinishRestore),
+		newRPCRoute(http.MethodPost, "/v1/restore/abort", "AbortRestore", newBodyParser(jsonapi.DecodeAbortRestoreRequest),
+			service.AbortRestore),
 	}
 }
 
@@ -90,5 +98,8 @@ func newRPCRoute[Request any, Response proto.Message](
 		}
 		return e.writeResponse(response)
 	}
-	return route{method: method, path: path, rpcName: rpcName, role: auth.GetRequiredRole(rpcName), class: inflight.GetClass(rpcName), serve: serve}
+	return route{
+		method: method, path: path, rpcName: rpcName, role: auth.GetRequiredRole(rpcName),
+		class: inflight.GetClass(rpcName), serve: serve,
+	}
 }

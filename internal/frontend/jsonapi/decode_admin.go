@@ -7,8 +7,12 @@ import (
 
 var (
 	purgeKeys  = []string{"filter", "dry_run", "max_count"}
-	schemaKeys = []string{"dimensions", "metric", "element_type", "embeddings", "no_default_embedding", "fields", "text", "field_options"}
-	initKeys   = []string{"schema", "shards", "replicas", "lag_bound_ms", "expect_nodes", "unindexed_fields", "expected_record_counts"}
+	schemaKeys = []string{
+		"dimensions", "metric", "element_type", "embeddings", "no_default_embedding", "fields", "text", "field_options",
+	}
+	initKeys = []string{
+		"schema", "shards", "replicas", "lag_bound_ms", "expect_nodes", "unindexed_fields", "expected_record_counts",
+	}
 )
 
 // DecodeCreatePurgeRequest decodes the body that starts a purge.

@@ -221,7 +221,8 @@ func (c *change) resolveNulls() error {
 			maps.DeleteFunc(c.Fields, func(_ string, value *lagboundv1.Value) bool { return value.GetKind() == nil })
 		}
 	case c.hasNullFields:
-		return apierror.New(apierror.InvalidArgument, "fields is null in a patch, expected an object that sets each field to clear to null")
+		return apierror.New(apierror.InvalidArgument,
+			"fields is null in a patch, expected an object that sets each field to clear to null")
 	case c.hasNullEmbeddings:
 		return apierror.New(apierror.InvalidArgument,
 			"embeddings is null in a patch, expected an object that sets each embedding to clear to null")
@@ -295,7 +296,8 @@ func (d *decoder) readOperation(index int) (*lagboundv1.Operation, error) {
 	case firstError != nil:
 		return change.Operation, firstError
 	case change.Op == lagboundv1.OperationKind_OPERATION_KIND_UNSPECIFIED:
-		return change.Operation, apierror.New(apierror.InvalidArgument, "operations[%d].op is missing, expected put, patch or delete", index)
+		return change.Operation, apierror.New(apierror.InvalidArgument,
+			"operations[%d].op is missing, expected put, patch or delete", index)
 	}
 	return change.Operation, change.resolveNulls()
 }

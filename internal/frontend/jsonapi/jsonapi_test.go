@@ -44,7 +44,9 @@ func requireInvalid(t *testing.T, err error, expectedText string) {
 
 func TestRecordRoundTrip(t *testing.T) {
 	value := rapid.OneOf(rapid.Map(rapid.String(), newKeyword), rapid.Map(rapid.Int64(), newInt64))
-	finite := rapid.Map(rapid.Uint32(), math.Float32frombits).Filter(func(f float32) bool { return math.Abs(float64(f)) <= math.MaxFloat32 })
+	finite := rapid.Map(rapid.Uint32(), math.Float32frombits).Filter(func(f float32) bool {
+		return math.Abs(float64(f)) <= math.MaxFloat32
+	})
 	rapid.Check(t, func(t *rapid.T) {
 		expected := &lagboundv1.Record{
 			Id:        rapid.String().Draw(t, "id"),
@@ -152,7 +154,9 @@ func TestNullClearsOnlyInPatch(t *testing.T) {
 
 func TestEmptyDocuments(t *testing.T) {
 	padding := strings.Repeat(" ", 4<<20)
-	for _, body := range []string{"", " \n", "{}", byteOrderMark, byteOrderMark + "{}", padding + "{" + padding + "}" + padding} {
+	for _, body := range []string{
+		"", " \n", "{}", byteOrderMark, byteOrderMark + "{}", padding + "{" + padding + "}" + padding,
+	} {
 		request, err := DecodeQueryRequest(newTextInput(body))
 		require.NoError(t, err)
 		requireEqualMessages(t, &lagboundv1.QueryRequest{}, request)
@@ -160,7 +164,8 @@ func TestEmptyDocuments(t *testing.T) {
 }
 
 func TestDecodeSearchRequest(t *testing.T) {
-	body := byteOrderMark + `{"embedding":[ 1 , -2.5e-1 ],"k":3,"ef":null,"exact":true,"consistency":"strong","allow_partial":true,
+	body := byteOrderMark +
+		`{"embedding":[ 1 , -2.5e-1 ],"k":3,"ef":null,"exact":true,"consistency":"strong","allow_partial":true,
 		"with_embedding":true,"filter":{"a":"x","b":{"in":[],"not_in":["y"],"gt":1,"gte":2,"lt":3,"lte":4}}}`
 	request, err := DecodeSearchRequest(Input{Reader: iotest.OneByteReader(strings.NewReader(body))})
 	require.NoError(t, err)
@@ -202,7 +207,10 @@ func TestInvalidOperationFailsAlone(t *testing.T) {
 		{Id: "a"}, {Id: "b"}, {}, {Id: "c"}, {Id: "d"}, {Id: "e"}, {Id: "g", Op: patchKind, ClearPayload: true},
 	}}, request)
 	require.Len(t, operationErrors, 6)
-	for i, expected := range []string{".fields.price[0] is 1.5", ".unknown is an unknown", " is an array", ".op is missing", `.op is "upsert"`, ".id is a duplicate"} {
+	for i, expected := range []string{
+		".fields.price[0] is 1.5", ".unknown is an unknown", " is an array", ".op is missing", `.op is "upsert"`,
+		".id is a duplicate",
+	} {
 		requireInvalid(t, operationErrors[i], fmt.Sprintf("operations[%d]%s", i, expected))
 	}
 }
@@ -242,7 +250,9 @@ func TestResponses(t *testing.T) {
 		},
 		`{"count":0}`:      &lagboundv1.CreatePurgeResponse{},
 		`{"purge_id":"4"}`: &lagboundv1.CreatePurgeResponse{PurgeId: "4"},
-		`{"state":"canceled","deleted_count":0,"filter":null,"created_at":""}`: &lagboundv1.GetPurgeResponse{State: lagboundv1.PurgeState_PURGE_STATE_CANCELED},
+		`{"state":"canceled","deleted_count":0,"filter":null,"created_at":""}`: &lagboundv1.GetPurgeResponse{
+			State: lagboundv1.PurgeState_PURGE_STATE_CANCELED,
+		},
 		`{"records":[null]}`:                 &lagboundv1.ReadResponse{Records: []*lagboundv1.ReadResult{{}}},
 		`{"id":"a","version":0,"fields":{}}`: &lagboundv1.GetResponse{Record: &lagboundv1.Record{Id: "a"}},
 		`{"results":[{"version":1,"found":false,"applied":false},{"error":{"code":"VERSION_CONFLICT","message":"m"}}]}`: &lagboundv1.WriteResponse{
@@ -278,9 +288,10 @@ func FuzzDecodeWriteRequest(f *testing.F) {
 
 func newListing(index int) *lagboundv1.Record {
 	random := rand.New(rand.NewPCG(1, uint64(index)))
-	listing := &lagboundv1.Record{Id: fmt.Sprint("m", index), Payload: `{"title":"Trail runners, size 42"}`, Fields: map[string]*lagboundv1.Value{
-		"seller": newKeyword("s77"), "category": newKeyword("shoes"), "price": newInt64(4200), "expires_at": newInt64(1800000000),
-	}}
+	listing := &lagboundv1.Record{Id: fmt.Sprint("m", index), Payload: `{"title":"Trail runners, size 42"}`,
+		Fields: map[string]*lagboundv1.Value{
+			"seller": newKeyword("s77"), "category": newKeyword("shoes"), "price": newInt64(4200), "expires_at": newInt64(1800000000),
+		}}
 	for range 64 {
 		listing.Embedding = append(listing.Embedding, float32(random.NormFloat64()/8))
 	}

@@ -116,6 +116,7 @@ func TestWhitespaceInALongStringDoesNotAffectLaterOperations(t *testing.T) {
 
 func TestLineBreakAfterARunOfSpacesInAStringFailsTheBatch(t *testing.T) {
 	spaces := strings.Repeat(" ", 4*maxWhitespaceRunBytes)
-	_, _, err := DecodeWriteRequest(NewInput([]byte(`{"operations":[{"op":"put","id":"a","payload":"` + spaces + "\n" + spaces + `"}]}`)))
+	_, _, err := DecodeWriteRequest(
+		NewInput([]byte(`{"operations":[{"op":"put","id":"a","payload":"` + spaces + "\n" + spaces + `"}]}`)))
 	require.ErrorContains(t, err, "invalid JSON")
 }

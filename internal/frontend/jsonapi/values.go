@@ -197,7 +197,8 @@ func (d *decoder) newEmbeddingError(elements []byte) error {
 	}
 	number := bytes.TrimSpace(bytes.SplitN(elements, []byte(","), len(d.floats)+2)[len(d.floats)])
 	if _, err := strconv.ParseFloat(string(number), 32); errors.Is(err, strconv.ErrRange) {
-		return d.newError("[%d] is %s, outside the float32 range of ±%g", len(d.floats), truncateText(number), float32(math.MaxFloat32))
+		return d.newError("[%d] is %s, outside the float32 range of ±%g",
+			len(d.floats), truncateText(number), float32(math.MaxFloat32))
 	}
 	return d.newError("[%d] is %s, expected a number", len(d.floats), truncateText(number))
 }
@@ -209,7 +210,8 @@ func (d *decoder) readPayload() (string, error) {
 		return "", err
 	}
 	if len(text) > record.MaxPayloadBytes {
-		return "", apierror.NewTooLarge("%s is %d bytes, above the limit of %d", formatPath(d.tokens.StackPointer()), len(text), record.MaxPayloadBytes)
+		return "", apierror.NewTooLarge("%s is %d bytes, above the limit of %d",
+			formatPath(d.tokens.StackPointer()), len(text), record.MaxPayloadBytes)
 	}
 	return string(text), d.charge(len(text))
 }

@@ -39,13 +39,16 @@ func New(version string) *Metrics {
 		}, []string{"protocol", "method"}),
 		refusalCounts: map[string]uint64{},
 	}
-	m.registry.MustRegister(m.requests, m.durations, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	m.addGauge("build_info", "Always 1, with the program's version.", prometheus.Labels{"version": version}, func() float64 { return 1 })
+	m.registry.MustRegister(m.requests, m.durations, collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.addGauge("build_info", "Always 1, with the program's version.", prometheus.Labels{"version": version},
+		func() float64 { return 1 })
 	return m
 }
 
 func (m *Metrics) addGauge(name, help string, labels prometheus.Labels, getValue func() float64) {
-	m.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: namePrefix + name, Help: help, ConstLabels: labels}, getValue))
+	m.registry.MustRegister(
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: namePrefix + name, Help: help, ConstLabels: labels}, getValue))
 }
 
 // CountRefusal counts one write that this node refused as a shard leader.
@@ -66,13 +69,16 @@ func (m *Metrics) GetRefusalCounts() map[string]uint64 {
 func (m *Metrics) NewBudget(name string, limit int64) *memory.Budget {
 	budget, labels := memory.NewBudget(name+" memory", limit), prometheus.Labels{"budget": name}
 	m.addGauge("budget_used_bytes", "Memory reserved from a budget.", labels, func() float64 { return float64(budget.Used()) })
-	m.addGauge("budget_limit_bytes", "A budget's share of --memory-limit.", labels, func() float64 { return float64(budget.Limit()) })
+	m.addGauge("budget_limit_bytes", "A budget's share of --memory-limit.", labels, func() float64 {
+		return float64(budget.Limit())
+	})
 	return budget
 }
 
 // ObserveCertificate exports the expiry of the node's certificate.
 func (m *Metrics) ObserveCertificate(getExpiry func() time.Time) {
-	m.addGauge("certificate_expiry_timestamp_seconds", "When the node's certificate or its CA expires.", nil, func() float64 { return float64(getExpiry().Unix()) })
+	m.addGauge("certificate_expiry_timestamp_seconds", "When the node's certificate or its CA expires.", nil,
+		func() float64 { return float64(getExpiry().Unix()) })
 }
 
 // Handler serves the metrics. It does not compress them, since a compressor

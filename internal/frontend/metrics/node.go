@@ -66,13 +66,15 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 		e.withLabel("embedding", name).emitGauge("indexed_vectors", "Distinct values in the index of an embedding.", float64(count))
 	}
 	for name, share := range state.ShortCodeShares {
-		e.withLabel("embedding", name).emitGauge("short_code_ratio", "Share of the values of an embedding that have 4-bit codes.", share)
+		e.withLabel("embedding", name).emitGauge("short_code_ratio",
+			"Share of the values of an embedding that have 4-bit codes.", share)
 	}
 	for name, stats := range state.RecallStats {
 		e.emitRecall(name, stats)
 	}
 	for id, deletedCount := range state.RunningPurges {
-		e.withLabel("purge_id", strconv.FormatUint(id, 10)).emitGauge("purge_deleted_records", "Records that a running purge has deleted in the whole cluster.", float64(deletedCount))
+		e.withLabel("purge_id", strconv.FormatUint(id, 10)).emitGauge("purge_deleted_records",
+			"Records that a running purge has deleted in the whole cluster.", float64(deletedCount))
 	}
 }
 
@@ -103,8 +105,10 @@ func (e emitter) emitFlag(name, help string, isSet bool) {
 
 func (e emitter) emitBatching(state NodeState) {
 	emitCounter := func(name, help string, count uint64) { e.emit(prometheus.CounterValue, name, help, float64(count)) }
-	emitCounter("forwarded_queries_total", "Index queries passed to the coordinator whose turn it was.", state.ForwardedQueryCount)
-	emitCounter("forwarded_queries_repeated_total", "Forwarded queries that this node then ran itself.", state.RepeatedQueryCount)
+	emitCounter("forwarded_queries_total", "Index queries passed to the coordinator whose turn it was.",
+		state.ForwardedQueryCount)
+	emitCounter("forwarded_queries_repeated_total", "Forwarded queries that this node then ran itself.",
+		state.RepeatedQueryCount)
 	emitCounter("batch_messages_total", "Batch messages received from coordinators.", state.BatchMessageCount)
 	emitCounter("batched_calls_total", "Calls in those messages.", state.BatchedCallCount)
 }
@@ -117,7 +121,8 @@ func (e emitter) emitNode(state NodeState) {
 	}
 	e.emitFlag("ready", "1 while /readyz succeeds.", state.IsReady)
 	e.emitGauge("memory_bytes", "Resident memory.", float64(report.GetMemoryBytes()))
-	e.emitGauge("memory_peak_bytes", "The highest resident memory since the process started.", float64(report.GetPeakMemoryBytes()))
+	e.emitGauge("memory_peak_bytes", "The highest resident memory since the process started.",
+		float64(report.GetPeakMemoryBytes()))
 	e.emitGauge("memory_limit_bytes", "The value of --memory-limit.", float64(report.GetMemoryLimitBytes()))
 	e.emitGauge("disk_bytes", "Size of the base store, the Raft log and the index checkpoint.", float64(report.GetDiskBytes()))
 	e.emitGauge("disk_capacity_bytes", "The value of disk_bytes at which the disk has space only for deletes.",
@@ -128,9 +133,11 @@ func (e emitter) emitNode(state NodeState) {
 	e.emitGauge("records", "Records in the node's replicas.", float64(recordCount))
 	e.emitGauge("record_capacity", "Records that the node's index has memory for.", float64(report.EstimateCapacity(report)))
 	e.emitGauge("tombstones", "Deleted graph slots that are not yet reclaimed.", float64(report.GetTombstoneCount()))
-	e.emitFlag("awaiting_confirmation", "1 while a replica waits for an absent node, or an operator, to confirm the data directory.",
+	e.emitFlag("awaiting_confirmation",
+		"1 while a replica waits for an absent node, or an operator, to confirm the data directory.",
 		len(report.GetAwaitedVoters()) > 0 || report.GetRequiresRecovery())
-	e.emitGauge("fenced_replicas", "Replicas that stopped because a leader contradicted their committed log.", float64(len(report.GetFencedGroups())))
+	e.emitGauge("fenced_replicas", "Replicas that stopped because a leader contradicted their committed log.",
+		float64(len(report.GetFencedGroups())))
 	e.emitGauge("last_divergence_timestamp_seconds",
 		"When a replica on this node last differed from its majority, or 0.", float64(state.LastDivergenceTime))
 	if state.LagBound > 0 {
@@ -161,7 +168,8 @@ func (e emitter) emitReplica(replica *peerpb.ReplicaReport, node uint64) {
 		}
 	}
 	e.emitGauge("replica_records", "Records in the replica.", float64(replica.GetRecordCount()))
-	e.emitGauge("replica_index_lag_seconds", "Age of the oldest change that is not yet indexed.", float64(replica.GetIndexLagMs())/1000)
+	e.emitGauge("replica_index_lag_seconds", "Age of the oldest change that is not yet indexed.",
+		float64(replica.GetIndexLagMs())/1000)
 	e.emitFlag("replica_serving", "1 while the replica answers index queries, and 0 while it recovers.", replica.GetServing())
 	e.emitFlag("replica_diverged", "1 while the replica differs from the majority of its shard.", replica.GetDiverged())
 	e.emitFlag("replica_disputed", "1 while the replica differs from another, and no majority agrees.", replica.GetDisputed())

@@ -27,11 +27,13 @@ func (n *testNode) setDroppedFields(dropped record.FieldSet) {
 	schema := *machinetest.Schema
 	schema.Dropped, schema.Version = dropped, n.builder.GetFieldStatus().SchemaVersion+1
 	n.builder.SetSchema(&schema)
-	require.Eventually(n.t, func() bool { return n.builder.GetFieldStatus().SchemaVersion == schema.Version }, waitTimeout, time.Millisecond)
+	require.Eventually(n.t, func() bool { return n.builder.GetFieldStatus().SchemaVersion == schema.Version },
+		waitTimeout, time.Millisecond)
 }
 
 func (n *testNode) waitUntilFieldsComplete() {
-	require.Eventually(n.t, func() bool { return n.builder.GetFieldStatus().Complete == allFields }, waitTimeout, time.Millisecond)
+	require.Eventually(n.t, func() bool { return n.builder.GetFieldStatus().Complete == allFields },
+		waitTimeout, time.Millisecond)
 }
 
 func TestBackfillKeepsServingAndResumesFromACheckpoint(t *testing.T) {
@@ -258,7 +260,8 @@ func TestChangesDoNotRestartABackfillThatCannotFit(t *testing.T) {
 	})()
 	unmeasuredReason := node.builder.GetFieldStatus().BlockedReason
 	node.applyInBatches(newDeletes(0, 100))
-	require.Eventually(t, func() bool { return node.builder.GetFieldStatus().BlockedReason != unmeasuredReason }, waitTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return node.builder.GetFieldStatus().BlockedReason != unmeasuredReason },
+		waitTimeout, time.Millisecond)
 	node.applyInBatches(newDeletes(100, 200))
 	node.waitUntilIndexed()
 	require.NotEmpty(t, node.builder.GetFieldStatus().BlockedReason)
@@ -277,7 +280,8 @@ func TestUnchangedFieldsDoNotRestartAWaitingBackfill(t *testing.T) {
 	schema := *node.builder.GetSchema()
 	schema.Version++
 	node.builder.SetSchema(&schema)
-	require.Eventually(t, func() bool { return node.builder.GetFieldStatus().SchemaVersion == schema.Version }, waitTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return node.builder.GetFieldStatus().SchemaVersion == schema.Version },
+		waitTimeout, time.Millisecond)
 	node.waitUntilBackfillBlocked()
 	require.Zero(t, sliceCount.Load())
 }

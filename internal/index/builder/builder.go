@@ -110,7 +110,10 @@ func New(config Config) *Builder {
 		config.CheckpointInterval = 10 * time.Second
 	}
 	history := logHistory{retention: config.Retention}
-	b := &Builder{config: config, history: history, preload: config.Preload, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), cancel: func() {}}
+	b := &Builder{
+		config: config, history: history, preload: config.Preload, wake: make(chan struct{}, 1),
+		urgent: make(chan struct{}, 1), cancel: func() {},
+	}
 	b.attached, b.batchDue = make(chan struct{}, 1), make(chan struct{}, 1)
 	b.fittingFields = record.CollectFieldIDs(config.Index.Schema.ListIndexedFields()) &^ config.Index.Schema.Building
 	b.schema.Store(config.Index.Schema)

@@ -35,7 +35,9 @@ func TestCrashAtEveryFailpoint(t *testing.T) {
 		defer mutex.Unlock()
 		// Hits 1, 2, 4, 8 and so on cover the whole run.
 		if hitCounts[name]++; hitCounts[name]&(hitCounts[name]-1) == 0 {
-			crashes[fmt.Sprint(name, "#", hitCounts[name])] = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(101), RNG: random})
+			crashes[fmt.Sprint(name, "#", hitCounts[name])] = fs.CrashClone(vfs.CrashCloneCfg{
+				UnsyncedDataPercent: random.IntN(101), RNG: random,
+			})
 		}
 	})
 	node := startNode(t, crashtest.FS{MemFS: fs})
@@ -55,8 +57,8 @@ func TestCrashAtEveryFailpoint(t *testing.T) {
 	removeHook()
 
 	for _, name := range []string{
-		"apply/before-commit", "apply/after-commit", "builder/before-apply", "builder/after-apply", "builder/after-repair", "builder/after-reconcile",
-		"checkpoint/after-slice", "checkpoint/before-sync",
+		"apply/before-commit", "apply/after-commit", "builder/before-apply", "builder/after-apply", "builder/after-repair",
+		"builder/after-reconcile", "checkpoint/after-slice", "checkpoint/before-sync",
 		"checkpoint/before-flush", "checkpoint/before-rename", "checkpoint/after-rename", "checkpoint/before-truncate",
 	} {
 		require.Positive(t, hitCounts[name], name)
@@ -172,7 +174,9 @@ func TestRetentionEndsBySizeOrLowDiskAfterARestart(t *testing.T) {
 
 			node = startNodeWithRetention(t, fs, retention)
 			defer node.close()
-			require.Eventually(t, func() bool { return errors.Is(node.store.WithView(scanFirstChange), store.ErrChangesMissing) }, waitTimeout, 10*time.Millisecond)
+			require.Eventually(t, func() bool {
+				return errors.Is(node.store.WithView(scanFirstChange), store.ErrChangesMissing)
+			}, waitTimeout, 10*time.Millisecond)
 			node.requireConsistent()
 		})
 	}
@@ -211,7 +215,9 @@ func checkSplitWithABacklog(t *testing.T, node *testNode, entries []statemachine
 			<-resume
 		}
 	})()
-	entries[splitIndex].Data = statemachine.EncodeEntry(machinetest.Unlimited, []statemachine.Command{&statemachine.Split{Range: record.FullRange, NewShardID: 2}})
+	entries[splitIndex].Data = statemachine.EncodeEntry(machinetest.Unlimited, []statemachine.Command{
+		&statemachine.Split{Range: record.FullRange, NewShardID: 2},
+	})
 	node.apply(entries)
 	close(resume)
 	require.Len(t, node.feeds, 2)
@@ -237,7 +243,8 @@ func TestVerifyFindsPlantedDifferencesAmongWrites(t *testing.T) {
 	entries := machinetest.GenerateLog(t, 8, 600, 3000)
 	node := startNode(t, vfs.NewMem())
 	defer node.close()
-	planted := machinetest.NewWrite(t, "", machinetest.NewOperation(record.Put, "changed"), machinetest.NewOperation(record.Put, "removed"))
+	planted := machinetest.NewWrite(t, "", machinetest.NewOperation(record.Put, "changed"),
+		machinetest.NewOperation(record.Put, "removed"))
 	entries[0].Data = statemachine.EncodeEntry(machinetest.Unlimited, []statemachine.Command{planted})
 	node.apply(entries[:300])
 	node.waitUntilIndexed()

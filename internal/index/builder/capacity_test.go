@@ -26,14 +26,18 @@ func TestFullIndexRecoversAfterDeletes(t *testing.T) {
 	const budgetBytes, keptCount, deletedCount = 4 << 20, 10_000, 16_000
 	for name, complete := range map[string]func(operation *record.Operation, number int){
 		"embeddings": func(operation *record.Operation, number int) {
-			operation.Embedding = operation.Embedding.AppendValues([]float32{100, float32(number % 50), float32(number / 50 % 50), float32(number / 2500), 0, 0, 0, 0})
+			operation.Embedding = operation.Embedding.AppendValues([]float32{
+				100, float32(number % 50), float32(number / 50 % 50), float32(number / 2500), 0, 0, 0, 0,
+			})
 		},
 		// The memory that the deleted records free is of no use to the others.
 		"keywords of the deleted records": func(operation *record.Operation, number int) {
 			if number >= keptCount {
 				operation.Fields = operation.Fields.Append(1, record.NewKeyword(fmt.Sprintf("%-250d", number)))
 			} else {
-				operation.Embedding = operation.Embedding.AppendValues([]float32{100, float32(number % 100), float32(number / 100), 0, 0, 0, 0, 0})
+				operation.Embedding = operation.Embedding.AppendValues([]float32{
+					100, float32(number % 100), float32(number / 100), 0, 0, 0, 0, 0,
+				})
 			}
 		},
 	} {

@@ -54,7 +54,8 @@ func startNodeWithSchema(t *testing.T, fs vfs.FS, version uint64, budgetBytes in
 
 func (n *testNode) setSchemaVersion(version uint64) {
 	n.builder.SetSchema(newSchema(version))
-	require.Eventually(n.t, func() bool { return n.builder.GetFieldStatus().SchemaVersion == version }, waitTimeout, time.Millisecond)
+	require.Eventually(n.t, func() bool { return n.builder.GetFieldStatus().SchemaVersion == version },
+		waitTimeout, time.Millisecond)
 }
 
 // newImagePatches returns upserts that set the image of the ids from start up to end, or remove it if generation is 0.
@@ -90,7 +91,8 @@ func (n *testNode) countImages() (count int, err error) {
 
 func (n *testNode) requireImageCount(expected int) {
 	n.waitUntilIndexed()
-	require.Eventually(n.t, func() bool { return !n.builder.GetFieldStatus().HasPendingComponents }, waitTimeout, time.Millisecond)
+	require.Eventually(n.t, func() bool { return !n.builder.GetFieldStatus().HasPendingComponents },
+		waitTimeout, time.Millisecond)
 	n.requireConsistent()
 	count, err := n.countImages()
 	require.NoError(n.t, err)
@@ -117,10 +119,11 @@ func TestComponentIsReplayedRebuiltAndVerified(t *testing.T) {
 	node = startNodeWithSchema(t, fs, 1, 64<<20)
 	node.requireImageCount(200)
 	require.NoError(t, node.store.WithView(func(view *store.View) error {
-		return view.ScanRecords(record.FullRange, record.Key{}, func(key record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
-			wrong := index.Change{Key: key, Version: stored.Version, Parts: newImagePatches(0, 1, 3)[0].Parts}
-			return true, node.builder.ApplyToIndex([]index.Change{wrong})
-		})
+		return view.ScanRecords(record.FullRange, record.Key{},
+			func(key record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
+				wrong := index.Change{Key: key, Version: stored.Version, Parts: newImagePatches(0, 1, 3)[0].Parts}
+				return true, node.builder.ApplyToIndex([]index.Change{wrong})
+			})
 	}))
 	require.Equal(t, builder.Findings{StaleCount: 300}, node.verify())
 	node.feeds[0].Reset(node.state)

@@ -103,15 +103,16 @@ func (b *Builder) EstimateField(field record.Field) (requiredBytes, availableByt
 	availableBytes = stats.GetBackfillRoom()
 	sample := keywordSample{keywords: map[uint64]sampledKeyword{}}
 	err = b.config.Store.WithView(func(view *store.View) error {
-		return view.ScanRecords(record.FullRange, record.Key{}, func(_ record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
-			sample.addRecord(stored.Fields.Get(field.ID))
-			if sample.recordCount%sampleStepCount == 0 {
-				if _, maxBytes := sample.estimateBytes(stats.RowCount); columnBytes+maxBytes <= availableBytes {
-					return false, nil
+		return view.ScanRecords(record.FullRange, record.Key{},
+			func(_ record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
+				sample.addRecord(stored.Fields.Get(field.ID))
+				if sample.recordCount%sampleStepCount == 0 {
+					if _, maxBytes := sample.estimateBytes(stats.RowCount); columnBytes+maxBytes <= availableBytes {
+						return false, nil
+					}
 				}
-			}
-			return sample.recordCount < sampleStepCount || time.Now().Before(deadline), nil
-		})
+				return sample.recordCount < sampleStepCount || time.Now().Before(deadline), nil
+			})
 	})
 	if err != nil {
 		return 0, 0, fmt.Errorf("sample the values of field %d: %w", field.ID, err)

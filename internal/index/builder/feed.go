@@ -120,7 +120,10 @@ func (f *Feed) Split(parent, child *store.ShardState) *Feed {
 	b := f.builder
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	feed := &Feed{builder: b, state: child, marks: slices.Clone(f.marks), watermark: f.watermark, indexedWeight: f.indexedWeight, readyAt: f.readyAt}
+	feed := &Feed{
+		builder: b, state: child, marks: slices.Clone(f.marks), watermark: f.watermark, indexedWeight: f.indexedWeight,
+		readyAt: f.readyAt,
+	}
 	b.feeds = append(b.feeds, feed)
 	f.publishLocked(parent)
 	feed.publishLocked(child)
@@ -137,7 +140,9 @@ func (f *Feed) Reset(state *store.ShardState) {
 	f.builder.mutex.Lock()
 	defer f.builder.mutex.Unlock()
 	if last := f.state.Range.Last; state.Range.Last < last {
-		f.builder.orphans = append(f.builder.orphans, &reconciliation{keyRange: record.Range{First: state.Range.Last + 1, Last: last}})
+		f.builder.orphans = append(f.builder.orphans, &reconciliation{
+			keyRange: record.Range{First: state.Range.Last + 1, Last: last},
+		})
 	}
 	f.state, f.isDiverged = state, false
 	f.resetLocked()
@@ -195,7 +200,10 @@ func (f *Feed) isReadyLocked() bool {
 func (f *Feed) GetProgress() Progress {
 	f.builder.mutex.Lock()
 	defer f.builder.mutex.Unlock()
-	return Progress{Ready: f.isReadyLocked(), IndexFull: f.isIndexFull, Epoch: f.epoch, Watermark: f.watermark, IndexedWeight: f.indexedWeight, Lag: f.getLagLocked()}
+	return Progress{
+		Ready: f.isReadyLocked(), IndexFull: f.isIndexFull, Epoch: f.epoch, Watermark: f.watermark,
+		IndexedWeight: f.indexedWeight, Lag: f.getLagLocked(),
+	}
 }
 
 func (f *Feed) getLagLocked() time.Duration {

@@ -47,7 +47,9 @@ func startNodeWithBudget(t *testing.T, fs vfs.FS, retention builder.Retention, b
 	return startNodeWithWorkers(t, fs, retention, budgetBytes, 2)
 }
 
-func startNodeWithWorkers(t *testing.T, fs vfs.FS, retention builder.Retention, budgetBytes int64, workerCount int) *testNode {
+func startNodeWithWorkers(
+	t *testing.T, fs vfs.FS, retention builder.Retention, budgetBytes int64, workerCount int,
+) *testNode {
 	return startNodeWithIndex(t, fs, retention, index.Config{
 		Schema: machinetest.Schema, Budget: memory.NewBudget("index", budgetBytes), Workers: workerCount,
 	})

@@ -19,7 +19,9 @@ import (
 
 func (n *testNode) applyOperations(operations ...record.Operation) {
 	commands := []statemachine.Command{machinetest.NewWrite(n.t, "", operations...)}
-	n.apply([]statemachine.Entry{{Index: n.state.AppliedIndex + 1, Data: statemachine.EncodeEntry(machinetest.Unlimited, commands)}})
+	n.apply([]statemachine.Entry{
+		{Index: n.state.AppliedIndex + 1, Data: statemachine.EncodeEntry(machinetest.Unlimited, commands)},
+	})
 }
 
 // putGeneration gives 1,000 ids embeddings that no other generation has.
@@ -27,7 +29,9 @@ func (n *testNode) putGeneration(generation int) {
 	operations := make([]record.Operation, 1000)
 	for i := range operations {
 		operations[i] = machinetest.NewOperation(record.Put, fmt.Sprint("id-", i))
-		operations[i].Embedding = record.Embedding(nil).AppendValues([]float32{float32(generation), float32(i % 10), float32(i / 10 % 10), float32(i / 100), 1, 2, 3, 100})
+		operations[i].Embedding = record.Embedding(nil).AppendValues([]float32{
+			float32(generation), float32(i % 10), float32(i / 10 % 10), float32(i / 100), 1, 2, 3, 100,
+		})
 	}
 	n.applyOperations(operations...)
 }

@@ -108,7 +108,8 @@ func (h *logHistory) advance(now time.Time, states []*store.ShardState, unreadab
 		return previous == nil || previous.Sequence != state.Sequence
 	})
 	h.latest = logSample{time: now, states: states}
-	if count := len(h.samples); hasChanges && count > 1 && now.Sub(h.samples[count-2].time) < h.retention.Duration/samplesPerRetention {
+	if count := len(h.samples); hasChanges && count > 1 &&
+		now.Sub(h.samples[count-2].time) < h.retention.Duration/samplesPerRetention {
 		h.samples[count-1] = h.latest
 	} else if hasChanges {
 		h.samples = append(h.samples, h.latest)

@@ -46,8 +46,9 @@ func TestFailedCheckpointIsRetriedAfterTheInterval(t *testing.T) {
 		}
 	})()
 	failing := builder.New(builder.Config{
-		FS: fs, CheckpointPath: checkpointPath, Store: node.store, Logger: slog.New(slog.DiscardHandler), CheckpointInterval: interval,
-		Index: index.Config{Schema: machinetest.Schema, Budget: memory.NewBudget("index", 64<<20), Workers: 1},
+		FS: fs, CheckpointPath: checkpointPath, Store: node.store, Logger: slog.New(slog.DiscardHandler),
+		CheckpointInterval: interval,
+		Index:              index.Config{Schema: machinetest.Schema, Budget: memory.NewBudget("index", 64<<20), Workers: 1},
 	})
 	failing.Attach(node.state)
 	failing.Start()

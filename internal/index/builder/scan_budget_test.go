@@ -23,7 +23,8 @@ func TestIndexIsRebuiltWhileReadsFillTheScanBudget(t *testing.T) {
 	scans := memory.NewBudget("scan", 1<<20)
 	require.NoError(t, scans.TryReserve(scans.Limit()))
 	node.builder = builder.New(builder.Config{
-		FS: vfs.NewMem(), CheckpointPath: "/checkpoint", Store: node.store, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), CheckpointInterval: time.Hour,
+		FS: vfs.NewMem(), CheckpointPath: "/checkpoint", Store: node.store,
+		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), CheckpointInterval: time.Hour,
 		Index: index.Config{Schema: machinetest.Schema, Budget: memory.NewBudget("index", 64<<20), ScanBudget: scans, Workers: 2},
 	})
 	node.feeds = []*builder.Feed{node.builder.Attach(node.state)}

@@ -36,7 +36,8 @@ func TestPreloadedIndexIsUsedOrFreed(t *testing.T) {
 	// The builder's own attempt to read the file would log a warning.
 	var log bytes.Buffer
 	config.Preload = builder.StartPreload(config)
-	config.CheckpointPath, config.Logger = "/store", slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	config.CheckpointPath, config.Logger = "/store", slog.New(slog.NewTextHandler(&log,
+		&slog.HandlerOptions{Level: slog.LevelWarn}))
 	restarted := builder.New(config)
 	feed := restarted.Attach(node.state)
 	restarted.Start()
@@ -81,7 +82,9 @@ func TestReplicaThatNeverCatchesUpDoesNotDeferSweeps(t *testing.T) {
 		puts = append(puts, put)
 	}
 	node.applyInBatches(puts)
-	node.restartBuilder(builder.Config{FS: vfs.NewMem(), CheckpointInterval: time.Hour, IsCaughtUp: func() bool { return false }})
+	node.restartBuilder(builder.Config{
+		FS: vfs.NewMem(), CheckpointInterval: time.Hour, IsCaughtUp: func() bool { return false },
+	})
 	node.applyInBatches(newDeletes(0, recordCount/20))
 	node.waitUntilIndexed()
 	require.Eventually(t, func() bool { return node.builder.GetIndexStats().TombstoneCount == 0 }, waitTimeout, time.Millisecond)

@@ -103,14 +103,15 @@ func (r *run) advanceSuspension() (hasWorked bool, err error) {
 func (m *measurement) readSlice(source *store.Store) (isFinal bool, err error) {
 	start, recordCount, fieldBytes, isFinal := time.Now(), 0, 0, true
 	err = source.WithView(func(view *store.View) error {
-		return view.ScanRecords(record.FullRange, m.cursor, func(key record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
-			for i, field := range m.fields {
-				m.samples[i].addRecord(stored.Fields.Get(field.ID))
-			}
-			m.cursor, recordCount, fieldBytes = key, recordCount+1, fieldBytes+len(stored.Fields)
-			isFinal = recordCount < sliceKeyCount && fieldBytes < maxBatchBytes/2
-			return isFinal, nil
-		})
+		return view.ScanRecords(record.FullRange, m.cursor,
+			func(key record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
+				for i, field := range m.fields {
+					m.samples[i].addRecord(stored.Fields.Get(field.ID))
+				}
+				m.cursor, recordCount, fieldBytes = key, recordCount+1, fieldBytes+len(stored.Fields)
+				isFinal = recordCount < sliceKeyCount && fieldBytes < maxBatchBytes/2
+				return isFinal, nil
+			})
 	})
 	m.busyTime += time.Since(start)
 	return isFinal, err

@@ -19,13 +19,17 @@ import (
 
 // newRunWithFullIndex also returns a put and a delete for each row.
 func newRunWithFullIndex(t *testing.T) (r *run, puts, deletes []index.Change) {
-	config := index.Config{Schema: &record.Schema{Dimensions: 4, Metric: vector.L2}, Budget: memory.NewBudget("index", 4<<20), Workers: 1}
+	config := index.Config{
+		Schema: &record.Schema{Dimensions: 4, Metric: vector.L2}, Budget: memory.NewBudget("index", 4<<20), Workers: 1,
+	}
 	x, err := index.New(config)
 	require.NoError(t, err)
 	t.Cleanup(x.Close)
 	random := rand.New(rand.NewPCG(1, 2))
 	for i := range x.GetStats().RecordCapacity {
-		key, values := record.NewKey(strconv.Itoa(i)), []float32{random.Float32(), random.Float32(), random.Float32(), random.Float32()}
+		key, values := record.NewKey(strconv.Itoa(i)), []float32{
+			random.Float32(), random.Float32(), random.Float32(), random.Float32(),
+		}
 		puts = append(puts, index.Change{Key: key, EmbeddingChanged: true, Embedding: record.Embedding{}.AppendValues(values)})
 		deletes = append(deletes, index.Change{Key: key, Deleted: true})
 	}
@@ -71,5 +75,6 @@ func TestInsertsAfterAPurgeOfAFullIndexAdvanceTheSweep(t *testing.T) {
 	require.Equal(t, scheduler.Sweep, slice.Task)
 	_, err := r.runSlice(slice)
 	require.NoError(t, err)
-	require.True(t, x.GetStats().TombstoneCount == 0 || time.Since(start) >= scheduler.MaxPacedSlice, "a reader does not end the slice")
+	require.True(t, x.GetStats().TombstoneCount == 0 || time.Since(start) >= scheduler.MaxPacedSlice,
+		"a reader does not end the slice")
 }

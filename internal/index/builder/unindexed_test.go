@@ -54,13 +54,14 @@ func (n *testNode) requireMergedQueryIsComplete(cache *builder.UnindexedCache, f
 	}
 	require.Len(n.t, proposed, len(positions))
 	require.NoError(n.t, n.store.WithView(func(view *store.View) error {
-		return view.ScanRecords(keyRange, record.Key{}, func(key record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
-			if filter.MatchesFields(key, stored.Fields) {
-				require.Contains(n.t, proposed, key)
-				require.LessOrEqual(n.t, order.Compare(proposed[key], order.GetPosition(key, stored.Fields)), 0)
-			}
-			return true, nil
-		})
+		return view.ScanRecords(keyRange, record.Key{},
+			func(key record.Key, stored *record.Record, _ record.Embedding) (bool, error) {
+				if filter.MatchesFields(key, stored.Fields) {
+					require.Contains(n.t, proposed, key)
+					require.LessOrEqual(n.t, order.Compare(proposed[key], order.GetPosition(key, stored.Fields)), 0)
+				}
+				return true, nil
+			})
 	}))
 }
 

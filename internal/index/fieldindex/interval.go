@@ -98,7 +98,9 @@ func (x *orderedIndex) locateUpper(b *bound) location { return x.locateBound(b, 
 func (x *orderedIndex) locateBound(b *bound, maxOrder int) location {
 	pageIndex := sort.Search(len(x.root)-1, func(i int) bool { return x.compareToBound(&x.root[i+1].first, b) > maxOrder })
 	p := x.getPage(pageIndex)
-	leafIndex := sort.Search(x.root[pageIndex].leafCount-1, func(i int) bool { return x.compareToBound(&p.separators[i+1], b) > maxOrder })
+	leafIndex := sort.Search(x.root[pageIndex].leafCount-1, func(i int) bool {
+		return x.compareToBound(&p.separators[i+1], b) > maxOrder
+	})
 	return location{pageIndex, leafIndex}
 }
 

@@ -90,7 +90,8 @@ func NewTable(budget *memory.Budget, maxRows int) (*Table, error) {
 	t := &Table{budget: budget, maxRows: maxRows, rowMask: 1<<bits.Len(uint(maxRows)) - 1}
 	var err error
 	t.versions, err = memory.NewArray[uint8](budget, maxRows)
-	err = errors.Join(err, t.rows.initialize(budget, maxRows), t.liveRows.initialize(budget, maxRows), t.keyIndex.initialize(t, nil),
+	err = errors.Join(err, t.rows.initialize(budget, maxRows), t.liveRows.initialize(budget, maxRows),
+		t.keyIndex.initialize(t, nil),
 		t.cells.initialize(budget, getMaxCells(budget)))
 	if err != nil {
 		t.Close()

@@ -118,7 +118,8 @@ func TestCheckStructureFindsPlantedDamage(t *testing.T) {
 		}
 		damage(table)
 		duplicateCount, corruptCount := table.CheckStructure(concurrent.NewWorkerPool(2), func() {})
-		require.Equal(t, [2]bool{name == "repeated key", name != "repeated key"}, [2]bool{duplicateCount > 0, corruptCount > 0}, name)
+		require.Equal(t, [2]bool{name == "repeated key", name != "repeated key"},
+			[2]bool{duplicateCount > 0, corruptCount > 0}, name)
 	}
 }
 

@@ -23,7 +23,9 @@ func (r *Reader) CollectDistinctRows(plan CollectionPlan, consume RowConsumer) e
 }
 
 // CollectDistinctSelections is CollectDistinctRows, in which a scan may pass any of the rows to consumeSelection instead.
-func (r *Reader) CollectDistinctSelections(plan CollectionPlan, consume RowConsumer, consumeSelection SelectionConsumer) error {
+func (r *Reader) CollectDistinctSelections(
+	plan CollectionPlan, consume RowConsumer, consumeSelection SelectionConsumer,
+) error {
 	if plan.ProbesSample {
 		// A sample has each row once, and an estimate need not skip the created ones.
 		return r.probeSample(consume)
@@ -40,7 +42,8 @@ func (r *Reader) CollectDistinctSelections(plan CollectionPlan, consume RowConsu
 				return consumeSelection(selection)
 			}
 		}
-		return r.scanRowRange(0, r.rowLimit, func(rows []uint32) { consume(r.skippedRows.filterNewRows(rows)) }, consumeNewSelection)
+		return r.scanRowRange(0, r.rowLimit, func(rows []uint32) { consume(r.skippedRows.filterNewRows(rows)) },
+			consumeNewSelection)
 	}
 	if plan.Walk != nil {
 		plan.Walk.AllowRepeats()
@@ -53,10 +56,11 @@ func (r *Reader) CountDistinctRows(plan CollectionPlan) (count int, err error) {
 	if plan.Lead != nil && r.getLeadSample() == 0 {
 		return plan.Lead.CountMatches(r.newSource(plan.Lead))
 	}
-	err = r.CollectDistinctSelections(plan, func(rows []uint32) { count += len(rows) }, func(selection *fieldindex.Selection) int {
-		count += selection.CountRows()
-		return 0
-	})
+	err = r.CollectDistinctSelections(plan, func(rows []uint32) { count += len(rows) },
+		func(selection *fieldindex.Selection) int {
+			count += selection.CountRows()
+			return 0
+		})
 	return count, err
 }
 

@@ -310,7 +310,9 @@ func (r *Reader) scanRowRange(next, rowLimit int, consume RowConsumer, consumeSe
 // WalkRows passes on every match of walk at least once. It calls consume after at
 // most matchesPerCall matches, so that the consumer can end the walk early. It
 // gives up, with complete false, after maxLength rows or if it misses edits.
-func (r *Reader) WalkRows(walk *fieldindex.Walk, maxLength, matchesPerCall int, consume RowConsumer) (complete bool, err error) {
+func (r *Reader) WalkRows(
+	walk *fieldindex.Walk, maxLength, matchesPerCall int, consume RowConsumer,
+) (complete bool, err error) {
 	r.profile.AddPlan("index walk")
 	matchesPerCall = min(matchesPerCall, r.maxMatchesPerSlice)
 	sliceRowCount := r.LimitSliceRows(WalkRowsPerSlice)

@@ -161,9 +161,13 @@ func TestBoostBoundsSkipOldSegmentsUntilAnEdit(t *testing.T) {
 	require.NoError(t, err)
 	defer reader.Close()
 	findBest := func() (id uint32, testedCount int) {
-		scope := rowtable.Source{RunSlice: f.table.runSlice, Filter: filterFunc(func(rows []uint32) []uint32 { testedCount += len(rows); return rows })}
+		scope := rowtable.Source{RunSlice: f.table.runSlice, Filter: filterFunc(func(rows []uint32) []uint32 {
+			testedCount += len(rows)
+			return rows
+		})}
 		collector := &testCollector{table: f.table, limit: 1}
-		require.NoError(t, reader.Search(scope, newValueBooster(f.table, maxTestValue, request{hasBoost: true}.computeFactor), collector))
+		require.NoError(t,
+			reader.Search(scope, newValueBooster(f.table, maxTestValue, request{hasBoost: true}.computeFactor), collector))
 		return collector.hits[0].id, testedCount
 	}
 	// The first searches earn the credit for the levels.

@@ -20,7 +20,8 @@ var (
 	listingCount  = flag.Int("text.listings", 200_000, "number of listings in the index")
 	turnoverCount = flag.Int("text.turnovers", 3, "how often the number of listings is edited")
 	batchSize     = flag.Int("text.batch", 250, "changes per batch")
-	savedIndex    = flag.String("text.saved", "", "directory to which BenchmarkLifecycle writes its index, for BenchmarkSavedIndex")
+	savedIndex    = flag.String("text.saved", "",
+		"directory to which BenchmarkLifecycle writes its index, for BenchmarkSavedIndex")
 )
 
 // A node with 768-dimension embeddings has about this much index memory for each record.

@@ -108,7 +108,9 @@ func (x *Index) RemoveDocument(row uint32) {
 // replaceDocument makes a document of owner live, in place of the one that row has.
 func (x *Index) replaceDocument(row uint32, owner *segment, document int, summary documentSummary) {
 	x.RemoveDocument(row)
-	x.rows.Items[row] = rowEntry{owner.slot, uint16(document), summary.fingerprint, summary.postingCount, uint16(summary.presentFields)}
+	x.rows.Items[row] = rowEntry{
+		owner.slot, uint16(document), summary.fingerprint, summary.postingCount, uint16(summary.presentFields),
+	}
 	if x.presentFields != nil {
 		x.presentFields.Items[row] = summary.presentFields
 	}

@@ -15,9 +15,13 @@ func TestSampleIsUniformWhileSegmentsMerge(t *testing.T) {
 		query   textquery.Query
 		isMatch func(id uint32) bool
 	}{
-		"one term":  {newTermQuery("wool"), func(id uint32) bool { return id%3 == 0 }},
-		"all terms": {textquery.Query{Clauses: []textquery.Clause{coat, wool}, RequiresAll: true}, func(id uint32) bool { return id%6 == 0 }},
-		"any term":  {textquery.Query{Clauses: []textquery.Clause{coat, wool}}, func(id uint32) bool { return id%2 == 0 || id%3 == 0 }},
+		"one term": {newTermQuery("wool"), func(id uint32) bool { return id%3 == 0 }},
+		"all terms": {textquery.Query{Clauses: []textquery.Clause{coat, wool}, RequiresAll: true}, func(id uint32) bool {
+			return id%6 == 0
+		}},
+		"any term": {
+			textquery.Query{Clauses: []textquery.Clause{coat, wool}}, func(id uint32) bool { return id%2 == 0 || id%3 == 0 },
+		},
 	} {
 		f, expectedCounts := newFixture(t, recordCount, 256<<20, listingLengths), [2]int{}
 		var changes []change

@@ -49,7 +49,9 @@ func (d *segmentDocuments) copyFrom(x *Index, source *segment) {
 	x.config.Table.GetKeys(d.rows, d.keys)
 	for i, row := range d.rows {
 		entry := &x.rows.Items[row]
-		d.entries[i] = savedDocument{entry.document, documentSummary{entry.fingerprint, entry.postingCount, x.getPresentFields(row)}}
+		d.entries[i] = savedDocument{
+			entry.document, documentSummary{entry.fingerprint, entry.postingCount, x.getPresentFields(row)},
+		}
 	}
 }
 

@@ -160,7 +160,9 @@ func (s *search) findUnboostedNeighbors(count int) ([]Candidate, error) {
 }
 
 // offerNeighbors offers the result of findUnboostedNeighbors to s, and returns the result of runRound.
-func (b *boostedSearch) offerNeighbors(s *search, neighbors []Candidate, neighborCount int) (maxBaseScore float64, err error) {
+func (b *boostedSearch) offerNeighbors(
+	s *search, neighbors []Candidate, neighborCount int,
+) (maxBaseScore float64, err error) {
 	last := neighbors[len(neighbors)-1]
 	if len(neighbors) == neighborCount && last.Distance <= s.boosting.maxDistance {
 		maxBaseScore = b.scorer.ComputeBaseScore(vector.ExpandDistance(last.Distance))

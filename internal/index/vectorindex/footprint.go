@@ -63,7 +63,9 @@ func (l *layout) estimateCellBytes(rowCount int, partition *cells.Partition, col
 
 // newFootprint describes an index with the given layout and partition, and the tag columns of x. Up to heldCount slots
 // have format, and further ones follow the expected conversion, if there is one.
-func (x *Index) newFootprint(l *layout, partition *cells.Partition, format slotcodes.Format, heldCount int) capacity.Footprint {
+func (x *Index) newFootprint(
+	l *layout, partition *cells.Partition, format slotcodes.Format, heldCount int,
+) capacity.Footprint {
 	graphConfig, fixedBytes := l.getGraphConfig(), x.cells.moves.GetChargedBytes()
 	expectsShortCodes := format.ShortLimit != slotcodes.AllSlots && x.expectsShortCodes()
 	estimateGraphBytes := func(slotCount int) int64 {

@@ -56,7 +56,9 @@ type process struct {
 }
 
 func (p *process) addMachine(id membership.GroupID, data machineData) *listMachine {
-	machine := &listMachine{fs: p.fs, path: getMachinePath(id), data: data, durableIndex: data.State.Index, isApplyDurable: &p.isApplyDurable}
+	machine := &listMachine{
+		fs: p.fs, path: getMachinePath(id), data: data, durableIndex: data.State.Index, isApplyDurable: &p.isApplyDurable,
+	}
 	p.machines.Store(id, machine)
 	return machine
 }
@@ -272,7 +274,9 @@ func (c *cluster) startStoredGroup(p *process) {
 
 // copyDisk returns what a power loss would leave of a running node's disk.
 func (c *cluster) copyDisk(node nodeID) *vfs.MemFS {
-	return c.getProcess(node).fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(uint64(node), 1))})
+	return c.getProcess(node).fs.CrashClone(vfs.CrashCloneCfg{
+		UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(uint64(node), 1)),
+	})
 }
 
 // crash simulates a power loss: the nodes stop, and lose unsynced data.

@@ -70,7 +70,9 @@ func (r confirmationRound) storeEpoch(nodes []transport.NodeID) map[transport.No
 
 // storeEpochOnAll omits only waived nodes that do not answer. It makes no call until all others have
 // passed their handshakes, since the epoch of an outdated copy would make the original log look outdated.
-func (r confirmationRound) storeEpochOnAll(nodes []transport.NodeID) (replies map[transport.NodeID]epochReply, isComplete bool) {
+func (r confirmationRound) storeEpochOnAll(
+	nodes []transport.NodeID,
+) (replies map[transport.NodeID]epochReply, isComplete bool) {
 	required := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(nodes))), func(node transport.NodeID) bool {
 		witness := r.confirmation.getWitness(node)
 		return witness.isWaived && !witness.isAnswering()
@@ -96,7 +98,9 @@ func (h *Host) callStoreEpoch(ctx context.Context, node transport.NodeID, previo
 	} else if err != nil {
 		return epochReply{}, err
 	}
-	reply := epochReply{handshake{decodeStamp(response.GetWitnessed()), map[uint64]wal.EntryID{}}, response.GetUnconfirmedGroups()}
+	reply := epochReply{
+		handshake{decodeStamp(response.GetWitnessed()), map[uint64]wal.EntryID{}}, response.GetUnconfirmedGroups(),
+	}
 	for id, last := range response.GetLastEntryByGroup() {
 		reply.lastEntries[id] = decodePosition(last)
 	}
@@ -117,10 +121,13 @@ func (h *Host) requestEmptyEntry(
 }
 
 // readLearnerLog returns the result of ExportEntries on the learner that node has in group id.
-func (h *Host) readLearnerLog(ctx context.Context, node transport.NodeID, id membership.GroupID, afterIndex uint64) ([]byte, error) {
+func (h *Host) readLearnerLog(
+	ctx context.Context, node transport.NodeID, id membership.GroupID, afterIndex uint64,
+) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, confirmationCallTimeout)
 	defer cancel()
-	response, err := h.newConfirmationClient(node).ReadLearnerLog(ctx, &peerpb.ReadLearnerLogRequest{Group: uint64(id), AfterIndex: afterIndex})
+	response, err := h.newConfirmationClient(node).ReadLearnerLog(ctx,
+		&peerpb.ReadLearnerLogRequest{Group: uint64(id), AfterIndex: afterIndex})
 	return response.GetEntries(), err
 }
 

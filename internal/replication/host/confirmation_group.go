@@ -55,7 +55,8 @@ func (g *Group) listWitnesses() (witnesses []transport.NodeID, requiresRecovery 
 func (g *Group) isBelowVoteFloor() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.stopErr == nil && (!g.replica.IsConfirmed() || replica.IsBehind(g.replica.GetAppliedEntry(), g.voteFloors.getHighest()))
+	return g.stopErr == nil &&
+		(!g.replica.IsConfirmed() || replica.IsBehind(g.replica.GetAppliedEntry(), g.voteFloors.getHighest()))
 }
 
 // listFloorSources returns the witnesses whose entries the replica lacks, while no leader can deliver them.

@@ -18,7 +18,9 @@ type confirmationService struct {
 	host *Host
 }
 
-func (s confirmationService) StoreEpoch(_ context.Context, request *peerpb.StoreEpochRequest) (*peerpb.StoreEpochResponse, error) {
+func (s confirmationService) StoreEpoch(
+	_ context.Context, request *peerpb.StoreEpochRequest,
+) (*peerpb.StoreEpochResponse, error) {
 	h, node, stamp := s.host, request.GetNode(), decodeStamp(request.GetStamp())
 	// The mutex orders the stamp with the frames of another process that has the caller's node ID.
 	inbound := h.peers.getInbound(transport.NodeID(node))

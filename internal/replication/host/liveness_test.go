@@ -21,7 +21,9 @@ func TestLeaderThatReceivesNothingIsReplaced(t *testing.T) {
 	leader := c.getGroup(1)
 	c.block(2, 1)
 	c.block(3, 1)
-	c.waitUntil("the leader that receives nothing is replaced", func() bool { return c.findLeader() > 1 && !leader.GetStatus().IsLeader })
+	c.waitUntil("the leader that receives nothing is replaced", func() bool {
+		return c.findLeader() > 1 && !leader.GetStatus().IsLeader
+	})
 	c.write("value")
 }
 

@@ -80,7 +80,9 @@ func (m *listMachine) getData() machineData {
 
 func (m *listMachine) flush() error {
 	data := m.getData()
-	err := safefile.Write(m.fs, m.path, machineFormat, func(writer io.Writer) error { return json.NewEncoder(writer).Encode(data) })
+	err := safefile.Write(m.fs, m.path, machineFormat, func(writer io.Writer) error {
+		return json.NewEncoder(writer).Encode(data)
+	})
 	if err == nil {
 		m.durableIndex, m.isFlushDue = data.State.Index, false
 	}

@@ -87,7 +87,9 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 		"self-addressed":     newMessage(raftpb.MsgVote, 1, func(m *raftpb.Message) { m.From = m.To }),
 		"short context":      newMessage(raftpb.MsgHeartbeatResp, 1, func(m *raftpb.Message) { m.Context = []byte{1} }),
 		"read without entry": newMessage(raftpb.MsgReadIndex, 0, nil),
-		"entry above term":   newMessage(raftpb.MsgApp, 1, func(m *raftpb.Message) { m.Entries = []*raftpb.Entry{{Term: new(uint64(2))}} }),
+		"entry above term": newMessage(raftpb.MsgApp, 1, func(m *raftpb.Message) {
+			m.Entries = []*raftpb.Entry{{Term: new(uint64(2))}}
+		}),
 	} {
 		_, err := decodeMessages(encodeFrame(m))
 		require.ErrorIs(t, err, errInvalidMessage, name)
@@ -102,7 +104,9 @@ func TestLeaderIgnoresImpossibleResponses(t *testing.T) {
 	for from := nodeID(2); from <= 3; from++ {
 		for _, m := range []message{
 			newMessage(raftpb.MsgAppResp, term, func(m *raftpb.Message) { m.Index = new(uint64(1 << 40)) }),
-			newMessage(raftpb.MsgHeartbeatResp, term, func(m *raftpb.Message) { m.Context = binary.LittleEndian.AppendUint64(nil, 1<<40) }),
+			newMessage(raftpb.MsgHeartbeatResp, term, func(m *raftpb.Message) {
+				m.Context = binary.LittleEndian.AppendUint64(nil, 1<<40)
+			}),
 		} {
 			m.Raft.From = new(uint64(from))
 			c.getProcess(1).host.dispatchMessage(from, m)

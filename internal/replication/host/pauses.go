@@ -43,7 +43,9 @@ func (p *pauseHistory) observeClock(now time.Time, tick int64, tickInterval time
 }
 
 // computeContactAge returns the time since contactTick, or since the start of a pause that contactTick directly follows.
-func (p *pauseHistory) computeContactAge(contactTick int64, now time.Time, tick int64, tickInterval time.Duration) time.Duration {
+func (p *pauseHistory) computeContactAge(
+	contactTick int64, now time.Time, tick int64, tickInterval time.Duration,
+) time.Duration {
 	p.observeClock(now, tick, tickInterval)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -100,7 +100,8 @@ func (c *cluster) checkLeaders(ctx context.Context, nodes []nodeID) {
 			}
 			if status := g.GetStatus(); status.IsLeader {
 				if earlier := leaders[status.Term]; earlier != nil && earlier != g {
-					c.t.Errorf("replica %d leads term %d, which another process led as replica %d", g.replicaID, status.Term, earlier.replicaID)
+					c.t.Errorf("replica %d leads term %d, which another process led as replica %d",
+						g.replicaID, status.Term, earlier.replicaID)
 				}
 				leaders[status.Term], ledTerms[g.replicaID] = g, status.Term
 			} else if status.Term != 0 && status.Term < ledTerms[g.replicaID] {

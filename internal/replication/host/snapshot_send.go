@@ -70,7 +70,9 @@ func (g *Group) finishTransfer(recipient replica.Transfer, index uint64, err err
 }
 
 // sendSnapshot returns once the recipient has durably stored the returned index.
-func (g *Group) sendSnapshot(ctx context.Context, machine StateMachine, recipient replica.Transfer) (index uint64, err error) {
+func (g *Group) sendSnapshot(
+	ctx context.Context, machine StateMachine, recipient replica.Transfer,
+) (index uint64, err error) {
 	source, err := machine.OpenSnapshot()
 	if err != nil {
 		return 0, fmt.Errorf("open the snapshot: %w", err)

@@ -124,7 +124,9 @@ func TestSnapshotChangesTermAndVoteOnlyForAHigherSenderTerm(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startSnapshotPair(t)
 			c.createReplica(1, testGroup, fiveVoterState)
-			c.injectMessage(storedVote, storedTerm, raftpb.MsgVote, &raftpb.Message{Index: &initialEntry.Index, LogTerm: &initialEntry.Term})
+			c.injectMessage(storedVote, storedTerm, raftpb.MsgVote, &raftpb.Message{
+				Index: &initialEntry.Index, LogTerm: &initialEntry.Term,
+			})
 			require.NoError(t, c.getProcess(1).host.log.Sync())
 
 			header, _ := c.stageEarlySnapshot()

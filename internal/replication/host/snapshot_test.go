@@ -109,7 +109,8 @@ type splittingMachine struct {
 func (m splittingMachine) Apply(commands []Entry, state membership.AppliedState) ([]any, error) {
 	if len(commands) > 0 && m.process.host.GetGroup(testGroup) == nil {
 		child := state.NewSplitState()
-		if _, err := m.process.host.StartGroup(testGroup, m.process.addMachine(testGroup, machineData{State: child}), child); err != nil {
+		if _, err := m.process.host.StartGroup(testGroup, m.process.addMachine(testGroup, machineData{State: child}),
+			child); err != nil {
 			return nil, err
 		}
 	}

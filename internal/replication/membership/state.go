@@ -88,7 +88,9 @@ func (s *AppliedState) UnmarshalBinary(data []byte) error {
 	}
 	state := AppliedState{Index: reader.ReadUvarint(), Term: reader.ReadUvarint(), NextReplicaID: reader.ReadUvarint()}
 	for range reader.ReadListLength(3) {
-		state.Members = append(state.Members, Member{reader.ReadUvarint(), transport.NodeID(reader.ReadUvarint()), reader.ReadUvarint() != 0})
+		state.Members = append(state.Members, Member{
+			reader.ReadUvarint(), transport.NodeID(reader.ReadUvarint()), reader.ReadUvarint() != 0,
+		})
 	}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("decode applied state: %w", err)
@@ -173,7 +175,9 @@ func (s AppliedState) NewConfState() *raftpb.ConfState {
 
 // NewChange returns the content of a membership entry.
 func NewChange(kind raftpb.ConfChangeType, member Member) *raftpb.ConfChange {
-	return &raftpb.ConfChange{Type: &kind, NodeId: &member.ReplicaID, Context: binary.LittleEndian.AppendUint64(nil, uint64(member.Node))}
+	return &raftpb.ConfChange{
+		Type: &kind, NodeId: &member.ReplicaID, Context: binary.LittleEndian.AppendUint64(nil, uint64(member.Node)),
+	}
 }
 
 // ApplyChange returns the state after a membership entry, and the
@@ -191,7 +195,9 @@ func (s AppliedState) ApplyChange(data []byte) (AppliedState, *raftpb.ConfChange
 	}
 	next := s
 	next.Members = slices.Clone(s.Members)
-	position := slices.IndexFunc(s.Members, func(m Member) bool { return m.ReplicaID == member.ReplicaID && m.Node == member.Node })
+	position := slices.IndexFunc(s.Members, func(m Member) bool {
+		return m.ReplicaID == member.ReplicaID && m.Node == member.Node
+	})
 	switch {
 	case position < 0 && member.Learner && member.ReplicaID == s.NextReplicaID:
 		next.Members = append(next.Members, member)

@@ -71,8 +71,9 @@ func (r *Replica) startApplyIfDue() {
 	q.startedCount, q.startedAt, q.waitingBytes, q.isDue = len(q.messages), r.environment.Now, 0, false
 }
 
-// storeMembershipCommit reports whether the log's commit index covers each queued membership change, and otherwise has it stored.
-// A restart would undo a change that was applied earlier, and the former voters may have no majority where the reported ones do.
+// storeMembershipCommit reports whether the log's commit index covers each queued membership change, and otherwise has
+// it stored. A restart would undo a change that was applied earlier, and the former voters may have no majority where
+// the reported ones do.
 func (r *Replica) storeMembershipCommit() (isDurable bool) {
 	o, index := &r.outbox, r.applying.membershipIndex
 	if o.latest.Commit < index {

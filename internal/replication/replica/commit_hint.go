@@ -8,7 +8,8 @@ import (
 )
 
 // A replica applies a membership change when it learns of its commit. After a leader's failure, the replicas may therefore
-// disagree on the voters, so that none can win. Pre-votes and their rejections name the sender's last applied entry for that case.
+// disagree on the voters, so that none can win.
+// Pre-votes and their rejections name the sender's last applied entry for that case.
 
 // getHintTerm returns the term of m's sender, or 0 if m carries no commit hint.
 func getHintTerm(m *raftpb.Message) uint64 {

@@ -20,11 +20,13 @@ func TestLeadershipAvoidsSlowNodes(t *testing.T) {
 		target        membership.Target
 		expected      []transport.NodeID
 	}{
-		"slow leader":                 {true, slow, 0, membership.Target{PreferredLeader: 1}, []transport.NodeID{3}},
-		"no better voter":             {true, slow, FlagApplyBehind, membership.Target{}, nil},
-		"slow preferred leader":       {false, slow, slow, membership.Target{PreferredLeader: 2}, nil},
-		"recovered preferred leader":  {false, 0, 0, membership.Target{PreferredLeader: 2}, []transport.NodeID{2}},
-		"only slow voters may remain": {false, slow, slow, membership.Target{Nodes: []transport.NodeID{2, 3}, PreferredLeader: 2}, []transport.NodeID{2}},
+		"slow leader":                {true, slow, 0, membership.Target{PreferredLeader: 1}, []transport.NodeID{3}},
+		"no better voter":            {true, slow, FlagApplyBehind, membership.Target{}, nil},
+		"slow preferred leader":      {false, slow, slow, membership.Target{PreferredLeader: 2}, nil},
+		"recovered preferred leader": {false, 0, 0, membership.Target{PreferredLeader: 2}, []transport.NodeID{2}},
+		"only slow voters may remain": {
+			false, slow, slow, membership.Target{Nodes: []transport.NodeID{2, 3}, PreferredLeader: 2}, []transport.NodeID{2},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDriver(t, 1, 3)

@@ -153,7 +153,9 @@ func TestLastVoterIsElectedAfterAPowerLossDuringAMove(t *testing.T) {
 func TestImportThatRequiresProgressNeverMakesTheLogLessRecent(t *testing.T) {
 	d := newDriver(t, 1, 3)
 	importEntries := func(term uint64, commands ...string) wal.EntryID {
-		d.step(Import{Previous: initialEntry, Entries: d.newAppend(term, initialEntry, 0, commands...).Entries, RequiresProgress: true})
+		d.step(Import{
+			Previous: initialEntry, Entries: d.newAppend(term, initialEntry, 0, commands...).Entries, RequiresProgress: true,
+		})
 		d.syncWrites()
 		_, last := d.log.GetBounds()
 		return last

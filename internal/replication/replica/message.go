@@ -98,7 +98,8 @@ func (e Message) IsValid() bool {
 func hasValidEntries(m *raftpb.Message) bool {
 	term := m.GetLogTerm()
 	for _, entry := range m.GetEntries() {
-		if entry.GetTerm() < term || len(entry.GetData()) > MaxCommandBytes || (entry.GetType() != raftpb.EntryNormal && !IsMembershipEntry(entry)) {
+		if entry.GetTerm() < term || len(entry.GetData()) > MaxCommandBytes ||
+			(entry.GetType() != raftpb.EntryNormal && !IsMembershipEntry(entry)) {
 			return false
 		}
 		term = entry.GetTerm()

@@ -65,7 +65,8 @@ type startedMap struct {
 
 func (f *batchFixture) startCall(ctx context.Context, request string) *startedMap {
 	started, isStarted := &startedMap{ctx: ctx}, false
-	started.Call, isStarted = f.caller.TryStartCall(ctx, 2, "/Test/Map", wrapperspb.String(request), &started.reply, Completion{})
+	started.Call, isStarted = f.caller.TryStartCall(ctx, 2, "/Test/Map", wrapperspb.String(request),
+		&started.reply, Completion{})
 	require.True(f.t, isStarted)
 	return started
 }

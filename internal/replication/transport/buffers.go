@@ -8,7 +8,9 @@ import (
 )
 
 // bufferSizes are finer than those of gRPC's default pool, which takes 1 MiB for any message above 32 KiB.
-var bufferSizes = [...]int{512, 2 << 10, 4 << 10, 8 << 10, 32 << 10, 64 << 10, 128 << 10, 256 << 10, 512 << 10, 1 << 20, 2 << 20}
+var bufferSizes = [...]int{
+	512, 2 << 10, 4 << 10, 8 << 10, 32 << 10, 64 << 10, 128 << 10, 256 << 10, 512 << 10, 1 << 20, 2 << 20,
+}
 
 // BufferPool holds the buffers of frames. Unlike gRPC's pools, it does not clear them, because each user overwrites them.
 var BufferPool mem.BufferPool = &bufferPool{}

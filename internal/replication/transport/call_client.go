@@ -304,7 +304,9 @@ func (t *Transport) getCallClient(node NodeID) (*callClient, error) {
 	return t.callClients[node], err
 }
 
-func (t *Transport) startCallClient(dial streamDialer, recipient NodeID, address string, previousErr error) (*callClient, error) {
+func (t *Transport) startCallClient(
+	dial streamDialer, recipient NodeID, address string, previousErr error,
+) (*callClient, error) {
 	ctx, cancel := context.WithCancel(t.ctx)
 	calls := &callClient{
 		address: address, cancel: cancel, previousErr: previousErr,

@@ -89,7 +89,9 @@ func (s *callServer) readRequest(ctx context.Context) error {
 		s.stream.WaitUntilDrained()
 	}
 	if err := t.admitCall(size, isBatched); err != nil {
-		s.sendResponse(id, nil, notSentError{apierror.NewOverloaded(overloadRetryDelay, "node %s: %v", t.config.AdvertiseAddress, err)})
+		s.sendResponse(id, nil, notSentError{
+			apierror.NewOverloaded(overloadRetryDelay, "node %s: %v", t.config.AdvertiseAddress, err),
+		})
 		return s.stream.skipBytes(size)
 	}
 	buffer := BufferPool.Get(size)
@@ -193,10 +195,14 @@ func (t *Transport) invokeHandler(ctx context.Context, request wire.Decoder) (an
 
 func (t *Transport) invokeMethod(ctx context.Context, method *unaryMethod, request []byte) (any, error) {
 	if method == nil {
-		return nil, notSentError{status.Errorf(codes.Unimplemented, "%s lacks the method of a batched call", t.config.AdvertiseAddress)}
+		return nil, notSentError{
+			status.Errorf(codes.Unimplemented, "%s lacks the method of a batched call", t.config.AdvertiseAddress),
+		}
 	}
 	method.callCount.Add(1)
-	response, err := method.handler(method.implementation, ctx, func(message any) error { return decodeRequest(request, message) }, nil)
+	response, err := method.handler(method.implementation, ctx, func(message any) error {
+		return decodeRequest(request, message)
+	}, nil)
 	if err != nil {
 		// A handler may return the error of a call of its own that was not sent.
 		return nil, convertToStatus(err).Err()

@@ -86,7 +86,9 @@ func (c *client) findAddress() (string, error) {
 
 // NewStream implements grpc.ClientConnInterface. Streaming calls are few and long. Each has its own
 // connection, because gRPC would keep a shared one to a node that refuses every call.
-func (c *client) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+func (c *client) NewStream(
+	ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
 	t := c.transport
 	address, err := c.findAddress()
 	if err != nil {
@@ -110,7 +112,8 @@ func (c *client) NewStream(ctx context.Context, description *grpc.StreamDesc, me
 	}
 	options = append(slices.Clip(options), grpc.OnFinish(func(error) { finish() }))
 	header := t.encodeIdentity(c.recipient)
-	stream, err := connection.NewStream(metadata.AppendToOutgoingContext(ctx, identityHeader, header), description, method, options...)
+	stream, err := connection.NewStream(metadata.AppendToOutgoingContext(ctx, identityHeader, header),
+		description, method, options...)
 	if err != nil {
 		finish()
 		return nil, notSentError{err}
@@ -127,7 +130,9 @@ func (t *Transport) openConnection(address string) (*grpc.ClientConn, error) {
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes), grpc.MaxCallSendMsgSize(MaxMessageBytes)),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: reconnectInterval / 8, Multiplier: 1.6, Jitter: 0.2, MaxDelay: reconnectInterval},
+			Backoff: backoff.Config{
+				BaseDelay: reconnectInterval / 8, Multiplier: 1.6, Jitter: 0.2, MaxDelay: reconnectInterval,
+			},
 			MinConnectTimeout: connectTimeout,
 		}),
 	)

@@ -40,10 +40,12 @@ func (i identity) encode() string {
 
 func decodeIdentity(header string) (identity, error) {
 	if header != "" && header[0] != protocolVersion && header[0] != handshakeVersion {
-		return identity{}, fmt.Errorf("the caller uses peer protocol version %d, and this node uses version %d", header[0], handshakeVersion)
+		return identity{}, fmt.Errorf("the caller uses peer protocol version %d, and this node uses version %d",
+			header[0], handshakeVersion)
 	}
 	if len(header) < identityFixedBytes {
-		return identity{}, fmt.Errorf("header %s has %d bytes, expected at least %d", identityHeader, len(header), identityFixedBytes)
+		return identity{}, fmt.Errorf("header %s has %d bytes, expected at least %d",
+			identityHeader, len(header), identityFixedBytes)
 	}
 	data := []byte(header[1:identityFixedBytes])
 	return identity{

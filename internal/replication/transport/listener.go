@@ -107,7 +107,9 @@ func (t *Transport) serveConnection(connection net.Conn, onPreface func()) {
 		err = t.serveStream(newSocket(connection), timeout)
 	default:
 		select {
-		case t.grpcListener.connections <- replayingConnection{connection, io.MultiReader(bytes.NewReader(preface), connection), cancel}:
+		case t.grpcListener.connections <- replayingConnection{
+			connection, io.MultiReader(bytes.NewReader(preface), connection), cancel,
+		}:
 			return
 		case <-t.ctx.Done():
 		}

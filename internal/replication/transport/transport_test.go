@@ -28,7 +28,9 @@ type testNode struct {
 	handle    atomic.Pointer[func(context.Context) error]
 }
 
-func (n *testNode) Check(ctx context.Context, _ *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+func (n *testNode) Check(
+	ctx context.Context, _ *grpc_health_v1.HealthCheckRequest,
+) (*grpc_health_v1.HealthCheckResponse, error) {
 	n.callCount.Add(1)
 	if handle := n.handle.Load(); handle != nil {
 		return nil, (*handle)(ctx)
@@ -157,7 +159,8 @@ func TestInboundRequestsShareOneBudget(t *testing.T) {
 	defer cancel()
 	errs := make(chan error, 3)
 	for id := range NodeID(3) {
-		client := grpc_health_v1.NewHealthClient(startNode(t, Config{NodeID: id + 1}).GetConnectionByAddress(server.config.AdvertiseAddress))
+		client := grpc_health_v1.NewHealthClient(
+			startNode(t, Config{NodeID: id + 1}).GetConnectionByAddress(server.config.AdvertiseAddress))
 		go func() {
 			_, err := client.Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: strings.Repeat("x", 8<<20)})
 			errs <- err

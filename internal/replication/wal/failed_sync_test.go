@@ -38,7 +38,9 @@ func (f *failedSyncFS) Create(path string, category vfs.DiskWriteCategory) (vfs.
 	return &failedSyncFile{File: file, filesystem: f}, err
 }
 
-func (f *failedSyncFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (f *failedSyncFS) OpenReadWrite(
+	path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
 	file, err := f.FS.OpenReadWrite(path, category, options...)
 	return &failedSyncFile{File: file, filesystem: f}, err
 }

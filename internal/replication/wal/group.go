@@ -206,7 +206,8 @@ func (g *GroupLog) readEntry(id EntryID) (*raftpb.Entry, error) {
 	}
 	stored, err := readRecord(new(wire.NewDecoder(data)))
 	if err != nil || stored.owner != g.id || stored.id != id {
-		return nil, fmt.Errorf("%w: offset %d of segment %d holds entry %+v of group %d", ErrCorrupt, location.offset, location.segment, stored.id, stored.owner)
+		return nil, fmt.Errorf("%w: offset %d of segment %d holds entry %+v of group %d",
+			ErrCorrupt, location.offset, location.segment, stored.id, stored.owner)
 	}
 	return NewEntry(stored.id, stored.entryType, stored.data), nil
 }
@@ -261,7 +262,8 @@ func (g *GroupLog) applyRecord(next record) error {
 	case recordEntry:
 		index := next.id.Index
 		if index <= g.base.Index || index-1 > g.getLastIndex() {
-			return fmt.Errorf("%w: entry %d of group %d does not continue its log (%d, %d]", ErrCorrupt, index, g.id, g.base.Index, g.getLastIndex())
+			return fmt.Errorf("%w: entry %d of group %d does not continue its log (%d, %d]",
+				ErrCorrupt, index, g.id, g.base.Index, g.getLastIndex())
 		}
 		if index <= g.getLastIndex() {
 			g.termStarts = slices.DeleteFunc(g.termStarts, func(start EntryID) bool { return start.Index >= index })

@@ -40,7 +40,8 @@ func newTestEntry(index, term uint64, size int) *raftpb.Entry {
 func appendEntries(t require.TestingT, group *GroupLog, count, size int) {
 	for range count {
 		_, last := group.GetBounds()
-		require.NoError(t, group.log.appendAndWait(Write{Group: group, Entries: []*raftpb.Entry{newTestEntry(last.Index+1, 1, size)}}))
+		require.NoError(t,
+			group.log.appendAndWait(Write{Group: group, Entries: []*raftpb.Entry{newTestEntry(last.Index+1, 1, size)}}))
 	}
 }
 
@@ -103,7 +104,8 @@ func TestLogMatchesModelAcrossCrashes(t *testing.T) {
 					keptCount := len(m.entries) - rapid.IntRange(0, len(m.entries)).Draw(t, "replacedCount")
 					m.state, m.entries = State{ReplicaID: 1, Term: m.state.Term + 1}, slices.Clone(m.entries[:keptCount])
 					for range rapid.IntRange(1, 5).Draw(t, "entryCount") {
-						m.entries = append(m.entries, newTestEntry(m.base+uint64(len(m.entries))+1, m.state.Term, rapid.IntRange(0, 3000).Draw(t, "size")))
+						m.entries = append(m.entries,
+							newTestEntry(m.base+uint64(len(m.entries))+1, m.state.Term, rapid.IntRange(0, 3000).Draw(t, "size")))
 					}
 					log.Append(Write{Group: group, State: m.state, Entries: m.entries[keptCount:], Done: func() {}})
 				}
@@ -118,11 +120,15 @@ func TestLogMatchesModelAcrossCrashes(t *testing.T) {
 			},
 			"reset": func(t *rapid.T) {
 				group, m := pickGroup()
-				*m = groupModel{State{ReplicaID: 2, Term: m.state.Term + 1, IsRemoved: true}, rapid.Uint64Range(0, 20).Draw(t, "base"), nil}
+				*m = groupModel{
+					State{ReplicaID: 2, Term: m.state.Term + 1, IsRemoved: true}, rapid.Uint64Range(0, 20).Draw(t, "base"), nil,
+				}
 				require.NoError(t, group.Reset(m.state, EntryID{m.base, m.state.Term}))
 			},
 			"crash": func(t *rapid.T) {
-				fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))})
+				fs = fs.CrashClone(vfs.CrashCloneCfg{
+					UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
+				})
 				require.NoError(t, log.Close())
 				log = openLog(t, crashtest.FS{MemFS: fs}, 1<<10)
 			},
@@ -148,7 +154,9 @@ func TestCrashAtEveryFailpointKeepsSyncedEntries(t *testing.T) {
 	var images []image
 	firstCounter := log.GetStamp().Counter
 	remove := failpoint.SetHook(func(string) {
-		images = append(images, image{fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 60, RNG: random}), log.GetStamp().Counter - firstCounter})
+		images = append(images, image{
+			fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 60, RNG: random}), log.GetStamp().Counter - firstCounter,
+		})
 	})
 	for index := range uint64(40) {
 		appendEntries(t, group, 1, 9000)
@@ -277,7 +285,9 @@ func FuzzSegment(f *testing.F) {
 
 // FuzzPayloads reaches the decoders behind the checksums.
 func FuzzPayloads(f *testing.F) {
-	write := Write{Group: &GroupLog{id: 1}, State: State{ReplicaID: 1}, base: &EntryID{4, 1}, Entries: []*raftpb.Entry{newTestEntry(5, 1, 0)}}
+	write := Write{
+		Group: &GroupLog{id: 1}, State: State{ReplicaID: 1}, base: &EntryID{4, 1}, Entries: []*raftpb.Entry{newTestEntry(5, 1, 0)},
+	}
 	f.Add(wire.AppendUvarints(nil, 1, 1, 1, 0, 1, 0, 0), appendWrite(nil, &write))
 	f.Fuzz(func(t *testing.T, checkpoint, records []byte) {
 		log := &Log{config: newConfig(vfs.NewMem(), 1<<20)}

@@ -72,7 +72,9 @@ func (s State) appendTo(frame []byte) []byte {
 }
 
 func readState(reader *wire.Decoder) State {
-	state := State{ReplicaID: reader.ReadUvarint(), Term: reader.ReadUvarint(), Vote: reader.ReadUvarint(), Commit: reader.ReadUvarint()}
+	state := State{
+		ReplicaID: reader.ReadUvarint(), Term: reader.ReadUvarint(), Vote: reader.ReadUvarint(), Commit: reader.ReadUvarint(),
+	}
 	flags := reader.ReadUvarint()
 	state.IsRemoved, state.IsFenced = flags&flagRemoved != 0, flags&flagFenced != 0
 	return state

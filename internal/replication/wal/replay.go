@@ -110,7 +110,8 @@ func (l *Log) loadCheckpoint(payload []byte, number uint32, endOffset int64) err
 	}
 	for group, expected := range entryCounts {
 		if uint64(len(group.positions)) != expected {
-			return fmt.Errorf("%w: group %d has %d entries before segment %d, expected %d", ErrCorrupt, group.id, len(group.positions), number, expected)
+			return fmt.Errorf("%w: group %d has %d entries before segment %d, expected %d",
+				ErrCorrupt, group.id, len(group.positions), number, expected)
 		}
 	}
 	// From version 2 on, records of the groups' histories follow.

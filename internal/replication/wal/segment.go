@@ -154,7 +154,8 @@ func newFrameReader(s *segment) (*frameReader, error) {
 		return nil, fmt.Errorf("%w: segment %d has an invalid header", ErrCorrupt, s.number)
 	}
 	if version < oldestVersion || version > formatVersion {
-		return nil, fmt.Errorf("%w: segment %d has version %d, and this build reads version %d", safefile.ErrUnsupportedVersion, s.number, version, formatVersion)
+		return nil, fmt.Errorf("%w: segment %d has version %d, and this build reads version %d",
+			safefile.ErrUnsupportedVersion, s.number, version, formatVersion)
 	}
 	info, err := s.file.Stat()
 	if err != nil {

@@ -37,7 +37,9 @@ func (b *BackfillServer) GetProgress(context.Context, *peerpb.GetProgressRequest
 }
 
 // EstimateField implements peerpb.BackfillServer.
-func (b *BackfillServer) EstimateField(_ context.Context, request *peerpb.EstimateFieldRequest) (*peerpb.EstimateFieldResponse, error) {
+func (b *BackfillServer) EstimateField(
+	_ context.Context, request *peerpb.EstimateFieldRequest,
+) (*peerpb.EstimateFieldResponse, error) {
 	data := b.service.data.Load()
 	if data == nil {
 		return nil, apierror.From(builder.ErrNotLoaded, apierror.Unavailable)

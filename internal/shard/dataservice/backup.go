@@ -89,7 +89,9 @@ func (b *BackupServer) endLease(id uint64) error {
 }
 
 // OpenSnapshot implements peerpb.BackupServer.
-func (b *BackupServer) OpenSnapshot(ctx context.Context, request *peerpb.OpenSnapshotRequest) (*peerpb.OpenSnapshotResponse, error) {
+func (b *BackupServer) OpenSnapshot(
+	ctx context.Context, request *peerpb.OpenSnapshotRequest,
+) (*peerpb.OpenSnapshotResponse, error) {
 	keyRange := request.GetRange().ToRange()
 	replica, refusal := b.service.findReplica(record.Range{First: keyRange.First, Last: keyRange.First})
 	if refusal != nil {
@@ -122,7 +124,8 @@ func (b *BackupServer) startLease(
 		return nil, errors.New("the node is shutting down")
 	}
 	if leaseCount >= maxLeaseCount {
-		return nil, apierror.NewOverloaded(time.Second, "backups hold %d snapshots on this node, which is the limit; an unused one expires after %s", maxLeaseCount, leaseDuration)
+		return nil, apierror.NewOverloaded(time.Second,
+			"backups hold %d snapshots on this node, which is the limit; an unused one expires after %s", maxLeaseCount, leaseDuration)
 	}
 	snapshot, err := b.service.config.Store.OpenSnapshot(shardID)
 	if err != nil {
@@ -139,12 +142,16 @@ func (b *BackupServer) startLease(
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	// An expired lease has no caller to report a failure of Close to.
-	b.leases[id] = &lease{keyRange: keyRange, snapshot: snapshot, expiry: time.AfterFunc(leaseDuration, func() { _ = b.endLease(id) })}
+	b.leases[id] = &lease{
+		keyRange: keyRange, snapshot: snapshot, expiry: time.AfterFunc(leaseDuration, func() { _ = b.endLease(id) }),
+	}
 	return &peerpb.OpenSnapshotResponse{LeaseId: id, Range: peerpb.NewRange(keyRange), MaxVersion: snapshot.State.Version}, nil
 }
 
 // ReadSnapshot implements peerpb.BackupServer.
-func (b *BackupServer) ReadSnapshot(_ context.Context, request *peerpb.ReadSnapshotRequest) (*peerpb.ReadSnapshotResponse, error) {
+func (b *BackupServer) ReadSnapshot(
+	_ context.Context, request *peerpb.ReadSnapshotRequest,
+) (*peerpb.ReadSnapshotResponse, error) {
 	if size := len(request.GetAfterKey()); size != record.KeySize {
 		return nil, newMalformedError("after_key", fmt.Errorf("%d bytes, expected %d", size, record.KeySize))
 	}
@@ -169,7 +176,8 @@ func (b *BackupServer) ReadSnapshot(_ context.Context, request *peerpb.ReadSnaps
 	return response, nil
 }
 
-var errLeaseEnded = apierror.New(apierror.NotFound, "the snapshot is closed: it was read to its end, was unused for %s, or its node restarted", leaseDuration)
+var errLeaseEnded = apierror.New(apierror.NotFound,
+	"the snapshot is closed: it was read to its end, was unused for %s, or its node restarted", leaseDuration)
 
 func (l *lease) readPage(after record.Key) (*peerpb.ReadSnapshotResponse, error) {
 	l.mutex.Lock()

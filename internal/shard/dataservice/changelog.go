@@ -28,7 +28,9 @@ type ChangeLogServer struct {
 func NewChangeLogServer(service *Service) *ChangeLogServer { return &ChangeLogServer{service: service} }
 
 // ScanChanges implements peerpb.ChangeLogServer.
-func (c *ChangeLogServer) ScanChanges(ctx context.Context, request *peerpb.ScanChangesRequest) (*peerpb.ScanChangesResponse, error) {
+func (c *ChangeLogServer) ScanChanges(
+	ctx context.Context, request *peerpb.ScanChangesRequest,
+) (*peerpb.ScanChangesResponse, error) {
 	if size := len(request.GetCopiedKey()); size != 0 && size != record.KeySize {
 		return nil, newMalformedError("copied_key", fmt.Errorf("%d bytes, expected 0 or %d", size, record.KeySize))
 	}
@@ -48,7 +50,9 @@ func (c *ChangeLogServer) ScanChanges(ctx context.Context, request *peerpb.ScanC
 	}
 	defer s.config.Requests.Release(int64(maxBytes))
 	scan := changeScan{request: request, maxBytes: maxBytes, response: &peerpb.ScanChangesResponse{}}
-	if err := s.config.Store.WithView(func(view *store.View) error { return scan.run(view, replica.GetState().ID) }); err != nil {
+	if err := s.config.Store.WithView(func(view *store.View) error {
+		return scan.run(view, replica.GetState().ID)
+	}); err != nil {
 		return &peerpb.ScanChangesResponse{Refusal: s.refuse(keyRange, err)}, nil
 	}
 	return scan.response, nil

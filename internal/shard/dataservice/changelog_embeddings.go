@@ -24,7 +24,8 @@ func addChangedEmbeddings(logged *peerpb.LoggedChange, change *store.Change, wit
 // addDefaultEmbedding adds the stored default embedding to a change of only other embeddings, because consumers take
 // its absence from such a change for its removal. If a later change has replaced it, that change follows in the feed.
 func addDefaultEmbedding(view *store.View, logged *peerpb.LoggedChange, id record.PartID) error {
-	isLogged := id == record.EmbeddingPart && logged.EmbeddingChanged || slices.Contains(logged.ChangedEmbeddingParts, uint32(id))
+	isLogged := id == record.EmbeddingPart && logged.EmbeddingChanged ||
+		slices.Contains(logged.ChangedEmbeddingParts, uint32(id))
 	if isLogged || !logged.EmbeddingChanged && len(logged.ChangedEmbeddingParts) == 0 {
 		return nil
 	}

@@ -28,8 +28,10 @@ func TestMemoryLimitsOfAMemberFollowTheCurrentKeywords(t *testing.T) {
 		expectedReportedLimit, expectedMaximum uint64
 		expectsKeywordRoom                     bool
 	}{
-		"serving voter":               {admission.Report{Serving: true}, 128, 1, 0, reportedLimit, unlimited, true},
-		"serving learner":             {admission.Report{Serving: true, Learner: true}, 128, 1, 0, reportedLimit, reportedLimit, false},
+		"serving voter": {admission.Report{Serving: true}, 128, 1, 0, reportedLimit, unlimited, true},
+		"serving learner": {
+			admission.Report{Serving: true, Learner: true}, 128, 1, 0, reportedLimit, reportedLimit, false,
+		},
 		"catching up":                 {admission.Report{}, 128, 1, 1000, reportedLimit, 5, false},
 		"equal memory":                {silent, 512, 1, 0, 0, unlimited, true},
 		"less memory after deletes":   {silent, 128, 1, 8_000_000, 0, 40_000, true},
@@ -57,7 +59,9 @@ func TestMemoryLimitsOfAMemberFollowTheCurrentKeywords(t *testing.T) {
 		estimator.addMember(&limits, &report, &store.ShardState{Range: ranges[0]})
 		require.Equal(t, test.expectedReportedLimit, report.Memory.RecordLimit, name)
 
-		leader := admission.Report{Memory: capacity.ShardLimits{RecordLimit: unlimited, KeywordWindow: unlimited, KeywordBytes: unlimited}}
+		leader := admission.Report{
+			Memory: capacity.ShardLimits{RecordLimit: unlimited, KeywordWindow: unlimited, KeywordBytes: unlimited},
+		}
 		leader.Memory.Lower(limits)
 		require.Equal(t, test.expectedMaximum, leader.Memory.RecordLimit, name)
 		require.Equal(t, test.expectsKeywordRoom, leader.Memory.KeywordWindow > 0, name)

@@ -14,7 +14,9 @@ func decodeGrouping(message *peerpb.Grouping) *index.Grouping {
 		return nil
 	}
 	return &index.Grouping{
-		Grouping:   record.Grouping{Field: record.FieldID(message.GetField()), Limit: int(message.GetLimit()), Seed: message.GetSeed()},
+		Grouping: record.Grouping{
+			Field: record.FieldID(message.GetField()), Limit: int(message.GetLimit()), Seed: message.GetSeed(),
+		},
 		SpareLimit: int(message.GetSpareLimit()), MaxCandidateCount: peerpb.MaxCandidateCount,
 	}
 }

@@ -66,7 +66,8 @@ func (e *peerEstimator) restrictOwnReport(backfillingNodes []transport.NodeID) {
 				limits.Lower(e.computeLimits(e.getEstimate(node), replica.GetShard().GetRange().ToRange(), replica.RecordCount))
 			}
 		}
-		replica.RecordLimit, replica.KeywordWindow, replica.KeywordBytes = limits.RecordLimit, limits.KeywordWindow, limits.KeywordBytes
+		replica.RecordLimit, replica.KeywordWindow, replica.KeywordBytes =
+			limits.RecordLimit, limits.KeywordWindow, limits.KeywordBytes
 	}
 }
 

@@ -63,7 +63,8 @@ func TestPurgeFinishesWhileTheIndexLagsWithinALongBound(t *testing.T) {
 	defer cancel()
 	_, failure := f.replica.Propose(newPutCommand(t), false).Wait(ctx)
 	require.Nil(t, failure)
-	require.Eventually(t, func() bool { return f.replica.GetIndexStatus().Lag > maxPurgeIndexLag }, waitTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return f.replica.GetIndexStatus().Lag > maxPurgeIndexLag },
+		waitTimeout, time.Millisecond)
 	request := &peerpb.StepPurgeRequest{Range: peerpb.NewRange(record.FullRange), PurgeId: 1, Filter: record.Filter{}.Encode()}
 	for isDone := false; !isDone; {
 		response, err := f.service.StepPurge(ctx, request)

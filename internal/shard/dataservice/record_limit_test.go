@@ -17,7 +17,9 @@ func TestOnlyCreatesBeyondTheRecordLimitWaitForReports(t *testing.T) {
 	_, failure := f.replica.Propose(newPutCommand(t), false).Wait(t.Context())
 	require.Nil(t, failure)
 	for freeCount := range uint64(3) {
-		report := admission.Report{Serving: true, Memory: capacity.ShardLimits{RecordLimit: f.replica.GetState().RecordCount + freeCount}}
+		report := admission.Report{
+			Serving: true, Memory: capacity.ShardLimits{RecordLimit: f.replica.GetState().RecordCount + freeCount},
+		}
 		f.replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{report}})
 		operations := []record.Operation{
 			machinetest.NewOperation(record.Put, "a"),

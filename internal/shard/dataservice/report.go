@@ -101,9 +101,9 @@ func (s *Service) newReport() *peerpb.NodeReport {
 		workWindow := admission.ComputeWorkWindow(load)
 		limits := stats.ComputeShardLimits(share, isRestoring, int(state.RecordCount)+freeCount)
 		report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{
-			Shard: describeShard(replica), Serving: status.Serving, IndexLagMs: uint64(status.Lag.Milliseconds()), RecordCount: state.RecordCount,
-			HasSourceVersions: state.Markers.HasSourceVersions,
-			IndexedWeight:     status.IndexedWeight, WeightWindow: admission.ComputeWindow(load), DrainRate: load.DrainRate,
+			Shard: describeShard(replica), Serving: status.Serving, IndexLagMs: uint64(status.Lag.Milliseconds()),
+			RecordCount: state.RecordCount, HasSourceVersions: state.Markers.HasSourceVersions,
+			IndexedWeight: status.IndexedWeight, WeightWindow: admission.ComputeWindow(load), DrainRate: load.DrainRate,
 			IndexFull: status.IndexFull, EntryVersion: statemachine.EntryVersion, WorkWindows: workWindow[:],
 			Diverged: replica.GetVerdict() == divergence.Diverged, Disputed: replica.GetVerdict() == divergence.Disputed,
 			RecordLimit: limits.RecordLimit, KeywordWindow: limits.KeywordWindow, KeywordBytes: limits.KeywordBytes,

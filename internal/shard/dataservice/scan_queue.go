@@ -52,7 +52,9 @@ func (q *scanQueue) acquireSlot(ctx context.Context, slots *semaphore.Weighted) 
 	return isAcquired
 }
 
-func (q *scanQueue) runInSlot(ctx context.Context, slots *semaphore.Weighted, name string, read func(index.Scope) error) error {
+func (q *scanQueue) runInSlot(
+	ctx context.Context, slots *semaphore.Weighted, name string, read func(index.Scope) error,
+) error {
 	if !q.acquireSlot(ctx, slots) {
 		return apierror.NewOverloaded(overloadRetryDelay, "%s have waited more than %s on this node", name, scanQueueTimeout)
 	}

@@ -25,7 +25,9 @@ func (s *Service) Split(ctx context.Context, request *peerpb.SplitRequest) (*pee
 		return nil, err
 	}
 	if len(status.Members) == 0 || request.GetNewShardId() == 0 || s.data.Load().Replicas.Get(request.GetNewShardId()) != nil {
-		return &peerpb.SplitResponse{Refusal: s.refuse(keyRange, fmt.Errorf("shard %d cannot be created from this replica", request.GetNewShardId()))}, nil
+		return &peerpb.SplitResponse{
+			Refusal: s.refuse(keyRange, fmt.Errorf("shard %d cannot be created from this replica", request.GetNewShardId())),
+		}, nil
 	}
 	failpoint.Reach("split/before-propose")
 	split := &statemachine.Split{Range: keyRange, NewShardID: request.GetNewShardId(), Raft: raftState}

@@ -16,7 +16,9 @@ import (
 )
 
 // StartChecksum implements peerpb.DataServer.
-func (s *Service) StartChecksum(ctx context.Context, request *peerpb.StartChecksumRequest) (*peerpb.StartChecksumResponse, error) {
+func (s *Service) StartChecksum(
+	ctx context.Context, request *peerpb.StartChecksumRequest,
+) (*peerpb.StartChecksumResponse, error) {
 	keyRange := request.GetRange().ToRange()
 	replica, refusal := s.findExactReplica(keyRange)
 	if refusal == nil {

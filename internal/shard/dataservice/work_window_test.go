@@ -51,8 +51,8 @@ func TestShardsOfALeaderShareTheExcessOverTheirWindows(t *testing.T) {
 	}, waitTimeout, time.Millisecond)
 	for _, replica := range replicas.List() {
 		replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{{
-			Serving: true, Window: unlimited, Memory: capacity.ShardLimits{KeywordWindow: unlimited, RecordLimit: unlimited}, DiskWindow: unlimited,
-			WorkWindow: admission.Work{admission.GraphWork: 1},
+			Serving: true, Window: unlimited, Memory: capacity.ShardLimits{KeywordWindow: unlimited, RecordLimit: unlimited},
+			DiskWindow: unlimited, WorkWindow: admission.Work{admission.GraphWork: 1},
 		}}})
 	}
 	var failures []*apierror.Error

@@ -24,7 +24,10 @@ func startWritableFixture(t *testing.T) *splitFixture { return allowWrites(start
 func allowWrites(f *splitFixture) *splitFixture {
 	const unlimited = 1 << 30
 	f.replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{
-		{Serving: true, Window: unlimited, Memory: capacity.ShardLimits{KeywordWindow: unlimited, RecordLimit: unlimited}, DiskWindow: unlimited},
+		{
+			Serving: true, Window: unlimited, Memory: capacity.ShardLimits{KeywordWindow: unlimited, RecordLimit: unlimited},
+			DiskWindow: unlimited,
+		},
 	}})
 	return f
 }

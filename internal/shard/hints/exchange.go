@@ -58,7 +58,9 @@ func (e *Exchange) Close() { e.tasks.Stop() }
 
 // updateRoutes connects each leader's feed to the senders for its followers. It
 // returns the senders in use, and stops the others.
-func (e *Exchange) updateRoutes(ctx context.Context, replicas []*shard.Replica, previous map[transport.NodeID]*sender) map[transport.NodeID]*sender {
+func (e *Exchange) updateRoutes(
+	ctx context.Context, replicas []*shard.Replica, previous map[transport.NodeID]*sender,
+) map[transport.NodeID]*sender {
 	senders := map[transport.NodeID]*sender{}
 	for _, replica := range replicas {
 		var recipients []*sender

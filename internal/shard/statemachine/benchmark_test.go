@@ -75,7 +75,9 @@ func (c *churnShard) generateEntries(b *testing.B, count int, isCreate bool) []s
 		}
 		c.entryCount++
 		write := machinetest.NewWrite(b, fmt.Sprint("request-", c.entryCount), operations...)
-		entries[i] = statemachine.Entry{Index: c.entryCount, Data: statemachine.EncodeEntry(machinetest.Unlimited, []statemachine.Command{write})}
+		entries[i] = statemachine.Entry{
+			Index: c.entryCount, Data: statemachine.EncodeEntry(machinetest.Unlimited, []statemachine.Command{write}),
+		}
 	}
 	return entries
 }

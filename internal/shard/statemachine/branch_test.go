@@ -11,7 +11,8 @@ import (
 )
 
 func (s *testShard) applyRecovery(term uint64) {
-	data := statemachine.EncodeEntry(statemachine.Header{Version: s.header.Version}, []statemachine.Command{&statemachine.Recovery{}})
+	data := statemachine.EncodeEntry(statemachine.Header{Version: s.header.Version},
+		[]statemachine.Command{&statemachine.Recovery{}})
 	_, err := s.machine.Apply([]statemachine.Entry{{Index: s.state.AppliedIndex + 1, Term: term, Data: data}}, nil)
 	require.NoError(s.t, err)
 	s.header.Term = term + 1

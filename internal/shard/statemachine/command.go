@@ -137,7 +137,8 @@ func decodeEntry(data []byte) (Header, []Command, error) {
 	decoder := wire.NewDecoder(data)
 	version := decoder.ReadUint8()
 	if version == 0 || version > EntryVersion {
-		return Header{}, nil, fmt.Errorf("%w: a log entry has version %d, and this build reads versions 1 to %d", safefile.ErrUnsupportedVersion, version, EntryVersion)
+		return Header{}, nil, fmt.Errorf("%w: a log entry has version %d, and this build reads versions 1 to %d",
+			safefile.ErrUnsupportedVersion, version, EntryVersion)
 	}
 	header := Header{
 		Version: version, Term: decoder.ReadUvarint(), ElapsedMillis: decoder.ReadUvarint(),

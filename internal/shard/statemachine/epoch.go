@@ -2,7 +2,8 @@ package statemachine
 
 import "math/rand/v2"
 
-// MaxRestoredVersion is the highest version that a backup may have. It leaves half of the range below 2^53 for later versions.
+// MaxRestoredVersion is the highest version that a backup may have.
+// It leaves half of the range below 2^53 for later versions.
 const MaxRestoredVersion = 1 << 52
 
 const (

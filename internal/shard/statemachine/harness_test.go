@@ -44,7 +44,9 @@ func openTestShard(t *testing.T, opened *store.Store, state *store.ShardState) *
 }
 
 func (s *testShard) apply(command statemachine.Command) statemachine.Result {
-	entry := statemachine.Entry{Index: s.state.AppliedIndex + 1, Data: statemachine.EncodeEntry(s.header, []statemachine.Command{command})}
+	entry := statemachine.Entry{
+		Index: s.state.AppliedIndex + 1, Data: statemachine.EncodeEntry(s.header, []statemachine.Command{command}),
+	}
 	results, err := s.machine.Apply([]statemachine.Entry{entry}, nil)
 	require.NoError(s.t, err)
 	return results[0][0]

@@ -95,9 +95,11 @@ func checkCondition(operation *record.Operation, target *row) *apierror.Error {
 	case !operation.HasIfVersion || operation.IfVersion == target.record.Version:
 		return nil
 	case target.exists:
-		return apierror.New(apierror.VersionConflict, "if_version is %d, but record %q has version %d", operation.IfVersion, operation.ID, target.record.Version)
+		return apierror.New(apierror.VersionConflict, "if_version is %d, but record %q has version %d",
+			operation.IfVersion, operation.ID, target.record.Version)
 	default:
-		return apierror.New(apierror.VersionConflict, "if_version is %d, but record %q does not exist", operation.IfVersion, operation.ID)
+		return apierror.New(apierror.VersionConflict, "if_version is %d, but record %q does not exist",
+			operation.IfVersion, operation.ID)
 	}
 }
 
@@ -115,10 +117,13 @@ func (t *transaction) checkCapacity(operation *record.Operation, target *row) *a
 	case operation.Kind == record.Delete:
 		return nil
 	case !target.exists && t.state.RecordCount >= t.header.RecordLimit:
-		return apierror.New(apierror.CapacityExceeded, "shard %d holds %d records, and --memory-limit leaves room for %d; delete records or add nodes",
+		return apierror.New(apierror.CapacityExceeded,
+			"shard %d holds %d records, and --memory-limit leaves room for %d; delete records or add nodes",
 			t.state.ID, t.state.RecordCount, t.header.RecordLimit)
 	case t.header.KeywordsFull && addsKeyword(operation.Fields, target.record.Fields):
-		return apierror.New(apierror.CapacityExceeded, "shard %d has too little memory for the keyword values of this request; send fewer operations, delete records, raise --memory-limit or add nodes", t.state.ID)
+		return apierror.New(apierror.CapacityExceeded,
+			"shard %d has too little memory for the keyword values of this request; send fewer operations, delete records, "+
+				"raise --memory-limit or add nodes", t.state.ID)
 	case t.header.KeywordsFull && record.CountTextBytes(operation.Parts.GetText()) > 0:
 		return apierror.New(apierror.CapacityExceeded, "shard %d has too little memory for the text of this request; "+
 			"send fewer operations, delete records, raise --memory-limit or add nodes", t.state.ID)

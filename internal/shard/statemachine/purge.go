@@ -127,7 +127,9 @@ func (p *Purge) applyTo(t *transaction) (Result, error) {
 }
 
 func savePurge(state *store.ShardState, progress store.Purge) {
-	i, exists := slices.BinarySearchFunc(state.Purges, progress.ID, func(purge store.Purge, id uint64) int { return cmp.Compare(purge.ID, id) })
+	i, exists := slices.BinarySearchFunc(state.Purges, progress.ID, func(purge store.Purge, id uint64) int {
+		return cmp.Compare(purge.ID, id)
+	})
 	if exists {
 		state.Purges[i] = progress
 	} else {

@@ -71,7 +71,9 @@ func TestCrashAtEveryFailpointOfApplyAndInstall(t *testing.T) {
 	removeHook := failpoint.SetHook(func(name string) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		crashes[fmt.Sprint(name, "#", len(crashes))] = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(101), RNG: random})
+		crashes[fmt.Sprint(name, "#", len(crashes))] = fs.CrashClone(vfs.CrashCloneCfg{
+			UnsyncedDataPercent: random.IntN(101), RNG: random,
+		})
 	})
 	applyLog(t, follower, entries[:20], 10)
 	require.NoError(t, follower.Flush())

@@ -10,8 +10,8 @@ import (
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
-// Within these limits of a schema, and without costly keywords in the index, weight describes the work on any record's fields,
-// so no record is read.
+// Within these limits of a schema, and without costly keywords in the index, weight describes the work on any record's
+// fields, so no record is read.
 const maxNarrowFieldCount, maxNarrowFieldsBytes = 8, 1024
 
 // ComputeFixedCost returns the part of a command's cost that depends on no stored record.

@@ -79,13 +79,16 @@ func TestLongKeywordsAreChargedByTheirLength(t *testing.T) {
 	} {
 		estimate, err := statemachine.EstimateCost(machinetest.NewWrite(t, "", test.operation), test.schema, shard.store, false)
 		require.NoError(t, err)
-		require.Equal(t, admission.ComputeLongKeywordWork(test.expectedCount*keywordBytes), estimate.Work[admission.LongKeywordWork], name)
+		require.Equal(t, admission.ComputeLongKeywordWork(test.expectedCount*keywordBytes),
+			estimate.Work[admission.LongKeywordWork], name)
 	}
 
 	shard.write("", scalarPut)
-	estimate, err := statemachine.EstimateCost(machinetest.NewWrite(t, "", newDelete("b")), machinetest.Schema, shard.store, true)
+	estimate, err := statemachine.EstimateCost(machinetest.NewWrite(t, "", newDelete("b")),
+		machinetest.Schema, shard.store, true)
 	require.NoError(t, err)
-	require.Equal(t, admission.ComputeLongKeywordWork(keywordBytes), estimate.Work[admission.LongKeywordWork], "delete in a narrow schema")
+	require.Equal(t, admission.ComputeLongKeywordWork(keywordBytes), estimate.Work[admission.LongKeywordWork],
+		"delete in a narrow schema")
 }
 
 func TestEveryIndexedPartIsCharged(t *testing.T) {

@@ -201,7 +201,8 @@ func (w *Write) applyTo(t *transaction) (Result, error) {
 }
 
 func computeWeight(operation *record.Operation) uint64 {
-	weight := admission.ComputeWeight(operation.Kind == record.Delete, len(operation.Embedding) > 0, len(operation.Fields)+len(operation.Increments))
+	weight := admission.ComputeWeight(operation.Kind == record.Delete, len(operation.Embedding) > 0,
+		len(operation.Fields)+len(operation.Increments))
 	weight += admission.ComputePartsWeight(operation.Parts)
 	for _, value := range operation.Fields.All() {
 		if value.Type == record.KeywordList {

@@ -52,7 +52,8 @@ func TestPutReplacesEverything(t *testing.T) {
 }
 
 func TestVersionsRiseAcrossDeletes(t *testing.T) {
-	result := newTestShard(t).write("", newPriceOperation(record.Put, "a", 1), newDelete("a"), newDelete("a"), newPriceOperation(record.Put, "a", 2))
+	result := newTestShard(t).write("", newPriceOperation(record.Put, "a", 1), newDelete("a"), newDelete("a"),
+		newPriceOperation(record.Put, "a", 2))
 	require.IsIncreasing(t, result.Versions)
 	require.Equal(t, []bool{false, true, false, false}, result.Found)
 }
@@ -65,7 +66,8 @@ func TestFailureRefusesLaterOperationsOnTheSameID(t *testing.T) {
 		newPriceOperation(record.Patch, "b", 1), newPriceOperation(record.Put, "b", 1),
 		withIfVersion(newPriceOperation(record.Put, "c", 1), 0), withIfVersion(newDelete("d"), version))
 	require.Equal(t, map[int]apierror.Code{
-		0: apierror.VersionConflict, 1: apierror.VersionConflict, 2: apierror.NotFound, 3: apierror.NotFound, 5: apierror.VersionConflict,
+		0: apierror.VersionConflict, 1: apierror.VersionConflict, 2: apierror.NotFound, 3: apierror.NotFound,
+		5: apierror.VersionConflict,
 	}, listErrorCodes(result))
 	require.Empty(t, shard.write("", withIfVersion(newDelete("a"), version)).Errors)
 }
@@ -132,31 +134,40 @@ func TestRetryAppliesOnlyTheRemainingOperations(t *testing.T) {
 	require.Empty(t, second.Errors)
 	require.Equal(t, first.Versions[0], second.Versions[0])
 	require.Equal(t, second, shard.write("key", operations...))
-	require.Equal(t, map[int]apierror.Code{0: apierror.InvalidArgument}, listErrorCodes(shard.write("key", newPriceOperation(record.Put, "a", 2))))
+	require.Equal(t, map[int]apierror.Code{0: apierror.InvalidArgument},
+		listErrorCodes(shard.write("key", newPriceOperation(record.Put, "a", 2))))
 }
 
 func TestCapacityRefusesOnlyGrowth(t *testing.T) {
 	shard := newTestShard(t)
 	shard.header.RecordLimit = 2
-	result := shard.write("", newPriceOperation(record.Put, "a", 1), newPriceOperation(record.Put, "b", 1), newPriceOperation(record.Put, "c", 1),
-		newPriceOperation(record.Put, "a", 2), newPriceOperation(record.Patch, "b", 2), newDelete("a"), newPriceOperation(record.Put, "d", 1))
+	result := shard.write("", newPriceOperation(record.Put, "a", 1), newPriceOperation(record.Put, "b", 1),
+		newPriceOperation(record.Put, "c", 1),
+		newPriceOperation(record.Put, "a", 2), newPriceOperation(record.Patch, "b", 2), newDelete("a"),
+		newPriceOperation(record.Put, "d", 1))
 	require.Equal(t, map[int]apierror.Code{2: apierror.CapacityExceeded}, listErrorCodes(result))
 
 	shard.header.KeywordsFull = true
 	keywordEdit := machinetest.NewOperation(record.Patch, "b")
 	keywordEdit.Fields = keywordEdit.Fields.Append(1, record.NewKeyword("new"))
-	require.Equal(t, map[int]apierror.Code{1: apierror.CapacityExceeded}, listErrorCodes(shard.write("", newPriceOperation(record.Patch, "d", 3), keywordEdit)))
+	require.Equal(t, map[int]apierror.Code{1: apierror.CapacityExceeded},
+		listErrorCodes(shard.write("", newPriceOperation(record.Patch, "d", 3), keywordEdit)))
 
 	shard.header.DiskFull = true
-	require.Equal(t, map[int]apierror.Code{0: apierror.CapacityExceeded}, listErrorCodes(shard.write("", newPriceOperation(record.Patch, "d", 4), newDelete("b"))))
+	require.Equal(t, map[int]apierror.Code{0: apierror.CapacityExceeded},
+		listErrorCodes(shard.write("", newPriceOperation(record.Patch, "d", 4), newDelete("b"))))
 }
 
 func TestPurgeSparesARenewedRecord(t *testing.T) {
 	shard := newTestShard(t)
-	shard.write("", newPriceOperation(record.Put, "expired", 1), newPriceOperation(record.Put, "renewed", 1), newPriceOperation(record.Put, "late", 1))
+	shard.write("", newPriceOperation(record.Put, "expired", 1), newPriceOperation(record.Put, "renewed", 1),
+		newPriceOperation(record.Put, "late", 1))
 	shard.write("", newPriceOperation(record.Patch, "renewed", 900))
 	filter := record.Filter{{Field: 0, Upper: record.Bound{Value: record.NewInt64(50)}}}
-	shard.apply(&statemachine.Purge{ID: 7, Filter: newPurgeFilter(t, filter), Keys: []record.Key{record.NewKey("expired"), record.NewKey("renewed")}, Done: true})
+	shard.apply(&statemachine.Purge{
+		ID: 7, Filter: newPurgeFilter(t, filter),
+		Keys: []record.Key{record.NewKey("expired"), record.NewKey("renewed")}, Done: true,
+	})
 	shard.apply(&statemachine.Purge{ID: 7, Filter: newPurgeFilter(t, filter), Keys: []record.Key{record.NewKey("late")}})
 	for id, isExpected := range map[string]bool{"expired": false, "renewed": true, "late": true} {
 		stored, _ := shard.read(id)

@@ -69,7 +69,8 @@ func (f *Frame) AppendBlob(value []byte) Pointer {
 
 // Contains reports whether location is in the frame.
 func (f *Frame) Contains(location Location) bool {
-	return location.GetSlot() == GetSlot(f.Position.Segment) && uint64(location.GetOffset())-f.Position.Offset < uint64(len(f.Data))
+	return location.GetSlot() == GetSlot(f.Position.Segment) &&
+		uint64(location.GetOffset())-f.Position.Offset < uint64(len(f.Data))
 }
 
 // GetValue returns the bytes at a location in the frame.

@@ -193,7 +193,8 @@ func (d *Directory) Remove(entry Entry) bool {
 func (d *Directory) Move(entry Entry, location datalog.Location) (isRemoved, isInserted bool) {
 	pageIndex, index, isFound := d.search(entry)
 	entries := d.pages[pageIndex]
-	if isFound && index > 0 && index+1 < len(entries) && entries[index-1].Hash != entry.Hash && entries[index+1].Hash != entry.Hash {
+	if isFound && index > 0 && index+1 < len(entries) && entries[index-1].Hash != entry.Hash &&
+		entries[index+1].Hash != entry.Hash {
 		entries[index].Location = location
 		return true, true
 	}

@@ -29,7 +29,9 @@ func TestCrashBeforeAnyFileOperationIsNotCorruption(t *testing.T) {
 		defer mutex.Unlock()
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			for _, percent := range []int{0, 50, 100} {
-				crashes = append(crashes, crash{disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), operation, flushedCount})
+				crashes = append(crashes, crash{
+					disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), operation, flushedCount,
+				})
 			}
 		}
 		return nil

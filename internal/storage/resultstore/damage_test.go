@@ -138,12 +138,13 @@ func TestScanOfADamagedValueFailsTheStore(t *testing.T) {
 func TestUnreadableTableInACompactionFailsTheStore(t *testing.T) {
 	testtier.RequireIntegration(t)
 	var isUnreadable atomic.Bool
-	config := newConfig(safefile.NewDamageReportingFS(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, tableSuffix) && isUnreadable.Load() {
-			return syscall.EIO
-		}
-		return nil
-	})), "/"))
+	config := newConfig(safefile.NewDamageReportingFS(
+		errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, tableSuffix) && isUnreadable.Load() {
+				return syscall.EIO
+			}
+			return nil
+		})), "/"))
 	var failure atomic.Pointer[error]
 	config.OnFailure = func(err error) { failure.Store(&err) }
 	s, err := Open(config)
@@ -255,7 +256,8 @@ func TestFullDiskDelaysAFlushAndLeavesNoFiles(t *testing.T) {
 			t.Parallel()
 			var writeCount atomic.Int32
 			config := newConfig(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, test.suffix) && writeCount.Add(1) <= failureCount {
+				if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, test.suffix) &&
+					writeCount.Add(1) <= failureCount {
 					return syscall.ENOSPC
 				}
 				return nil

@@ -80,7 +80,8 @@ func (s *Store) isCleanableLocked(segment datalog.Segment) bool {
 		}
 	}
 	isReplayed := segment.Stream == datalog.MainStream && segment.Number >= s.maintenance.replayStart.Segment
-	return !isReplayed && !segment.IsOpen && !segment.IsRetired() && !s.blobWriter.hasUncommitted(datalog.GetSlot(segment.Number))
+	return !isReplayed && !segment.IsOpen && !segment.IsRetired() &&
+		!s.blobWriter.hasUncommitted(datalog.GetSlot(segment.Number))
 }
 
 func (s *Store) measurePools() (main, blobs *segmentPool) {

@@ -202,7 +202,9 @@ func readUntilDone(t *testing.T, source *Store, history *shardHistory, done <-ch
 	for isDone := false; !isDone; {
 		snapshot, err := source.OpenSnapshot(history.shards[0].state.ID)
 		require.NoError(t, err)
-		for _, withView := range slices.Repeat([]func(func(*View) error) error{source.WithView, source.WithDurableView, snapshot.WithView}, 3) {
+		for _, withView := range slices.Repeat([]func(func(*View) error) error{
+			source.WithView, source.WithDurableView, snapshot.WithView,
+		}, 3) {
 			require.NoError(t, withView(checkView))
 		}
 		require.NoError(t, snapshot.Close())

@@ -133,15 +133,21 @@ func (e *edit) appendTo(buffer []byte) []byte {
 	buffer = appendList(buffer, e.chunks, func(buffer []byte, c loggedChunk) []byte {
 		return wire.AppendUvarints(c.run.last.Append(buffer), c.shardID, c.run.firstSequence, c.run.lastSequence, c.run.cost)
 	})
-	buffer = appendList(buffer, e.truncations, func(buffer []byte, t truncation) []byte { return wire.AppendUvarints(buffer, t.shardID, t.sequence) })
+	buffer = appendList(buffer, e.truncations, func(buffer []byte, t truncation) []byte {
+		return wire.AppendUvarints(buffer, t.shardID, t.sequence)
+	})
 	buffer = appendList(buffer, e.states, func(buffer []byte, s stateChange) []byte {
 		return wire.AppendBytes(wire.AppendUvarints(buffer, s.id), s.encoded)
 	})
 	buffer = appendList(buffer, e.results, func(buffer []byte, r savedResult) []byte {
 		return wire.AppendBytes(append(buffer, r.key[:]...), r.value)
 	})
-	buffer = appendList(buffer, e.deletedGroups, func(buffer []byte, g resultstore.Group) []byte { return append(buffer, g[:]...) })
-	buffer = appendList(buffer, e.replacedRanges, func(buffer []byte, r record.Range) []byte { return wire.AppendUvarints(buffer, r.First, r.Last) })
+	buffer = appendList(buffer, e.deletedGroups, func(buffer []byte, g resultstore.Group) []byte {
+		return append(buffer, g[:]...)
+	})
+	buffer = appendList(buffer, e.replacedRanges, func(buffer []byte, r record.Range) []byte {
+		return wire.AppendUvarints(buffer, r.First, r.Last)
+	})
 	buffer = wire.AppendUvarints(buffer, e.install.shardID, e.install.tableID, e.install.entryCount)
 	if len(e.blobSamples)+len(e.blobUses)+len(e.epochChanges) == 0 {
 		return buffer
@@ -189,7 +195,9 @@ func (e *edit) decode(data []byte) error {
 		copy(group[:], d.ReadFixed(uint64(len(group))))
 		return group
 	})
-	e.replacedRanges = readList(d, nil, func() record.Range { return record.Range{First: d.ReadUvarint(), Last: d.ReadUvarint()} })
+	e.replacedRanges = readList(d, nil, func() record.Range {
+		return record.Range{First: d.ReadUvarint(), Last: d.ReadUvarint()}
+	})
 	e.install = install{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()}
 	if d.HasMore() {
 		e.blobSamples = readList(d, nil, func() blobSample { return blobSample{datalog.Slot(d.ReadUvarint()), d.ReadUint64()} })

@@ -93,12 +93,15 @@ func removeReferencedGroups(groups []resultstore.Group, states []*ShardState) []
 	return slices.DeleteFunc(groups, func(group resultstore.Group) bool { return slices.Contains(referenced, group) })
 }
 
-func listTruncations(logs map[uint64]changeLog, states []*ShardState, getTruncationPoint func(*ShardState) uint64) (truncations []truncation) {
+func listTruncations(
+	logs map[uint64]changeLog, states []*ShardState, getTruncationPoint func(*ShardState) uint64,
+) (truncations []truncation) {
 	points := map[uint64]uint64{}
 	for _, state := range states {
 		point := min(getTruncationPoint(state), state.Sequence)
 		for _, log := range state.listLogs() {
-			if previous, exists := points[log.ShardID]; (point < log.LastSequence || log.ShardID == state.ID) && (!exists || point < previous) {
+			if previous, exists := points[log.ShardID]; (point < log.LastSequence || log.ShardID == state.ID) &&
+				(!exists || point < previous) {
 				points[log.ShardID] = point
 			}
 		}

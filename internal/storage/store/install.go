@@ -107,7 +107,8 @@ func (s *StagedSnapshot) checkCapacity() error {
 		}
 		// A full shard stays repairable, although its record limit is not exact.
 		if limit := uint64(s.store.GetRecordCapacity()) * 5 / 4; count > limit {
-			return fmt.Errorf("%w: with shard %d the store would hold %d records, and its limit is %d", memory.ErrExhausted, s.State.ID, count, limit)
+			return fmt.Errorf("%w: with shard %d the store would hold %d records, and its limit is %d",
+				memory.ErrExhausted, s.State.ID, count, limit)
 		}
 		return err
 	})
@@ -216,22 +217,24 @@ func (s *StagedSnapshot) stageResults(stream *messageReader) error {
 		return err
 	}
 	groups := listResultGroups(s.State)
-	return safefile.Write(s.store.config.FS, s.store.getTablePath(s.tableID, resultsSuffix), resultsFormat, func(writer io.Writer) error {
-		file := &messageWriter{writer: writer}
-		return stream.visitResults(func(key resultstore.Key, value []byte) error {
-			if !slices.Contains(groups, key.GetGroup()) {
-				return fmt.Errorf("snapshot result %x is outside shard %d", key, s.State.ID)
-			}
-			return file.write(resultMessage, key[:], value)
+	return safefile.Write(s.store.config.FS, s.store.getTablePath(s.tableID, resultsSuffix), resultsFormat,
+		func(writer io.Writer) error {
+			file := &messageWriter{writer: writer}
+			return stream.visitResults(func(key resultstore.Key, value []byte) error {
+				if !slices.Contains(groups, key.GetGroup()) {
+					return fmt.Errorf("snapshot result %x is outside shard %d", key, s.State.ID)
+				}
+				return file.write(resultMessage, key[:], value)
+			})
 		})
-	})
 }
 
 // visitResults visits the current and all later messages, which must be results.
 func (r *messageReader) visitResults(visit func(resultstore.Key, []byte) error) error {
 	for r.kind != endOfStream {
 		if r.kind != resultMessage || len(r.fields[0]) != len(resultstore.Key{}) {
-			return fmt.Errorf("a snapshot has a message of kind %d with a key of %d bytes, expected a result", r.kind, len(r.fields[0]))
+			return fmt.Errorf("a snapshot has a message of kind %d with a key of %d bytes, expected a result",
+				r.kind, len(r.fields[0]))
 		}
 		if err := visit(resultstore.Key(r.fields[0]), r.fields[1]); err != nil {
 			return err
@@ -251,9 +254,13 @@ func (s *StagedSnapshot) Install() error {
 	store.ownershipMutex.Lock()
 	defer store.ownershipMutex.Unlock()
 	installed := install{s.State.ID, s.tableID, uint64(s.table.GetCount())}
-	replaced := &replacement{ranges: []record.Range{s.State.Range}, table: s.table, blobBytes: s.blobBytes, onFinish: s.releaseSegments}
+	replaced := &replacement{
+		ranges: []record.Range{s.State.Range}, table: s.table, blobBytes: s.blobBytes, onFinish: s.releaseSegments,
+	}
 	batch := store.NewBatch()
-	batch.edit = edit{replacedRanges: replaced.ranges, install: installed, blobBytes: maps.Clone(s.blobBytes), chunks: s.listChunks()}
+	batch.edit = edit{
+		replacedRanges: replaced.ranges, install: installed, blobBytes: maps.Clone(s.blobBytes), chunks: s.listChunks(),
+	}
 	batch.edit.blobSamples, replaced.blobSamples = s.blobSamples, s.blobSamples
 	batch.SetState(s.State)
 	store.recentMarkers.addOlderMarkers(s.State)
@@ -302,13 +309,14 @@ func (s *Store) loadInstalledResults(installed install) error {
 	if err := s.results.DeleteGroups(removeReferencedGroups(groups, slices.Delete(states, index, index+1))); err != nil {
 		return err
 	}
-	return safefile.Read(s.config.FS, s.getTablePath(installed.tableID, resultsSuffix), resultsFormat, func(reader io.Reader) error {
-		stream := &messageReader{reader: reader}
-		if err := stream.advance(); err != nil {
-			return err
-		}
-		return stream.visitResults(s.results.Restore)
-	})
+	return safefile.Read(s.config.FS, s.getTablePath(installed.tableID, resultsSuffix), resultsFormat,
+		func(reader io.Reader) error {
+			stream := &messageReader{reader: reader}
+			if err := stream.advance(); err != nil {
+				return err
+			}
+			return stream.visitResults(s.results.Restore)
+		})
 }
 
 // releaseSegments lets the cleaner take the segments that hold staged records.

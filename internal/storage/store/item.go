@@ -66,14 +66,16 @@ func (i *item) appendTo(frame *datalog.Frame) error {
 // decode verifies the bytes at location. The item aliases them.
 func (i *item) decode(data []byte, location datalog.Location) error {
 	decoder := wire.NewDecoder(data)
-	if checksum := decoder.ReadFixed(4); checksum == nil || binary.BigEndian.Uint32(checksum) != datalog.ComputeChecksum(uint64(location), data[4:]) {
+	if checksum := decoder.ReadFixed(4); checksum == nil ||
+		binary.BigEndian.Uint32(checksum) != datalog.ComputeChecksum(uint64(location), data[4:]) {
 		decoder.Fail()
 	}
 	*i = item{location: location, key: record.ReadKey(&decoder), record: decoder.ReadBytes()}
 	i.parts = decoder.Remaining()
 	if decoder.Err() != nil {
 		*i = item{}
-		return fmt.Errorf("%w: the record at offset %d of segment slot %d has a wrong checksum or encoding", ErrCorrupt, location.GetOffset(), location.GetSlot())
+		return fmt.Errorf("%w: the record at offset %d of segment slot %d has a wrong checksum or encoding",
+			ErrCorrupt, location.GetOffset(), location.GetSlot())
 	}
 	return nil
 }

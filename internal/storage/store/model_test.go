@@ -107,7 +107,9 @@ func generateValue(random *rand.Rand) []byte {
 // first, as the state machine does.
 func (h *shardHistory) fillBatch(t testing.TB, index uint64, batch *Batch, view *View) {
 	previous := h.shards[index]
-	next := &modelShard{previous.state.Clone(), maps.Clone(previous.records), maps.Clone(previous.results), slices.Clone(previous.changes)}
+	next := &modelShard{
+		previous.state.Clone(), maps.Clone(previous.records), maps.Clone(previous.results), slices.Clone(previous.changes),
+	}
 	random := rand.New(rand.NewPCG(h.seed, index<<8|next.state.ID))
 	var changes ChangeWriter
 	for range 1 + random.IntN(6) {
@@ -202,17 +204,18 @@ func (h *shardHistory) checkView(t testing.TB, view *View, withResults bool) uin
 func (m *modelShard) checkRecords(t testing.TB, view *View) {
 	var keys []record.Key
 	isNotPayload := func(id record.PartID) bool { return id != record.PayloadPart }
-	require.NoError(t, view.ScanParts(m.state.Range, record.Key{}, isNotPayload, func(key record.Key, stored *record.Record, embedding record.Embedding) (bool, error) {
-		keys = append(keys, key)
-		payload, err := view.GetPart(key, record.PayloadPart)
-		parts := stored.Parts
-		stored.Parts = nil
-		for id := range parts.All() {
-			stored.Parts = stored.Parts.Append(id, nil)
-		}
-		require.Equal(t, m.records[key], modelRecord{stored.Append(nil), embedding, payload, parts}, "key %x", key)
-		return true, err
-	}))
+	require.NoError(t, view.ScanParts(m.state.Range, record.Key{}, isNotPayload,
+		func(key record.Key, stored *record.Record, embedding record.Embedding) (bool, error) {
+			keys = append(keys, key)
+			payload, err := view.GetPart(key, record.PayloadPart)
+			parts := stored.Parts
+			stored.Parts = nil
+			for id := range parts.All() {
+				stored.Parts = stored.Parts.Append(id, nil)
+			}
+			require.Equal(t, m.records[key], modelRecord{stored.Append(nil), embedding, payload, parts}, "key %x", key)
+			return true, err
+		}))
 	require.Equal(t, slices.SortedFunc(maps.Keys(m.records), record.Key.Compare), keys)
 	for index := range testKeyCount {
 		encoded, err := view.GetRecord(m.getKey(index))

@@ -87,9 +87,10 @@ func TestSlowReadPrefetchesTheRest(t *testing.T) {
 		return nil
 	}))
 	require.LessOrEqual(t, countMisses(func(view *View) error {
-		return view.ScanRecords(record.FullRange, record.Key{}, func(key record.Key, _ *record.Record, embedding record.Embedding) (bool, error) {
-			require.Equal(t, getEmbedding(key), embedding)
-			return true, nil
-		})
+		return view.ScanRecords(record.FullRange, record.Key{},
+			func(key record.Key, _ *record.Record, embedding record.Embedding) (bool, error) {
+				require.Equal(t, getEmbedding(key), embedding)
+				return true, nil
+			})
 	}), 2*keyCount/scanPrefetchCount)
 }

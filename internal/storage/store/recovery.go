@@ -56,7 +56,8 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	if count := s.directory.GetCount(); count > s.GetRecordCapacity() {
-		s.config.Logger.Warn("the store has more records than its memory budget allows", "record_count", count, "record_capacity", s.GetRecordCapacity())
+		s.config.Logger.Warn("the store has more records than its memory budget allows", "record_count", count,
+			"record_capacity", s.GetRecordCapacity())
 	}
 	states, err := s.current.listStates()
 	s.recentMarkers.addOlderMarkers(states...)
@@ -86,8 +87,8 @@ func (s *Store) openFiles() error {
 		return err
 	}
 	s.results, err = resultstore.Open(resultstore.Config{
-		FS: config.FS, Directory: s.getPath("results"), MustExist: !isNew, MemtableBytes: config.MemtableBytes, CacheBytes: config.CacheBytes,
-		Logger: config.Logger, OnFailure: func(err error) { _ = s.fail(err) },
+		FS: config.FS, Directory: s.getPath("results"), MustExist: !isNew, MemtableBytes: config.MemtableBytes,
+		CacheBytes: config.CacheBytes, Logger: config.Logger, OnFailure: func(err error) { _ = s.fail(err) },
 	})
 	if err != nil {
 		return err
@@ -133,7 +134,9 @@ func (s *Store) replayLog() error {
 		if i+1 < len(segments) {
 			prefetch.Go(func() { s.log.PrefetchSegment(segments[i+1], 0) })
 		}
-		if err := s.log.ScanFrames(segment, offset, func(frame *datalog.Frame) error { return s.replayFrame(frame, &replayed) }); err != nil {
+		if err := s.log.ScanFrames(segment, offset, func(frame *datalog.Frame) error {
+			return s.replayFrame(frame, &replayed)
+		}); err != nil {
 			return err
 		}
 	}
@@ -172,7 +175,8 @@ func (s *Store) replayFrame(frame *datalog.Frame, e *edit) (err error) {
 	}
 	replaced := &replacement{ranges: e.replacedRanges}
 	if e.install.tableID != 0 {
-		if replaced.table, err = keydir.OpenTable(s.config.FS, s.getTablePath(e.install.tableID, entriesSuffix), int(e.install.entryCount)); err != nil {
+		if replaced.table, err = keydir.OpenTable(s.config.FS, s.getTablePath(e.install.tableID, entriesSuffix),
+			int(e.install.entryCount)); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, replaced.table.Close()) }()

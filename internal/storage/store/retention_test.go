@@ -13,7 +13,9 @@ import (
 func truncateExcessChanges(t testing.TB, destination *Store, maxBytes uint64) {
 	excess, err := destination.ListExcessChanges(maxBytes)
 	require.NoError(t, err)
-	require.NoError(t, destination.DeleteGarbage(func(state *ShardState) uint64 { return min(excess[state.ID], getTruncationPoint(state)) }))
+	require.NoError(t, destination.DeleteGarbage(func(state *ShardState) uint64 {
+		return min(excess[state.ID], getTruncationPoint(state))
+	}))
 }
 
 func measureChangeSegments(source *Store) (byteCount uint64) {

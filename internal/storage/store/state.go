@@ -211,7 +211,9 @@ func readShardState(decoder *wire.Decoder) (*ShardState, error) {
 		*scalar = decoder.ReadUvarint()
 	}
 	for range decoder.ReadCount() {
-		state.Generations = append(state.Generations, Generation{decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()})
+		state.Generations = append(state.Generations, Generation{
+			decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint(),
+		})
 	}
 	for range decoder.ReadCount() {
 		state.Ancestors = append(state.Ancestors, Ancestor{decoder.ReadUvarint(), decoder.ReadUvarint()})

@@ -251,7 +251,9 @@ func TestSnapshotBeyondTheBudgetIsRefused(t *testing.T) {
 }
 
 func FuzzDecodeFrameContent(f *testing.F) {
-	f.Add((&edit{updates: []update{{1, 2, 3}}, chunks: []loggedChunk{{}}, results: []savedResult{{}}, states: []stateChange{{}}}).appendTo(nil))
+	f.Add((&edit{
+		updates: []update{{1, 2, 3}}, chunks: []loggedChunk{{}}, results: []savedResult{{}}, states: []stateChange{{}},
+	}).appendTo(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var decoded, again edit
 		if err := decoded.decode(data); err != nil {

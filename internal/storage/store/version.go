@@ -101,7 +101,9 @@ func (s *Store) listStatesAndUnpin(pinned *pin) ([]*ShardState, error) {
 }
 
 // appendEntries appends a version's entries like keydir.Directory.AppendRange.
-func (s *Store) appendEntries(buffer []keydir.Entry, at *version, first, last uint64, limit int) (_ []keydir.Entry, covered uint64, err error) {
+func (s *Store) appendEntries(
+	buffer []keydir.Entry, at *version, first, last uint64, limit int,
+) (_ []keydir.Entry, covered uint64, err error) {
 	if at.replacement != nil {
 		var isReplaced bool
 		if last, isReplaced = at.replacement.clipRange(first, last); isReplaced && at.replacement.table == nil {
@@ -132,7 +134,9 @@ func undoUpdates(entries []keydir.Entry, node, latest *undoNode, keyRange record
 		if len(updates) == 0 || updates[0].hash > keyRange.Last || updates[len(updates)-1].hash < keyRange.First {
 			continue
 		}
-		i, _ := slices.BinarySearchFunc(updates, keyRange.First, func(u update, hash uint64) int { return cmp.Compare(u.hash, hash) })
+		i, _ := slices.BinarySearchFunc(updates, keyRange.First, func(u update, hash uint64) int {
+			return cmp.Compare(u.hash, hash)
+		})
 		for ; i < len(updates) && updates[i].hash <= keyRange.Last; i++ {
 			if updates[i].previous != 0 {
 				entries = append(entries, keydir.Entry{Hash: updates[i].hash, Location: updates[i].previous})

@@ -58,7 +58,9 @@ func (v *View) readAndClose(read func(*View) error) (err error) {
 	return read(v)
 }
 
-func (v *View) appendEntries(buffer []keydir.Entry, first, last uint64, limit int) (_ []keydir.Entry, covered uint64, err error) {
+func (v *View) appendEntries(
+	buffer []keydir.Entry, first, last uint64, limit int,
+) (_ []keydir.Entry, covered uint64, err error) {
 	if v.snapshot != nil {
 		buffer, covered, err = v.table.AppendRange(buffer, first, last, limit)
 	} else {

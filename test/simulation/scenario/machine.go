@@ -64,8 +64,12 @@ type process struct {
 }
 
 func (c *cluster) addMachine() *machine {
-	m := &machine{cluster: c, name: fmt.Sprint("n", len(c.machines)+1), host: c.network.AddHost(), disk: disk.New(), boot: boot{runDisk: disk.New()}}
-	m.client, m.operator, m.stepDelays = m.connectFrom(c.clientHost), m.connectFrom(c.operatorHost).Service, map[string]time.Duration{}
+	m := &machine{
+		cluster: c, name: fmt.Sprint("n", len(c.machines)+1), host: c.network.AddHost(), disk: disk.New(),
+		boot: boot{runDisk: disk.New()},
+	}
+	m.client, m.operator, m.stepDelays =
+		m.connectFrom(c.clientHost), m.connectFrom(c.operatorHost).Service, map[string]time.Duration{}
 	c.machines = append(c.machines, m)
 	return m
 }

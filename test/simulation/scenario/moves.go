@@ -39,7 +39,8 @@ func (c *cluster) failLeaderDuringMove() {
 	}
 }
 
-// stopDuringMembershipChanges shuts down nodes whose appliers have reached a membership change, which then outlasts the drain.
+// stopDuringMembershipChanges shuts down nodes whose appliers have reached a membership change, which
+// then outlasts the drain.
 func (c *cluster) stopDuringMembershipChanges() {
 	defer c.suspendFaults()()
 	leaving, stopped := c.chooseLeavingMachine(), map[*machine]bool{}

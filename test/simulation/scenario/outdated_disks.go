@@ -40,7 +40,8 @@ func (c *cluster) runOnOutdatedDisk() {
 	c.WaitUntilRepaired()
 }
 
-// rollBackInPlace undoes seconds of writes, and possibly splits and moves. It may use a machine on which the subject ran earlier.
+// rollBackInPlace undoes seconds of writes, and possibly splits and moves.
+// It may use a machine on which the subject ran earlier.
 func (o outdatedDisk) rollBackInPlace() {
 	moveBack := func() {}
 	if isChosen(0.4) {

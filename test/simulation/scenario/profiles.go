@@ -18,10 +18,12 @@ type profile struct {
 func getProfiles() map[string]profile {
 	runOnce := func(s *settings) { s.nodeCount, s.replicaCount, s.faultPhaseDuration = 3, 3, time.Second }
 	return map[string]profile{
-		"mixed-copies":       {func(s *settings) { s.faultInterval, s.triggerShare = time.Minute, 0 }, (*cluster).restoreMixedCopy},
-		"splits":             {adjustSettings: func(s *settings) { s.nodeCount, s.replicaCount, s.focus = 3, 3, "split" }},
-		"skipped-split":      {runOnce, (*cluster).skipSplitOfFollower},
-		"membership-stops":   {func(s *settings) { runOnce(s); s.hasSmallThresholds = false }, (*cluster).stopDuringMembershipChanges},
+		"mixed-copies":  {func(s *settings) { s.faultInterval, s.triggerShare = time.Minute, 0 }, (*cluster).restoreMixedCopy},
+		"splits":        {adjustSettings: func(s *settings) { s.nodeCount, s.replicaCount, s.focus = 3, 3, "split" }},
+		"skipped-split": {runOnce, (*cluster).skipSplitOfFollower},
+		"membership-stops": {
+			func(s *settings) { runOnce(s); s.hasSmallThresholds = false }, (*cluster).stopDuringMembershipChanges,
+		},
 		"stalled-new-leader": {runOnce, (*cluster).stallNewLeaderBeforeSnapshot},
 		"rollbacks":          {adjustSettings: func(s *settings) { s.endsWithRollback, s.faultPhaseDuration = true, time.Second }},
 	}

@@ -37,7 +37,8 @@ type linkSourceCache struct {
 
 // ListPrefixLengths returns the values of prefixLength in ascending order. The last is that of a whole code.
 func (t *Table) ListPrefixLengths() []int {
-	return append(slices.DeleteFunc(slices.Clone(prefixLengths[:]), func(length int) bool { return 2*length > t.length }), t.length)
+	return append(slices.DeleteFunc(slices.Clone(prefixLengths[:]), func(length int) bool { return 2*length > t.length }),
+		t.length)
 }
 
 func (t *Table) getLinkSource(cache *linkSourceCache, slot uint32, prefixLength int) *linkSource {
@@ -124,7 +125,8 @@ func (t *Table) estimateOrdinaryLinks(
 	s *linkSource, slots []uint32, products *[batchSize]int32, squares *[batchSize]float64,
 ) (remaining uint64) {
 	prefixLength, offset := len(s.rounded.components), s.offset
-	isWhole, prefixIndex, extrapolation := prefixLength == t.length, getPrefixIndex(prefixLength), float64(t.length)/float64(prefixLength)
+	isWhole, prefixIndex, extrapolation :=
+		prefixLength == t.length, getPrefixIndex(prefixLength), float64(t.length)/float64(prefixLength)
 	productWeight, productOffset := 4*s.rounded.step, 2*s.rounded.step*s.rounded.offset
 	for i, slot := range slots {
 		f, index := t.getFactors(slot), uint(i)%batchSize
@@ -136,7 +138,8 @@ func (t *Table) estimateOrdinaryLinks(
 		if isWhole {
 			squares[index] = offset - 2*float64(f.weight)*entry.product + f.norm*(f.norm+levelTerm)
 		} else {
-			squares[index] = extrapolation * (offset - 2*entry.product + f.norm*(f.norm*f.prefixOffsets[prefixIndex&1].expand()+levelTerm))
+			squares[index] = extrapolation * (offset - 2*entry.product +
+				f.norm*(f.norm*f.prefixOffsets[prefixIndex&1].expand()+levelTerm))
 		}
 	}
 	return remaining

@@ -54,7 +54,8 @@ func (m *Mean) addValues(values []float32, norm, errorNorm float64) {
 	// Nearly equal points have nearly equal errors, which no mean removes. So a point that its code hardly tells
 	// from the center counts as the center.
 	const minSquaredErrors = 6
-	if distance := vector.ComputePreciseDistance(vector.L2, m.scratch, m.center.values); distance*distance > minSquaredErrors*squaredError {
+	if distance := vector.ComputePreciseDistance(vector.L2, m.scratch, m.center.values); distance*distance >
+		minSquaredErrors*squaredError {
 		sums, center, weight := m.sums[:len(values)], m.center.values[:len(values)], float32(1/squaredError)
 		for i, value := range m.scratch[:len(values)] {
 			sums[i] += weight * (value - center[i])

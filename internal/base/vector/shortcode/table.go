@@ -120,5 +120,6 @@ func (t *Table) IsSlotDense(slot uint32) bool {
 // that the methods above return.
 func (t *Table) Prefetch(slots []uint32, prefixLength int) {
 	// A row starts at a multiple of 32 bytes, so its last byte may be in a further cache line.
-	vector.PrefetchRowPrefixes(t.rows.Items, t.rowBytes, factorBytes+prefixLength/2+factorBytes*convertToInt(prefixLength > 0), slots)
+	vector.PrefetchRowPrefixes(t.rows.Items, t.rowBytes,
+		factorBytes+prefixLength/2+factorBytes*convertToInt(prefixLength > 0), slots)
 }

@@ -86,7 +86,10 @@ func (c *Client) send(ctx context.Context, path string, body object, idempotency
 	}
 	var failure result
 	if json.Unmarshal(data, &failure) != nil || failure.Error == nil {
-		return nil, &client.Error{Code: transportCode, Message: fmt.Sprintf("%s %s: status %d with body %.200q", method, request.URL, response.StatusCode, data)}
+		return nil, &client.Error{
+			Code:    transportCode,
+			Message: fmt.Sprintf("%s %s: status %d with body %.200q", method, request.URL, response.StatusCode, data),
+		}
 	}
 	return nil, client.GetResultError(failure.toProto())
 }
@@ -120,7 +123,9 @@ func (c *Client) Write(ctx context.Context, request *lagboundv1.WriteRequest) (*
 
 func encodeWriteError(err error) *lagboundv1.Error {
 	if failure, ok := errors.AsType[*client.Error](err); ok {
-		return &lagboundv1.Error{Code: failure.Code, Message: failure.Message, RetryAfterMs: uint32(failure.RetryAfter / time.Millisecond)}
+		return &lagboundv1.Error{
+			Code: failure.Code, Message: failure.Message, RetryAfterMs: uint32(failure.RetryAfter / time.Millisecond),
+		}
 	}
 	return &lagboundv1.Error{Code: client.OutcomeUnknown, Message: err.Error()}
 }

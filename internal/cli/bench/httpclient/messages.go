@@ -25,7 +25,9 @@ func (r result) toProto() *lagboundv1.OperationResult {
 		return &lagboundv1.OperationResult{Version: r.Version, Found: r.Found}
 	}
 	code := lagboundv1.ErrorCode(lagboundv1.ErrorCode_value["ERROR_CODE_"+r.Error.Code])
-	return &lagboundv1.OperationResult{Error: &lagboundv1.Error{Code: code, Message: r.Error.Message, RetryAfterMs: r.Error.RetryAfterMs}}
+	return &lagboundv1.OperationResult{
+		Error: &lagboundv1.Error{Code: code, Message: r.Error.Message, RetryAfterMs: r.Error.RetryAfterMs},
+	}
 }
 
 func encodeValue(value *lagboundv1.Value) any {
@@ -60,7 +62,9 @@ func encodeMap[V any](entries map[string]V, encode func(V) any) object {
 func encodeWrite(request *lagboundv1.WriteRequest) object {
 	var operations []object
 	for _, operation := range request.GetOperations() {
-		encoded := object{"op": strings.ToLower(strings.TrimPrefix(operation.GetOp().String(), "OPERATION_KIND_")), "id": operation.GetId()}
+		encoded := object{
+			"op": strings.ToLower(strings.TrimPrefix(operation.GetOp().String(), "OPERATION_KIND_")), "id": operation.GetId(),
+		}
 		if len(operation.GetFields()) > 0 {
 			encoded["fields"] = encodeMap(operation.GetFields(), encodeValue)
 		}

@@ -34,7 +34,8 @@ func (m *Model) GetWitness(slot uint32, minAge time.Duration) (Witness, bool) {
 	defer s.unlock()
 	acknowledged := s.getAcknowledged()
 	witness := Witness{Listing: acknowledged.listing}
-	if ageMs := m.readClockMs() - s.acknowledgedMs; acknowledged.isLive && (minAge == 0 || int64(ageMs) > minAge.Milliseconds()+1) {
+	if ageMs := m.readClockMs() - s.acknowledgedMs; acknowledged.isLive &&
+		(minAge == 0 || int64(ageMs) > minAge.Milliseconds()+1) {
 		witness.version = acknowledged.version
 	}
 	return witness, acknowledged.isLive
@@ -144,7 +145,8 @@ func (r Read) checkRecord(record *lagboundv1.Record, query *workload.TextQuery, 
 	})
 	if len(candidates) == 0 {
 		if acknowledged.isLive && acknowledged.listing.Identity == identity {
-			return fmt.Errorf("stale or unwritten version: %s has version %d; the acknowledged version is %d", id, version, acknowledged.version)
+			return fmt.Errorf("stale or unwritten version: %s has version %d; the acknowledged version is %d",
+				id, version, acknowledged.version)
 		}
 		return fmt.Errorf("deleted or unwritten record: %s was returned with version %d", id, version)
 	}

@@ -23,7 +23,9 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, listingCount int) *fixture {
-	generator := workload.NewGenerator(workload.Config{Dataset: workload.NewClusteredDataset(1, 20), PartitionCount: 2, PurgeFraction: 0.5})
+	generator := workload.NewGenerator(workload.Config{
+		Dataset: workload.NewClusteredDataset(1, 20), PartitionCount: 2, PurgeFraction: 0.5,
+	})
 	f := &fixture{Model: New(generator, vector.Cosine, 0), t: t}
 	f.acknowledgeBatch(f.PlanCreates(listingCount))
 	return f
@@ -75,7 +77,8 @@ func (f *fixture) answerRequest(request *Request) []*lagboundv1.Record {
 		}
 	}
 	slices.SortFunc(records, func(a, b *lagboundv1.Record) int {
-		return cmp.Or(cmp.Compare(a.GetDistance(), b.GetDistance()), cmp.Compare(a.Fields["price"].GetInt64(), b.Fields["price"].GetInt64()))
+		return cmp.Or(cmp.Compare(a.GetDistance(), b.GetDistance()),
+			cmp.Compare(a.Fields["price"].GetInt64(), b.Fields["price"].GetInt64()))
 	})
 	return records
 }
@@ -131,8 +134,11 @@ func TestRefusedWriteMustNotAppearAndUnknownWriteMay(t *testing.T) {
 func TestWrongWriteResultsAreViolations(t *testing.T) {
 	f := newFixture(t, 3)
 	require.ErrorContains(t, f.failBatch(f.planChange(0, workload.PriceEdit), apierror.NotFound), "NOT_FOUND")
-	require.ErrorContains(t, f.CompleteBatch(f.planChange(1, workload.Delete), []*lagboundv1.OperationResult{{Version: 9}}), "found is false")
-	require.ErrorContains(t, f.CompleteBatch(f.planChange(2, workload.PriceEdit), []*lagboundv1.OperationResult{{Version: 3, Found: true}}), "expected above")
+	require.ErrorContains(t, f.CompleteBatch(f.planChange(1, workload.Delete), []*lagboundv1.OperationResult{{Version: 9}}),
+		"found is false")
+	require.ErrorContains(t,
+		f.CompleteBatch(f.planChange(2, workload.PriceEdit), []*lagboundv1.OperationResult{{Version: 3, Found: true}}),
+		"expected above")
 }
 
 func TestPlantedWrongResultsAreViolations(t *testing.T) {

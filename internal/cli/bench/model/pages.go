@@ -105,7 +105,8 @@ func (m *Model) FindPageAnswers(ctx context.Context, scorer TextScorer, requests
 // CheckPageAnswer checks the count and the facets of page, and that it has the first matches. It skips the ranking of
 // a search for several words, whose weights the model does not know.
 func (m *Model) CheckPageAnswer(scorer TextScorer, request *Request, expected *PageAnswer, page Page) error {
-	description, records := fmt.Sprintf("the text %v with the filter %v", request.Text, request.Filter.ToProto()), page.GetRecords()
+	description, records :=
+		fmt.Sprintf("the text %v with the filter %v", request.Text, request.Filter.ToProto()), page.GetRecords()
 	var weight sampleWeight
 	if request.HasFacets && expected.matchCount > PageSampleSize {
 		weight = sampleWeight(expected.matchCount) / PageSampleSize

@@ -13,7 +13,9 @@ import (
 )
 
 func newSignalsFixture(t *testing.T, listingCount int) (*fixture, []*lagboundv1.Record) {
-	generator := workload.NewGenerator(workload.Config{Dataset: workload.NewClusteredDataset(1, 20), PartitionCount: 1, HasSignals: true})
+	generator := workload.NewGenerator(workload.Config{
+		Dataset: workload.NewClusteredDataset(1, 20), PartitionCount: 1, HasSignals: true,
+	})
 	f := &fixture{Model: New(generator, vector.Cosine, 0), t: t}
 	f.acknowledgeBatch(f.PlanCreates(listingCount))
 	var records []*lagboundv1.Record
@@ -31,7 +33,8 @@ func TestWrongOrdersOfPagesAreViolations(t *testing.T) {
 		Order: []workload.OrderKey{workload.PromotedFirst, workload.NearestFirst}, Origin: origin,
 	}}
 	slices.SortFunc(records, func(a, b *lagboundv1.Record) int {
-		return request.Ranking.ComputeSortKey(workload.DecodeFields(a.Fields)).Compare(request.Ranking.ComputeSortKey(workload.DecodeFields(b.Fields)))
+		return request.Ranking.ComputeSortKey(workload.DecodeFields(a.Fields)).Compare(
+			request.Ranking.ComputeSortKey(workload.DecodeFields(b.Fields)))
 	})
 	require.True(t, records[0].Fields[workload.PromotedField].GetBool())
 	answers, err := f.FindPageAnswers(t.Context(), TextScorer{}, []*Request{request})
@@ -49,7 +52,9 @@ func TestWrongOrdersOfPagesAreViolations(t *testing.T) {
 
 func TestWrongBoostedScoreIsViolation(t *testing.T) {
 	f, records := newSignalsFixture(t, 1)
-	request := &Request{Limit: 1, Embedding: records[0].Embedding, Ranking: workload.Ranking{Boosts: []workload.Boost{workload.ProximityBoost}}}
+	request := &Request{Limit: 1, Embedding: records[0].Embedding, Ranking: workload.Ranking{
+		Boosts: []workload.Boost{workload.ProximityBoost},
+	}}
 	request.Ranking.Origin = workload.DecodeFields(records[0].Fields).Signals.Location
 	records[0].Distance, records[0].Score = new(float32(0)), new(2.0)
 	require.NoError(t, f.BeginRead().CheckResults(request, records))

@@ -24,7 +24,8 @@ func (m *Model) BeginPurge(ctx context.Context) (*Purge, error) {
 	for slot := range m.slotCount.Load() {
 		s := m.lockSlot(slot)
 		// A pending delete may be refused, so its listing is reserved too.
-		if latest, owner := s.getLatest(); (latest.isLive || owner != nil) && m.generator.ComputeExpiry(latest.listing) < purge.Filter.ExpiresAt.End {
+		if latest, owner := s.getLatest(); (latest.isLive || owner != nil) &&
+			m.generator.ComputeExpiry(latest.listing) < purge.Filter.ExpiresAt.End {
 			s.flags |= isReserved
 			reservedSlots = append(reservedSlots, slot)
 		}

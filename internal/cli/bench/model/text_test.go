@@ -15,7 +15,9 @@ import (
 
 func TestWrongTextAnswersAreViolations(t *testing.T) {
 	const listingCount, limit, commonWord = 200, 5, 3
-	generator := workload.NewGenerator(workload.Config{Dataset: workload.NewClusteredDataset(1, 20), PartitionCount: 1, HasText: true})
+	generator := workload.NewGenerator(workload.Config{
+		Dataset: workload.NewClusteredDataset(1, 20), PartitionCount: 1, HasText: true,
+	})
 	f := &fixture{Model: New(generator, vector.Cosine, 0), t: t}
 	f.acknowledgeBatch(f.PlanCreates(listingCount))
 	f.acknowledgeBatch(f.planChange(7, workload.TitleEdit))
@@ -25,7 +27,8 @@ func TestWrongTextAnswersAreViolations(t *testing.T) {
 	for slot := range uint32(listingCount) {
 		listing, _ := f.GetListing(slot)
 		record, text := f.getRecord(slot), generator.ComputeText(listing)
-		record.Fields, record.Score = generator.BuildOperation(workload.Create, listing).Fields, new(scorer.computeImpact(&text, commonWord))
+		record.Fields, record.Score =
+			generator.BuildOperation(workload.Create, listing).Fields, new(scorer.computeImpact(&text, commonWord))
 		records = append(records, record)
 	}
 	slices.SortFunc(records, func(a, b *lagboundv1.Record) int { return cmp.Compare(b.GetScore(), a.GetScore()) })

@@ -193,7 +193,10 @@ func parseInt64(text string) (int64, error) {
 	case errors.Is(err, strconv.ErrRange):
 		return 0, fmt.Errorf(" is %.64q, outside the int64 range", text)
 	case err != nil && strings.ContainsAny(text, ".,"):
-		return 0, fmt.Errorf(" is %.64q, expected an int64: an integer without a fraction, an exponent or separators, such as 1999 minor units for 19.99", text)
+		return 0,
+			fmt.Errorf(
+				" is %.64q, expected an int64: an integer without a fraction, an exponent or separators, "+
+					"such as 1999 minor units for 19.99", text)
 	case err != nil:
 		return 0, fmt.Errorf(" is %.64q, expected an int64: decimal digits with an optional sign", text)
 	case isFloat && (number >= maxExactFloat || number <= -maxExactFloat):
@@ -233,7 +236,8 @@ func parseEmbedding(text string) ([]float32, error) {
 		element = strings.TrimSpace(element)
 		value, err := strconv.ParseFloat(element, 32)
 		if err != nil {
-			return nil, fmt.Errorf("[%d] is %.64q, expected a float32 with a decimal point, as in [0.1, -0.2]", len(embedding), element)
+			return nil, fmt.Errorf("[%d] is %.64q, expected a float32 with a decimal point, as in [0.1, -0.2]",
+				len(embedding), element)
 		}
 		embedding = append(embedding, float32(value))
 	}

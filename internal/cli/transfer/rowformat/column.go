@@ -160,12 +160,15 @@ func (o *ReadOptions) resolveColumnWith(findIndex func([]string, string) int, na
 	case len(matches) == 1:
 		return matches[0], nil
 	case len(matches) > 1:
-		return column{}, fmt.Errorf("column %q matches the fields %q and %q, expected the exact name of one", name, matches[0].name, matches[1].name)
+		return column{}, fmt.Errorf("column %q matches the fields %q and %q, expected the exact name of one",
+			name, matches[0].name, matches[1].name)
 	case !utf8.ValidString(name):
 		return column{}, fmt.Errorf("column %.64q is not valid UTF-8: save the file as UTF-8", name)
 	}
-	return column{}, fmt.Errorf("column %.64q is not in the schema, expected one of [%s]: keep it with --payload-columns or drop it with --ignore-columns",
-		name, strings.Join(names, ", "))
+	return column{},
+		fmt.Errorf(
+			"column %.64q is not in the schema, expected one of [%s]: keep it with --payload-columns or drop it with --ignore-columns",
+			name, strings.Join(names, ", "))
 }
 
 // checkIgnoredColumns fails if one name in --ignore-columns would drop two different columns.
@@ -225,7 +228,8 @@ func getColumnName(field record.Field) string {
 func checkFields(schema *record.Schema, source *lagboundv1.Record) error {
 	for name, value := range source.GetFields() {
 		if field, found := schema.FindField(name); !found || value.GetTypeName() != field.GetTypeName() {
-			return fmt.Errorf("field %q of record %q has no column, because the schema changed: restart the export", name, source.GetId())
+			return fmt.Errorf("field %q of record %q has no column, because the schema changed: restart the export",
+				name, source.GetId())
 		}
 	}
 	return checkEmbeddings(schema, source)

@@ -34,7 +34,9 @@ var (
 
 // isTotalLabel matches the first cell of a spreadsheet's summary row.
 func isTotalLabel(text string) bool {
-	return slices.ContainsFunc([]string{"total", "totals", "subtotal", "grand total"}, func(label string) bool { return strings.EqualFold(text, label) })
+	return slices.ContainsFunc([]string{"total", "totals", "subtotal", "grand total"}, func(label string) bool {
+		return strings.EqualFold(text, label)
+	})
 }
 
 // isRoundedNumber matches a cell such as 4.00638E+11, which several barcodes may have become.
@@ -49,7 +51,8 @@ func isWidenedInteger(text string) bool {
 }
 
 func needsApostrophe(text string) bool {
-	return text == "" || text == nullMarker || isIDName(text) || trimMark(text) == "sep=" || isTotalLabel(text) || textualDatePattern.MatchString(text) ||
+	return text == "" || text == nullMarker || isIDName(text) || trimMark(text) == "sep=" || isTotalLabel(text) ||
+		textualDatePattern.MatchString(text) ||
 		convertiblePattern.MatchString(text) && !plainIntegerPattern.MatchString(text)
 }
 
@@ -59,7 +62,8 @@ func needsApostrophe(text string) bool {
 func escapeCell(text string) string {
 	hasSplitFormula := strings.Contains(text, ";") && splitFormulaPattern.MatchString(text)
 	switch {
-	case hasSplitFormula || strings.HasPrefix(text, "'") || text != strings.TrimSpace(text) || strings.ContainsFunc(text, unicode.IsControl),
+	case hasSplitFormula || strings.HasPrefix(text, "'") || text != strings.TrimSpace(text) ||
+		strings.ContainsFunc(text, unicode.IsControl),
 		strings.Contains(text, replacementCharacter) || text != trimMark(text):
 		return "'" + strings.ReplaceAll(string(appendQuoted(nil, text)), ";", `\u003b`)
 	case needsApostrophe(text):

@@ -141,7 +141,8 @@ func (r *csvReader) ReadRow() (Row, error) {
 		r.limit.N = maxRowBytes
 		cells, err := r.lines.readCells(r.rows)
 		if r.limit.N <= 0 {
-			return Row{}, fmt.Errorf("the row after line %d exceeds the limit of %d bytes: check it for an unclosed quote", r.lastLine, maxRowBytes)
+			return Row{}, fmt.Errorf("the row after line %d exceeds the limit of %d bytes: check it for an unclosed quote",
+				r.lastLine, maxRowBytes)
 		}
 		if err == nil && !r.isWidthKnown {
 			if err := r.extendHeader(cells); err != nil {
@@ -219,12 +220,16 @@ func (r *csvReader) convertSyntaxError(syntax *csv.ParseError) (Row, error) {
 		syntax.Err = fmt.Errorf("%w (if quotes are text in this file, pass --dialect postgres)", syntax.Err)
 	}
 	if syntax.Line != syntax.StartLine {
-		return Row{}, fmt.Errorf("line %d starts a quoted cell that is still unclosed or malformed at line %d: %w", r.lastLine, r.lines.headerLine+int64(syntax.Line), syntax.Err)
+		return Row{}, fmt.Errorf("line %d starts a quoted cell that is still unclosed or malformed at line %d: %w",
+			r.lastLine, r.lines.headerLine+int64(syntax.Line), syntax.Err)
 	}
 	if r.lines.err == nil && r.lines.hasOpenCell(r.rows.Comma) {
 		return Row{}, fmt.Errorf("line %d has a stray quote and a quoted cell that it does not close: %w", r.lastLine, syntax.Err)
 	}
-	return Row{Position: r.lastLine, Err: fmt.Errorf(`%w at byte %d: enclose the cell in quotes and write each " in it as ""`, syntax.Err, syntax.Column)}, nil
+	return Row{
+		Position: r.lastLine, Err: fmt.Errorf(`%w at byte %d: enclose the cell in quotes and write each " in it as ""`,
+			syntax.Err, syntax.Column),
+	}, nil
 }
 
 // isValidCellCount allows no cell beyond the header. Even an empty one may have been shifted there.
@@ -235,7 +240,8 @@ func (r *csvReader) isValidCellCount(cellCount int) bool {
 func (r *csvReader) decodeCells(cells []string) Row {
 	builder := newRowBuilder(&r.options)
 	if r.endsWithSeparatorLine() {
-		builder.setError(errors.New("the row seems to end with the sep= line of another file: end each file with a line break, or quote the cell"))
+		builder.setError(errors.New(
+			"the row seems to end with the sep= line of another file: end each file with a line break, or quote the cell"))
 	}
 	if !r.isValidCellCount(len(cells)) {
 		expectedCount, hint := min(max(len(cells), r.requiredCount), len(r.columns)), ""
@@ -265,7 +271,10 @@ func (r *csvReader) decodeCells(cells []string) Row {
 		case r.columns[index].role == idRole && isTotalLabel(text):
 			builder.setError(fmt.Errorf("id is %q, which suggests a summary row: delete the row, or write the id as '%s", text, text))
 		case r.columns[index].role.isText() && isRoundedNumber(text):
-			builder.setError(fmt.Errorf("%s is %q, which suggests a number that a spreadsheet rounded, or pandas did: load the column as text there, or write the cell as '%[2]s", r.columns[index].name, text))
+			builder.setError(
+				fmt.Errorf(
+					"%s is %q, which suggests a number that a spreadsheet rounded, or pandas did: load the column as text there, "+
+						"or write the cell as '%[2]s", r.columns[index].name, text))
 		case r.columns[index].role.isText() && isWidenedInteger(text):
 			builder.setError(fmt.Errorf("%s is %q, which may be an integer that pandas stored as a float: "+
 				"give the column the type Int64 there, or write the cell as '%[2]s", r.columns[index].name, text))

@@ -217,7 +217,9 @@ func TestDamagedTextIsRejected(t *testing.T) {
 
 func TestIgnoredNameMatchesOneColumn(t *testing.T) {
 	options := newOptions(t, record.DefaultFieldTypes)
-	for format, data := range map[Format]string{CSV: "id,Price,price\na,1.5,150", JSONLines: `{"id":"a","Price":1.5,"price":150}`} {
+	for format, data := range map[Format]string{
+		CSV: "id,Price,price\na,1.5,150", JSONLines: `{"id":"a","Price":1.5,"price":150}`,
+	} {
 		options.IgnoredColumns = []string{"Price"}
 		_, err := readRecords(format, data, options)
 		require.ErrorContains(t, err, `"Price" and "price" both match`)

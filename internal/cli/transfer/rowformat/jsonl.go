@@ -127,7 +127,8 @@ func (r *jsonLinesReader) decodeRow(object []byte) Row {
 }
 
 func newBinaryError(lineNumber int64) error {
-	return fmt.Errorf("line %d has NUL bytes, expected uncompressed text in UTF-8, or in UTF-16 with a byte order mark", lineNumber)
+	return fmt.Errorf("line %d has NUL bytes, expected uncompressed text in UTF-8, or in UTF-16 with a byte order mark",
+		lineNumber)
 }
 
 func (r *jsonLinesReader) decodeLine(line []byte, builder *rowBuilder) error {

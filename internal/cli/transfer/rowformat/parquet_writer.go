@@ -70,7 +70,8 @@ func NewParquetWriter(output io.Writer, schema *record.Schema) Writer {
 		nodes[embedding.name], columns[embedding.name] = nodes["embedding"], embedding
 	}
 	fileSchema := parquet.NewSchema("record", nodes)
-	w := &parquetWriter{schema: schema, rows: parquet.NewGenericWriter[any](output, fileSchema, parquet.Compression(&parquet.Snappy),
+	w := &parquetWriter{schema: schema, rows: parquet.NewGenericWriter[any](output, fileSchema,
+		parquet.Compression(&parquet.Snappy),
 		// The most widely readable encoding, and no payloads in the footer, which stays in memory.
 		parquet.DefaultEncoding(&parquet.Plain), parquet.SkipPageBounds("payload"), parquet.SkipPageStatistics("payload"))}
 	for _, path := range fileSchema.Columns() {

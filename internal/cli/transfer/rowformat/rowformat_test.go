@@ -48,7 +48,9 @@ func readRecords(format Format, data string, options ReadOptions) (records []*la
 		} else if row.Err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%d: %w", row.Position, row.Err))
 		} else if put := row.Operation; err == nil {
-			records = append(records, &lagboundv1.Record{Id: put.Id, Fields: put.Fields, Embedding: put.Embedding, Payload: put.Payload})
+			records = append(records, &lagboundv1.Record{
+				Id: put.Id, Fields: put.Fields, Embedding: put.Embedding, Payload: put.Payload,
+			})
 		}
 	}
 	return records, errors.Join(failures, err)
@@ -60,7 +62,9 @@ func writeRecords(t require.TestingT, format Format, schema *record.Schema, reco
 	if format == CSV {
 		require.NoError(t, csvWriter.WriteHeader())
 	}
-	writer := map[Format]Writer{JSONLines: NewJSONLinesWriter(&output), CSV: csvWriter, Parquet: NewParquetWriter(&output, schema)}[format]
+	writer := map[Format]Writer{
+		JSONLines: NewJSONLinesWriter(&output), CSV: csvWriter, Parquet: NewParquetWriter(&output, schema),
+	}[format]
 	require.NoError(t, writer.WriteRecords(records))
 	require.NoError(t, writer.Close())
 	return output.String()
@@ -74,7 +78,9 @@ func TestWriteThenReadIsLossless(t *testing.T) {
 	text := rapid.OneOf(rapid.String(), rapid.StringOf(rapid.RuneFrom([]rune("'\"=-+@07.,; \t\r\n\\\uFEFFe"))))
 	float := rapid.OneOf(rapid.Float32Range(-math.MaxFloat32, math.MaxFloat32), rapid.Just(float32(math.Copysign(0, -1))))
 	generator := rapid.Custom(func(t *rapid.T) *lagboundv1.Record {
-		result := &lagboundv1.Record{Id: text.Draw(t, "id"), Fields: client.Fields{}, Embedding: rapid.SliceOfN(float, 0, 2).Draw(t, "embedding")}
+		result := &lagboundv1.Record{
+			Id: text.Draw(t, "id"), Fields: client.Fields{}, Embedding: rapid.SliceOfN(float, 0, 2).Draw(t, "embedding"),
+		}
 		for _, field := range options.Schema.Fields {
 			switch {
 			case rapid.Bool().Draw(t, "is absent"):
@@ -87,7 +93,8 @@ func TestWriteThenReadIsLossless(t *testing.T) {
 			}
 		}
 		quoted := string(appendQuoted(nil, text.Draw(t, "payload text")))
-		result.Payload = rapid.SampledFrom([]string{"", "-1.50", "true", quoted, `{"a": 1e400, "a":` + quoted + "}"}).Draw(t, "payload")
+		result.Payload = rapid.SampledFrom([]string{"", "-1.50", "true", quoted, `{"a": 1e400, "a":` + quoted + "}"}).Draw(t,
+			"payload")
 		return result
 	})
 	rapid.Check(t, func(t *rapid.T) {
@@ -97,7 +104,8 @@ func TestWriteThenReadIsLossless(t *testing.T) {
 			require.NoError(t, err, format)
 			require.Len(t, actual, len(expected), format)
 			for index := range expected {
-				require.Equal(t, string(jsonapi.AppendRecord(nil, expected[index])), string(jsonapi.AppendRecord(nil, actual[index])), format)
+				require.Equal(t, string(jsonapi.AppendRecord(nil, expected[index])),
+					string(jsonapi.AppendRecord(nil, actual[index])), format)
 			}
 		}
 	})
@@ -126,8 +134,9 @@ func TestCSVKeepsTextAsTextInSpreadsheets(t *testing.T) {
 	schema := newOptions(t, nil).Schema
 	for text, expected := range map[string]string{
 		"=1+1": "'=1+1", "@SUM(A1)": "'@SUM(A1)", "+1": "'+1", "-x": "'-x", "\t=1": `'"\t=1"`, "a;=1": `'"a\u003b=1"`,
-		"007": "'007", "1-2": "'1-2", "1e5": "'1e5", "true": "'true", "123456789012": "'123456789012", "": "'", "42": "42", "shoes": "shoes",
-		"SEPT2": "'SEPT2", "1-Mar": "'1-Mar", "May 5, 2026": "'May 5, 2026", "3:30 PM": "'3:30 PM", "May": "May", "market1": "market1",
+		"007": "'007", "1-2": "'1-2", "1e5": "'1e5", "true": "'true", "123456789012": "'123456789012", "": "'",
+		"42": "42", "shoes": "shoes", "SEPT2": "'SEPT2", "1-Mar": "'1-Mar", "May 5, 2026": "'May 5, 2026",
+		"3:30 PM": "'3:30 PM", "May": "May", "market1": "market1",
 	} {
 		rows, err := csv.NewReader(strings.NewReader(writeRecords(t, CSV, schema, []*lagboundv1.Record{{Id: text}}))).ReadAll()
 		require.NoError(t, err)
@@ -140,7 +149,10 @@ func TestCSVKeepsTextAsTextInSpreadsheets(t *testing.T) {
 func TestSavedVariantsLoadLikeCleanFiles(t *testing.T) {
 	const cleanCSV = "id,seller,expires_at,embedding\né,007,5,\"[0.1, 0.2]\"\n"
 	const cleanJSON = `{"id":"é","fields":{"seller":"007","expires_at":5},"embedding":[0.1,0.2]}` + "\n"
-	expected := &lagboundv1.Record{Id: "é", Fields: client.Fields{"seller": client.Keyword("007"), "expires_at": client.Int64(5)}, Embedding: []float32{0.1, 0.2}}
+	expected := &lagboundv1.Record{
+		Id: "é", Fields: client.Fields{"seller": client.Keyword("007"), "expires_at": client.Int64(5)},
+		Embedding: []float32{0.1, 0.2},
+	}
 	for format, files := range map[Format][]string{
 		CSV: {
 			cleanCSV, cleanCSV + "id,seller,expires_at,embedding\n",
@@ -181,7 +193,10 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{CSV, "id,seller\na,caf\xe9", "save the file as UTF-8", 0},
 		{CSV, "id,embedding\na,\"[1,,2]\"", `embedding[1] is ""`, 0},
 		{CSV, "id,price\n'Total,1\nTotal,1", "3: id is \"Total\", which suggests a summary row", 1},
-		{CSV, "id,price\n'4.00638E+11,1\n4.00638E+11,2", `3: id is "4.00638E+11", which suggests a number that a spreadsheet rounded`, 1},
+		{
+			CSV, "id,price\n'4.00638E+11,1\n4.00638E+11,2",
+			`3: id is "4.00638E+11", which suggests a number that a spreadsheet rounded`, 1,
+		},
 		{CSV, "id;seller\n1E5;5E10\nb;4,00638E+011", `3: seller is "4,00638E+011"`, 1},
 		{CSV, ",id\n0,a", "--ignore-columns '#1'", 0},
 		{CSV, "id,title\na,b", `line 1: column "title" is not in the schema`, 0},
@@ -208,7 +223,9 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 func TestPayloadAndIgnoredColumns(t *testing.T) {
 	options := newOptions(t, nil)
 	options.PayloadColumns, options.IgnoredColumns = []string{"title"}, []string{"#1", "note"}
-	for format, data := range map[Format]string{CSV: ",id,Title,note\n0,a,007,x", JSONLines: `{"id":"a","title":"007","note":[1]}`} {
+	for format, data := range map[Format]string{
+		CSV: ",id,Title,note\n0,a,007,x", JSONLines: `{"id":"a","title":"007","note":[1]}`,
+	} {
 		records, err := readRecords(format, data, options)
 		require.NoError(t, err)
 		require.Equal(t, `{"title":"007"}`, records[0].Payload)
@@ -216,7 +233,9 @@ func TestPayloadAndIgnoredColumns(t *testing.T) {
 }
 
 func TestTablesRefuseFieldWithoutColumn(t *testing.T) {
-	schema, records := newOptions(t, nil).Schema, []*lagboundv1.Record{{Id: "a", Fields: client.Fields{"brand": client.Keyword("x")}}}
+	schema, records := newOptions(t, nil).Schema, []*lagboundv1.Record{{
+		Id: "a", Fields: client.Fields{"brand": client.Keyword("x")},
+	}}
 	require.ErrorContains(t, NewCSVWriter(io.Discard, schema, ',').WriteRecords(records), "schema changed")
 	require.ErrorContains(t, NewParquetWriter(io.Discard, schema).WriteRecords(records), "schema changed")
 }

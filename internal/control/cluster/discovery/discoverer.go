@@ -73,7 +73,9 @@ type Discoverer struct {
 
 // New returns a Discoverer that works until lifetime ends.
 func New(lifetime context.Context, member Member, config Config) *Discoverer {
-	d := &Discoverer{config: config, member: member, lifetime: lifetime, refusedCallers: make(chan string, maxRefusedCallerCount)}
+	d := &Discoverer{
+		config: config, member: member, lifetime: lifetime, refusedCallers: make(chan string, maxRefusedCallerCount),
+	}
 	config.Transport.WatchPreviousReleaseRefusals(d.noteRefusedCaller)
 	return d
 }

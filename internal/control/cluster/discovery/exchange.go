@@ -34,7 +34,8 @@ func (d *Discoverer) ServeDiscover(_ context.Context, request *peerpb.DiscoverRe
 	}
 	if current := d.member.GetEncodedState(); current != nil {
 		incarnation := d.member.GetIdentity().Incarnation
-		response.ClusterId, response.IncarnationId, response.Predecessors = current.ClusterID, incarnation.ID, incarnation.Predecessors
+		response.ClusterId, response.IncarnationId, response.Predecessors =
+			current.ClusterID, incarnation.ID, incarnation.Predecessors
 		response.HasUnverifiedResults = d.config.SavedResults != nil && d.config.SavedResults.HasUnverifiedResults()
 		if request.Node == nil || request.StateVersion != 0 && request.StateVersion < current.Version {
 			response.State = current.Data

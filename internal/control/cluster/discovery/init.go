@@ -31,7 +31,9 @@ func (d *Discoverer) CollectReachableNodes(
 			if response.ClusterId != 0 {
 				return nil, nil, true
 			}
-			if node := metadata.NewNode(response.Node); !slices.ContainsFunc(nodes, func(other metadata.Node) bool { return other.ID == node.ID }) {
+			if node := metadata.NewNode(response.Node); !slices.ContainsFunc(nodes, func(other metadata.Node) bool {
+				return other.ID == node.ID
+			}) {
 				nodes = append(nodes, node)
 			}
 			pending = append(pending, response.PeerAddresses...)

@@ -32,7 +32,8 @@ func (d *Discoverer) inspectAddress(ctx context.Context, address string) (inspec
 // which is from an outdated disk. Otherwise it returns stored. It adopts none, and works after the Raft host has failed.
 func (d *Discoverer) FetchNewestState(ctx context.Context, stored *metadata.State) *metadata.State {
 	var newest *metadata.State
-	peers, _ := concurrent.CallInParallel(ctx, callTimeout, d.config.Transport.ListAddresses(), d.inspectAddress) // Some may be down.
+	peers, _ := concurrent.CallInParallel(ctx, callTimeout, d.config.Transport.ListAddresses(),
+		d.inspectAddress) // Some may be down.
 	for _, peer := range peers {
 		if peer.state != nil && peer.incarnationID == d.member.GetIdentity().Incarnation.ID &&
 			peer.node.ID != d.config.Self.ID && (newest == nil || peer.state.Version > newest.Version) {

@@ -101,9 +101,10 @@ func (d *Discoverer) stopPreviousReleaseNode(ctx context.Context, address string
 // That release begins an incarnation at each move of a majority, so the earlier ones of state count too.
 func (d *Discoverer) hasGivenUp(id transport.NodeID, state *metadata.State) bool {
 	own := d.member.GetIdentity()
-	return slices.ContainsFunc(append(state.Incarnations, identity.Incarnation{ID: state.ClusterID}), func(past identity.Incarnation) bool {
-		return identity.IsGivenUp(identity.Identity{NodeID: id, Incarnation: past}, own)
-	})
+	return slices.ContainsFunc(append(state.Incarnations, identity.Incarnation{ID: state.ClusterID}),
+		func(past identity.Incarnation) bool {
+			return identity.IsGivenUp(identity.Identity{NodeID: id, Incarnation: past}, own)
+		})
 }
 
 // newExitRequest returns a request that makes the node id of version.Previous exit, and store nothing. It modifies that

@@ -93,7 +93,8 @@ func (d *Discoverer) awaitSlowSeeds(
 		}
 		return d.discoverNode(ctx, seed)
 	}
-	lateResponses, _ := concurrent.CallInParallel(d.lifetime, SlowSeedTimeout, seeds, awaitSeed) // discoverNodes has logged each failure.
+	lateResponses, _ := concurrent.CallInParallel(d.lifetime, SlowSeedTimeout, seeds,
+		awaitSeed) // discoverNodes has logged each failure.
 	return lateResponses
 }
 

@@ -18,7 +18,8 @@ type ReportedReplica struct {
 }
 
 // RecoveryAdvice completes a sentence about a node whose unconfirmed replica is a sole voter.
-const RecoveryAdvice = "is the only voter that a recovery has left, so no peer can confirm that its data directory is current; " +
+const RecoveryAdvice = "is the only voter that a recovery has left, " +
+	"so no peer can confirm that its data directory is current; " +
 	"run `lagbound recover --accept-data-loss`"
 
 // GetSlowCause returns the cause that node reports. A node cannot tell silent peers
@@ -126,7 +127,9 @@ func (s *State) RemoveDrainedNodes(reports map[transport.NodeID]*peerpb.NodeRepo
 
 // ListUnavailablePeers returns the nodes without a report, the unconfirmed copies,
 // and the nodes that are fenced in a group where node votes.
-func (s *State) ListUnavailablePeers(node transport.NodeID, reports map[transport.NodeID]*peerpb.NodeReport) []transport.NodeID {
+func (s *State) ListUnavailablePeers(
+	node transport.NodeID, reports map[transport.NodeID]*peerpb.NodeReport,
+) []transport.NodeID {
 	return slices.DeleteFunc(ListNodeIDs(s.Nodes), func(peer transport.NodeID) bool {
 		canVote := reports[peer] != nil && len(reports[peer].AwaitedVoters) == 0
 		return canVote && !slices.ContainsFunc(s.ListGroups(), func(shard *Shard) bool {

@@ -104,7 +104,8 @@ func (s *State) MutateOnce(ctx context.Context, mutate func(*State) error) error
 		return err
 	}
 	return apierror.New(apierror.Unavailable,
-		"another request for the same schedule, index, node, restore or purge filter may be newer than this one; send it again if it still applies")
+		"another request for the same schedule, index, node, restore or purge filter may be newer than this one; "+
+			"send it again if it still applies")
 }
 
 // AppendToHistory returns a copy of the last maxLength elements of history followed by id.

@@ -22,8 +22,12 @@ func newSurvivingReplica(id uint64, keyRange record.Range, pendingShardIDs ...ui
 }
 
 // planRecovery gives node i+1 the replicas in replicasByNode[i]. The other nodes are lost.
-func planRecovery(t *testing.T, shards []metadata.Shard, replicasByNode ...[]*peerpb.SurvivingReplica) (*recoveryPlan, error) {
-	state, err := metadata.EncodeState(&metadata.State{Version: 1, ClusterID: 1, Schema: &record.Schema{}, ReplicaCount: 5, Shards: shards})
+func planRecovery(
+	t *testing.T, shards []metadata.Shard, replicasByNode ...[]*peerpb.SurvivingReplica,
+) (*recoveryPlan, error) {
+	state, err := metadata.EncodeState(&metadata.State{
+		Version: 1, ClusterID: 1, Schema: &record.Schema{}, ReplicaCount: 5, Shards: shards,
+	})
 	require.NoError(t, err)
 	responses := map[transport.NodeID]*peerpb.InspectSurvivorResponse{}
 	for i, replicas := range replicasByNode {
@@ -45,7 +49,9 @@ func TestRecoveryPrefersTheLaterTermToTheLongerLog(t *testing.T) {
 
 func TestRecoveryRequiresOneShardForEveryKey(t *testing.T) {
 	halves, metadataReplica := record.FullRange.Divide(2), newSurvivingReplica(0, record.Range{})
-	whole, reserved := []metadata.Shard{{ID: 1, Range: record.FullRange}}, []metadata.Shard{{ID: 1, Range: record.FullRange, SplitID: 2}}
+	whole, reserved := []metadata.Shard{{ID: 1, Range: record.FullRange}}, []metadata.Shard{
+		{ID: 1, Range: record.FullRange, SplitID: 2},
+	}
 	split := []metadata.Shard{{ID: 1, Range: halves[0]}, {ID: 2, Range: halves[1]}}
 	checkPlan := func(shards []metadata.Shard, replicas ...*peerpb.SurvivingReplica) error {
 		_, err := planRecovery(t, shards, replicas)
@@ -69,7 +75,8 @@ func describePlannedExtractions(plan *recoveryPlan) (descriptions []string) {
 		for _, child := range planned.children {
 			keptIDs = append(keptIDs, child.ID)
 		}
-		descriptions = append(descriptions, fmt.Sprintf("node %d: %d to %v", uint64(planned.source.node), planned.parent.ID, keptIDs))
+		descriptions = append(descriptions,
+			fmt.Sprintf("node %d: %d to %v", uint64(planned.source.node), planned.parent.ID, keptIDs))
 	}
 	return descriptions
 }
@@ -129,8 +136,10 @@ func TestRecoveryContinuesAReplicaThatMissedAMove(t *testing.T) {
 	}
 	halves := record.FullRange.Divide(2)
 	require.Equal(t, []uint64{1}, listLostShards(metadata.Shard{ID: 1, Range: record.FullRange, ObservedIndex: 90}))
-	require.Equal(t, []uint64{1}, listLostShards(metadata.Shard{ID: 1, Range: halves[0], ObservedIndex: 90}, metadata.Shard{ID: 2, Range: halves[1]}))
-	require.Empty(t, listLostShards(metadata.Shard{ID: 1, Range: record.FullRange, ObservedIndex: 40}), "the metadata's voters are the older ones")
+	require.Equal(t, []uint64{1},
+		listLostShards(metadata.Shard{ID: 1, Range: halves[0], ObservedIndex: 90}, metadata.Shard{ID: 2, Range: halves[1]}))
+	require.Empty(t, listLostShards(metadata.Shard{ID: 1, Range: record.FullRange, ObservedIndex: 40}),
+		"the metadata's voters are the older ones")
 }
 
 func TestRecoveryUsesOnlyTheLogOfADivergedReplica(t *testing.T) {

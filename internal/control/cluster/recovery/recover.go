@@ -58,7 +58,8 @@ func (c *Recoverer) Recover(ctx context.Context, request *lagboundv1.RecoverRequ
 		return nil, err
 	}
 	if !identity.Recover.Accepts(c.member.GetIdentity()) {
-		return nil, cmp.Or(c.member.CheckAttached(), error(apierror.New(apierror.InvalidArgument, "%s", c.member.DescribeUnfinishedCommand(r.state))))
+		return nil, cmp.Or(c.member.CheckAttached(),
+			error(apierror.New(apierror.InvalidArgument, "%s", c.member.DescribeUnfinishedCommand(r.state))))
 	}
 	if err := r.locateSurvivors(ctx); err != nil {
 		return nil, err

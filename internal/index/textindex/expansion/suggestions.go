@@ -27,7 +27,9 @@ type Suggestion struct {
 
 // IterateSuggestions yields up to limit completions, the most frequent first, and then the candidates for
 // FindSubstitute. It fails only if prefix exceeds MaxQueryBytes.
-func (p *Parser) IterateSuggestions(statistics *termstats.Statistics, prefix string, limit int) (iter.Seq[Suggestion], error) {
+func (p *Parser) IterateSuggestions(
+	statistics *termstats.Statistics, prefix string, limit int,
+) (iter.Seq[Suggestion], error) {
 	if err := checkLength("prefix", prefix); err != nil {
 		return nil, err
 	}

@@ -62,7 +62,8 @@ func TestTyposOfWordsOutsideTheSampleAreCorrected(t *testing.T) {
 			stem, editCount := textAnalyzer.StemString(word), countAllowedEdits(string(typed))
 			stems := []string{textAnalyzer.StemString(string(typed))}
 			for _, correction := range statistics.DeriveCorrections(string(typed), textAnalyzer.StemString, 1000) {
-				require.LessOrEqual(t, computeEditDistance(typed, []rune(correction.Text)), editCount, "%s for %s", correction.Text, string(typed))
+				require.LessOrEqual(t, computeEditDistance(typed, []rune(correction.Text)), editCount,
+					"%s for %s", correction.Text, string(typed))
 				stems = append(stems, textAnalyzer.StemString(correction.Text))
 			}
 			if computeEditDistance(typed, []rune(word)) <= editCount {

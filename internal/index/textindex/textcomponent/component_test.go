@@ -73,7 +73,9 @@ func scoreParts(kind textcomponent.Kind, query textquery.Query, parts map[record
 }
 
 // requireAnswers checks two pages, the count and the distinct rows.
-func requireAnswers(t *testing.T, c *textcomponent.Component, request textcomponent.SearchRequest, expected []textcomponent.Hit) {
+func requireAnswers(
+	t *testing.T, c *textcomponent.Component, request textcomponent.SearchRequest, expected []textcomponent.Hit,
+) {
 	hits, err := c.Search(t.Context(), request)
 	require.NoError(t, err)
 	if len(hits) == request.Limit {

@@ -31,7 +31,10 @@ func newScope(keyRange record.Range, priceLimit int64) rowtable.Scope {
 func generateBoosts(random *rand.Rand, maxPrice int) boost.List {
 	return boost.List{
 		{Kind: boost.Decay, Field: priceField, Origin: int64(random.IntN(3000 + random.IntN(2)*maxPrice)), Scale: 300, Weight: 2},
-		{Kind: boost.Filter, Filter: newScope(record.FullRange, 100<<random.IntN(3)).Filter, Weight: []float64{-0.5, 3, 3}[random.IntN(3)]},
+		{
+			Kind: boost.Filter, Filter: newScope(record.FullRange, 100<<random.IntN(3)).Filter,
+			Weight: []float64{-0.5, 3, 3}[random.IntN(3)],
+		},
 	}
 }
 

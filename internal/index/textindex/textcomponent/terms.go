@@ -21,7 +21,9 @@ func (c *Component) ListCompletions(ctx context.Context, scope rowtable.Scope, p
 	return terms, err
 }
 
-func (c *Component) readRows(ctx context.Context, scope rowtable.Scope, scratchBytes int, read func(*rowtable.Reader) error) error {
+func (c *Component) readRows(
+	ctx context.Context, scope rowtable.Scope, scratchBytes int, read func(*rowtable.Reader) error,
+) error {
 	rows, err := c.environment.Rows.OpenReader(ctx, &scope, scratchBytes)
 	if err != nil {
 		return err

@@ -40,7 +40,9 @@ func estimateScoresPortable(query, records []byte, positions []uint32, scores []
 }
 
 // estimateSplitScoresPortable is estimateScores for records that are each a tail followed by a head.
-func estimateSplitScoresPortable(query, heads, tails []byte, tailBytes int, positions []uint32, scores []float32, e estimator) {
+func estimateSplitScoresPortable(
+	query, heads, tails []byte, tailBytes int, positions []uint32, scores []float32, e estimator,
+) {
 	headBytes := len(query)/8 + factorBytes - tailBytes
 	vector.PrefetchRows(tails, tailBytes, positions[:len(scores)])
 	joined := make([]byte, 0, min(len(scores), len(firstPositions))*(tailBytes+headBytes))

@@ -21,7 +21,8 @@ func requireAVX2(t *testing.T) *rand.Rand {
 
 func init() {
 	if hasAVX2 {
-		otherEstimateKernels, otherTagKernels = append(otherEstimateKernels, estimateScoresAVX2), append(otherTagKernels, matchTagsAVX2)
+		otherEstimateKernels, otherTagKernels =
+			append(otherEstimateKernels, estimateScoresAVX2), append(otherTagKernels, matchTagsAVX2)
 	}
 }
 

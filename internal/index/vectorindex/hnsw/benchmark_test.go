@@ -29,7 +29,8 @@ var (
 	benchmarkTurnovers  = flag.Int("graph.turnovers", 5, "times that BenchmarkChurn replaces every slot")
 	benchmarkQueryCount = flag.Int("graph.query-count", 2000, "generated queries per measurement of recall")
 	benchmarkSeed       = flag.Uint64("graph.seed", 7, "Config.Seed")
-	fashionDirectory    = flag.String("graph.fashion", "/usr/share/datasets/fashion-mnist", "directory of Debian's dataset-fashion-mnist")
+	fashionDirectory    = flag.String("graph.fashion", "/usr/share/datasets/fashion-mnist",
+		"directory of Debian's dataset-fashion-mnist")
 )
 
 // stopwatch accumulates process CPU time and wall time per operation.
@@ -174,7 +175,8 @@ func readFashionImages(b *testing.B, name string) [][]float32 {
 }
 
 func BenchmarkFashionMNIST(b *testing.B) {
-	images, queries := readFashionImages(b, "train-images-idx3-ubyte.gz"), readFashionImages(b, "t10k-images-idx3-ubyte.gz")[:500]
+	images, queries :=
+		readFashionImages(b, "train-images-idx3-ubyte.gz"), readFashionImages(b, "t10k-images-idx3-ubyte.gz")[:500]
 	for _, metric := range allMetrics {
 		b.Run(metric.String(), func(b *testing.B) {
 			config := newConfig(metric, len(images[0]))

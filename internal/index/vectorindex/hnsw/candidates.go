@@ -80,7 +80,8 @@ func (b *beam) merge(candidates []candidate) {
 			b.insert(item)
 		}
 	} else if len(candidates) > 0 {
-		insertedCount, unexpanded := mergeCandidates((*[registerBeamWidth]candidate)(b.items[:registerBeamWidth]), b.width, candidates)
+		insertedCount, unexpanded := mergeCandidates((*[registerBeamWidth]candidate)(b.items[:registerBeamWidth]),
+			b.width, candidates)
 		b.items, b.cursor = b.items[:min(b.width, len(b.items)+insertedCount)], bits.TrailingZeros64(unexpanded)
 	}
 }

@@ -171,7 +171,9 @@ func TestLongCodesAreRefreshedRarelyAlsoAfterLoads(t *testing.T) {
 	for round := range roundCount {
 		f.replaceOldest(stepCount)
 		var manifest []byte
-		writtenBytes += int(itemlogtest.MeasureWrites(t, writer.Directory, func() { manifest = f.saveCheckpoint(writer, func() {}) }))
+		writtenBytes += int(itemlogtest.MeasureWrites(t, writer.Directory, func() {
+			manifest = f.saveCheckpoint(writer, func() {})
+		}))
 		if original := f.Graph; round%5 == 4 {
 			f.Graph = loadGraph(t, f.config, writer, manifest)
 			f.FinishLoad(original.IsLive)

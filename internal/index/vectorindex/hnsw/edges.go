@@ -41,7 +41,8 @@ func (t *edgeTable) initialize(config Config) error {
 	var errs [layerCount]error
 	for layer := range t.layers {
 		t.wordCounts[layer] = countRowWords(layer, config.MaxSlots)
-		t.layers[layer], errs[layer] = memory.NewArray[atomic.Uint64](config.Budget, getLayerLength(layer, config.MaxSlots, t.wordCounts[layer]))
+		t.layers[layer], errs[layer] = memory.NewArray[atomic.Uint64](config.Budget,
+			getLayerLength(layer, config.MaxSlots, t.wordCounts[layer]))
 	}
 	return errors.Join(errs[:]...)
 }

@@ -76,7 +76,10 @@ type fixture struct {
 }
 
 func newConfig(metric vector.Metric, dimensions int) Config {
-	return Config{Dimensions: dimensions, Metric: metric, MaxSlots: NarrowSlotLimit, Budget: memory.NewBudget("graph", 64<<30), Workers: 4, Seed: 7}
+	return Config{
+		Dimensions: dimensions, Metric: metric, MaxSlots: NarrowSlotLimit, Budget: memory.NewBudget("graph", 64<<30),
+		Workers: 4, Seed: 7,
+	}
 }
 
 func newFixture(t testing.TB, config Config) *fixture {

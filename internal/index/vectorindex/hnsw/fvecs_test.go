@@ -16,7 +16,8 @@ import (
 var (
 	vectorsPath = flag.String("graph.vectors", "", "the .fvecs file that BenchmarkFvecs inserts")
 	queriesPath = flag.String("graph.queries", "", "the .fvecs file that BenchmarkFvecs searches for")
-	skipsRerank = flag.Bool("graph.skip-rerank", false, "take the nearest codes as the results, as a quantized index without a rerank does")
+	skipsRerank = flag.Bool("graph.skip-rerank", false,
+		"take the nearest codes as the results, as a quantized index without a rerank does")
 )
 
 func readFvecs(b *testing.B, path string) [][]float32 {

@@ -80,7 +80,9 @@ func TestClusterThatArrivesAtOnceIsConnectedAcrossLeaders(t *testing.T) {
 	source := newGenerator(32, 10)
 	var queries [][]float32
 	for range source.clusters {
-		cluster := &generator{random: source.random, zipf: source.zipf, clusters: slices.Repeat(source.clusters[:1], len(source.clusters))}
+		cluster := &generator{
+			random: source.random, zipf: source.zipf, clusters: slices.Repeat(source.clusters[:1], len(source.clusters)),
+		}
 		source.clusters = append(source.clusters[1:], source.clusters[0])
 		replicas.insertRound(cluster.generateEmbeddings(900), runInsert)
 		queries = append(queries, cluster.generateEmbeddings(20)...)

@@ -10,7 +10,9 @@ var hasAVX512, hasAVX2 = cpu.X86.HasAVX512F, cpu.X86.HasAVX2
 
 // mergeCandidates requires hasAVX2. It is like mergeCandidatesAVX512, but the items
 // from index width on may be left as they are.
-func mergeCandidates(items *[registerBeamWidth]candidate, width int, candidates []candidate) (insertedCount int, unexpanded uint64) {
+func mergeCandidates(
+	items *[registerBeamWidth]candidate, width int, candidates []candidate,
+) (insertedCount int, unexpanded uint64) {
 	if hasAVX512 {
 		return mergeCandidatesAVX512(items, candidates)
 	}

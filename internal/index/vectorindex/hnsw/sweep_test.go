@@ -28,7 +28,8 @@ func TestSweepKeepsRecallAndReusesSlots(t *testing.T) {
 			f.insertGenerated(slotCount)
 			deleted := selectSlots(f)
 			f.deleteSlots(deleted)
-			require.Equal(t, Stats{LiveCount: slotCount - len(deleted), TombstoneCount: len(deleted), SlotCount: slotCount}, f.GetStats())
+			require.Equal(t, Stats{LiveCount: slotCount - len(deleted), TombstoneCount: len(deleted), SlotCount: slotCount},
+				f.GetStats())
 			f.requireHealthy(0.95)
 
 			f.reclaimAll()
@@ -168,7 +169,8 @@ func TestRandomOperationsKeepInvariants(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		metric := rapid.SampledFrom(allMetrics).Draw(r, "metric")
 		config := newConfig(metric, rapid.SampledFrom([]int{1, 2, 8}).Draw(r, "dimensions"))
-		config.MaxSlots, config.Seed = rapid.SampledFrom([]int{10_000, NarrowSlotLimit + 1}).Draw(r, "maxSlots"), rapid.Uint64().Draw(r, "seed")
+		config.MaxSlots, config.Seed =
+			rapid.SampledFrom([]int{10_000, NarrowSlotLimit + 1}).Draw(r, "maxSlots"), rapid.Uint64().Draw(r, "seed")
 		f := newFixture(t, config)
 		defer f.Close()
 		for range 10 {

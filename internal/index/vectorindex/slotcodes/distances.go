@@ -70,7 +70,9 @@ type measureFunc func(slots []uint32, distances []float32)
 
 // measureByFormat calls measureShort for the slots with 4-bit codes, and measureInt8 for the others. It passes them
 // copies, so that the arguments of its callers stay on the stack.
-func (t *Table) measureByFormat(p *slotPartition, slots []uint32, distances []float32, measureShort, measureInt8 measureFunc) {
+func (t *Table) measureByFormat(
+	p *slotPartition, slots []uint32, distances []float32, measureShort, measureInt8 measureFunc,
+) {
 	limit := t.shortLimit.Load()
 	for _, isShort := range [...]bool{true, false} {
 		p.slots, p.distances = p.slots[:0], p.distances[:0]
