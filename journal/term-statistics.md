@@ -24,7 +24,8 @@ candidate, and its text requests wait for that attempt, for at most 3 s.
 ## When
 
 The producer polls a counter of text changes at the nodes of one cover, four times a second. A price edit does not move it.
-While it moves, builds take at most 1% of the time. Once it stands still, the next build follows the last by ten times its duration, but within 10 s.
+While it moves, builds take at most 1% of the time since the statistics were last current. At first that counted from the last build, so each burst after an idle period
+began with a build that was outdated at once. With 2,500,000 listings, the two builds around 500,000 title edits were 19% of their CPU time. Once it stands still, the next build follows the last by ten times its duration, but within 10 s.
 The cover stays the same while its nodes answer, because each node has its own counter.
 
 ## Memory, and what went wrong

@@ -14,23 +14,28 @@ const (
 type schedule struct {
 	// builtVersion is 0 if the node's statistics are not known to be those of any version.
 	polledVersion, builtVersion uint64
-	builtAt                     time.Time
-	buildDuration               time.Duration
+	// currentAt is the end of the last build, or the last poll since then without a change.
+	builtAt, currentAt time.Time
+	buildDuration      time.Duration
 }
 
 // recordPoll reports whether a build is due.
 func (s *schedule) recordPoll(now time.Time, version uint64) (isDue bool) {
-	interval := max(minBusyInterval, busyCostFactor*s.buildDuration)
-	if version == s.polledVersion {
-		interval = min(maxQuietInterval, quietCostFactor*s.buildDuration)
+	isQuiet := version == s.polledVersion
+	switch s.polledVersion = version; {
+	case version == s.builtVersion:
+		s.currentAt = now
+		return false
+	case isQuiet:
+		return now.Sub(s.builtAt) >= min(maxQuietInterval, quietCostFactor*s.buildDuration)
+	default:
+		return now.Sub(s.currentAt) >= max(minBusyInterval, busyCostFactor*s.buildDuration)
 	}
-	s.polledVersion = version
-	return version != s.builtVersion && now.Sub(s.builtAt) >= interval
 }
 
 // recordBuild follows each build of the last polled version, also a failed or inexact one.
 func (s *schedule) recordBuild(start, end time.Time, isExact bool) {
-	s.builtAt, s.buildDuration, s.builtVersion = end, end.Sub(start), 0
+	s.builtAt, s.currentAt, s.buildDuration, s.builtVersion = end, end, end.Sub(start), 0
 	if isExact {
 		s.builtVersion = s.polledVersion
 	}

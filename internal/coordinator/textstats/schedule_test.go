@@ -42,3 +42,18 @@ func TestInexactBuildIsRepeatedWithoutAChange(t *testing.T) {
 	s.recordBuild(now, now, true)
 	require.False(t, s.recordPoll(now.Add(time.Hour), 7))
 }
+
+func TestBurstAfterAnIdlePeriodCausesOneBuildAtItsEnd(t *testing.T) {
+	var s schedule
+	now := time.Unix(1e9, 0)
+	require.True(t, s.recordPoll(now, 1))
+	s.recordBuild(now, now.Add(time.Second), true)
+	now = now.Add(time.Hour)
+	require.False(t, s.recordPoll(now, 1))
+	const lastVersion = 40
+	for version := uint64(2); version <= lastVersion; version++ {
+		now = now.Add(pollInterval)
+		require.False(t, s.recordPoll(now, version))
+	}
+	require.True(t, s.recordPoll(now.Add(pollInterval), lastVersion))
+}
