@@ -13,11 +13,14 @@ type fieldMessage struct {
 	value   lagboundv1.Value
 	keyword lagboundv1.Value_Keyword
 	integer lagboundv1.Value_Int64
+	text    lagboundv1.Value_Text
 }
 
 // encodeValue is fieldtype.Type.EncodeMessage, and uses the memory of f for the most common types.
 func (f *fieldMessage) encodeValue(field *record.Field, value record.Value) *lagboundv1.Value {
 	switch {
+	case field.LogicalType == record.Text:
+		f.text.Text, f.value.Kind = string(value.Keyword), &f.text
 	case field.LogicalType != "":
 		return fieldtype.Get(*field).EncodeMessage(value)
 	case value.Type == record.KeywordList:

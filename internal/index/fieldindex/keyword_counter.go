@@ -222,6 +222,7 @@ func (k *keywordCounter) selectFromLowBytes() (isDone bool) {
 	for offeredCount := 0; k.nextID < end && offeredCount < keywordsPerSelection; k.nextID += 8 {
 		// A count that reaches the last one has its highest bit, or a higher one.
 		highBits := 0x0101010101010101 * uint64(uint8(0xff)<<bits.Len32(k.last.count/2))
+		k.nextID = skipLowCounts(lowBytes[:end], k.nextID, highBits)
 		for word := binary.LittleEndian.Uint64(lowBytes[k.nextID:]) & highBits; word != 0; offeredCount++ {
 			offset := bits.TrailingZeros64(word) / 8
 			word &^= 0xff << (8 * offset)
@@ -230,6 +231,14 @@ func (k *keywordCounter) selectFromLowBytes() (isDone bool) {
 		}
 	}
 	return k.nextID == len(lowBytes)
+}
+
+// skipLowCounts returns the first offset from start on at which 8 counts have any of highBits, or that of the last 8.
+func skipLowCounts(counts []uint8, start int, highBits uint64) int {
+	for start+8 < len(counts) && binary.LittleEndian.Uint64(counts[start:])&highBits == 0 {
+		start += 8
+	}
+	return start
 }
 
 func (k *keywordCounter) offerKeyword(id, count uint32) {
@@ -247,7 +256,10 @@ func (k *keywordCounter) offerKeyword(id, count uint32) {
 }
 
 func compareKeywordCounts(a, b keywordCount) int {
-	return cmp.Or(cmp.Compare(b.count, a.count), strings.Compare(a.value, b.value))
+	if a.count != b.count {
+		return cmp.Compare(b.count, a.count)
+	}
+	return strings.Compare(a.value, b.value)
 }
 
 func (k *keywordCounter) sortSelected() {

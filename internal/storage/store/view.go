@@ -156,7 +156,7 @@ func (v *View) ReadRecordParts(key record.Key, selected PartFilter) ([]byte, err
 		return nil, err
 	}
 	v.values.completeRecord(&stored)
-	return stored.Append(nil), nil
+	return stored.Append(make([]byte, 0, len(encoded)+len(stored.Parts)+len(stored.Payload))), nil
 }
 
 // GetEmbedding is GetPart for record.EmbeddingPart.
