@@ -44,6 +44,21 @@ The plain search took 555 to 605. These are single runs on a busy machine.
 | Levels, and [a sample of the postings](sampled-counts.md#a-sample-of-a-texts-matches) | 1,656 | 2,032 |
 | And small levels lead | 1,208 | 1,938 |
 
+### A filter and a decay together
+
+At 20,000,000 listings, the top 14 of one word took 0.16 ms in the index, and 2.3 ms with both boosts. Each segment read its 1,300 promoted documents, and looked each up in 32 KB of the decay's levels.
+A segment now also caches the promoted documents by their level of the decay, so a search takes only those that are high in both. An edit of either input makes the next search build that list again, in about the time of one former pass.
+These are mean µs for the queries of WANDS over four passes, with the variants interleaved query by query on a busy machine:
+
+| variant | one word | two words | more |
+|---|---|---|---|
+| No boosts | 152-166 | 673-728 | 1,224-1,350 |
+| Levels | 2,124-2,404 | 1,819-2,074 | 2,440-2,638 |
+| The joint list, whose selected levels are sorted into one lookup | 1,588-1,705 | 2,010-2,152 | 2,505-2,785 |
+| **One lookup for each level** | **1,335-1,508** | **1,737-1,968** | **2,387-2,632** |
+
+Queries of several words gain little, because their time is in the intersection, and a low minimum score keeps most levels. The cost of a selected document was tried at 1, 2, 4 and 8 listed ones, within 15% of each other.
+
 ## The vector search: rounds over tiers of factors
 
 1. A plain search offers twice the limit of neighbors. Every other row has a base score of at most B, that of the last neighbor.

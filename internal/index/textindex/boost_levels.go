@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 )
@@ -72,6 +73,13 @@ type levelSet struct {
 	lists         [levelCount][]uint16
 	isListed      [levelCount]bool
 	minListLength int
+	// joint caches the last result of getJointList.
+	joint atomic.Pointer[jointList]
+}
+
+func (l *levelSet) getLevel(document int) uint8 {
+	position := document << l.shift
+	return l.levels[position/8] >> (position % 8) & l.getHighestLevel()
 }
 
 func (l *levelSet) getHighestLevel() uint8 { return 1<<(1<<l.shift) - 1 }
@@ -128,8 +136,7 @@ func (l *levelSet) listSmallLevels(owner *segment) {
 		}
 	}
 	for document, row := range owner.GetRows() {
-		position := document << l.shift
-		if level := l.levels[position/8] >> (position % 8) & l.getHighestLevel(); l.isListed[level] && row != NoRow {
+		if level := l.getLevel(document); l.isListed[level] && row != NoRow {
 			l.lists[level] = append(l.lists[level], uint16(document))
 		}
 	}

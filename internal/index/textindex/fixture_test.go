@@ -222,6 +222,10 @@ func (f *fixture) applyChanges(changes []change) error {
 	if err != nil {
 		return err
 	}
+	return f.publishChanges(prepared, changes)
+}
+
+func (f *fixture) publishChanges(prepared *Prepared, changes []change) error {
 	defer prepared.Release()
 	return f.table.RunExclusive(func() error {
 		for i := range changes {

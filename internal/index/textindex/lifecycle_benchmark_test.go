@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,6 +20,7 @@ var (
 	listingCount  = flag.Int("text.listings", 200_000, "number of listings in the index")
 	turnoverCount = flag.Int("text.turnovers", 3, "how often the number of listings is edited")
 	batchSize     = flag.Int("text.batch", 250, "changes per batch")
+	workerCount   = flag.Int("text.workers", 1, "goroutines that analyze batches while another publishes and merges")
 	savedIndex    = flag.String("text.saved", "",
 		"directory to which BenchmarkLifecycle writes its index, for BenchmarkSavedIndex")
 )
@@ -41,19 +42,48 @@ type lifecycle struct {
 	clock     int64
 }
 
+// preparedBatch has the CPU time of its Prepare.
+type preparedBatch struct {
+	changes  []change
+	prepared *Prepared
+	duration time.Duration
+	err      error
+}
+
+// prepareBatches yields a change for each of ids. With several workers, the batches are in no fixed order.
+func (l *lifecycle) prepareBatches(ids []int, generateDocument func(*listingGenerator) Document) <-chan preparedBatch {
+	batches, firstValue := make(chan preparedBatch), l.clock
+	l.clock += int64(len(ids))
+	var workers sync.WaitGroup
+	for worker := range *workerCount {
+		generator := &listingGenerator{rand.New(rand.NewPCG(l.generator.random.Uint64(), 1)), l.generator.products}
+		workers.Go(func() {
+			runtime.LockOSThread()
+			for first := worker * *batchSize; first < len(ids); first += *workerCount * *batchSize {
+				batch := preparedBatch{changes: make([]change, min(*batchSize, len(ids)-first))}
+				for i := range batch.changes {
+					batch.changes[i] = change{uint32(ids[first+i]), generateDocument(generator), firstValue + int64(first+i)}
+				}
+				start := getThreadTime()
+				batch.prepared, batch.err = l.prepareChanges(batch.changes)
+				batch.duration = getThreadTime() - start
+				batches <- batch
+			}
+		})
+	}
+	go func() { workers.Wait(); close(batches) }()
+	return batches
+}
+
 // measureChanges applies a change for each of ids with its merges, and prints their CPU time and the memory.
-func (l *lifecycle) measureChanges(name string, ids []int, generateDocument func() Document) {
+func (l *lifecycle) measureChanges(name string, ids []int, generateDocument func(*listingGenerator) Document) {
 	budget := l.index.config.Budget
 	startBytes, peakBytes := budget.Used(), budget.Used()
 	var applyTime, mergeTime time.Duration
-	for batch := range slices.Chunk(ids, *batchSize) {
-		changes := make([]change, len(batch))
-		for i, id := range batch {
-			changes[i] = change{uint32(id), generateDocument(), l.clock}
-			l.clock++
-		}
-		start := getThreadTime()
-		require.NoError(l.t, l.applyChanges(changes))
+	for batch := range l.prepareBatches(ids, generateDocument) {
+		require.NoError(l.t, batch.err)
+		start := getThreadTime() - batch.duration
+		require.NoError(l.t, l.publishChanges(batch.prepared, batch.changes))
 		applied := getThreadTime()
 		for hasWorked := true; hasWorked; peakBytes = max(peakBytes, budget.Used()) {
 			var err error
@@ -125,16 +155,16 @@ func BenchmarkLifecycle(b *testing.B) {
 	l.fixture = newFixture(b, *listingCount, budgetBytesPerListing*int64(*listingCount), listingLengths)
 	random := l.generator.random
 	ids := random.Perm(*listingCount)
-	l.measureChanges("create", ids, l.generator.generateListing)
+	l.measureChanges("create", ids, (*listingGenerator).generateListing)
 	for range *turnoverCount {
 		for i := range ids {
 			ids[i] = random.IntN(len(ids))
 		}
-		l.measureChanges("edit", ids, l.generator.generateListing)
+		l.measureChanges("edit", ids, (*listingGenerator).generateListing)
 	}
 	l.saveIndex()
 	l.measureQueries(readDataRecords(b, "queries.jsonl"))
-	l.measureChanges("purge", random.Perm(len(ids))[:len(ids)*8/100], func() Document { return nil })
+	l.measureChanges("purge", random.Perm(len(ids))[:len(ids)*8/100], func(*listingGenerator) Document { return nil })
 	if *savedIndex == "" {
 		l.measureCheckpoint()
 	}

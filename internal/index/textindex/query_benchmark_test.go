@@ -91,6 +91,13 @@ func (l *lifecycle) newRecencyBooster() Booster {
 	})
 }
 
+// getSignals promotes 2% of the listings, and gives them ages that are unrelated to the order of the writes.
+func (l *lifecycle) getSignals(row uint32) (isPromoted bool, age int64) {
+	hash := uint64(l.table.ids[row]) * 0x9e3779b97f4a7c15
+	hash = (hash ^ hash>>32) * 0xd6e8feb86659fd93
+	return hash>>32%50 == 0, int64(hash >> 12 % maxTestAge)
+}
+
 func (l *lifecycle) measureQueries(records []dataRecord) {
 	queries, plain := l.resolveQueries(records), l.table.newSource()
 	filtered := rowtable.Source{RunSlice: l.table.runSlice, Filter: filterFunc(func(rows []uint32) []uint32 {
@@ -124,6 +131,7 @@ func (l *lifecycle) measureQueries(records []dataRecord) {
 		printTimes("top 20", newSearch(plain, nil))
 		printTimes("top 20, 20% filter", newSearch(filtered, nil))
 		printTimes("top 20, recency", newSearch(plain, l.newRecencyBooster()))
+		printTimes("top 20, two boosts", newSearch(plain, pageBooster(l.getSignals)))
 		printTimes("count", func(r *Reader) error { _, err := r.CountMatches(plain); return err })
 	}
 }
