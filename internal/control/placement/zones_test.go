@@ -110,6 +110,16 @@ func TestNodesAddedDuringAnOutageGetReplicasAtOnce(t *testing.T) {
 	}
 }
 
+func TestSpareWithASlightlyLowerCapacityTakesAllReplicas(t *testing.T) {
+	s := newSimulation(t, 1, threeZones, 6, 3).initialize(6, 2*0.9*testCapacity)
+	s.addNodes(1, []string{s.Nodes[0].Zone})
+	spare := &s.Nodes[6]
+	spare.IsSpare, spare.Weight, spare.Capacity = true, s.Nodes[0].Weight, s.Nodes[0].Capacity*99/100
+	s.Nodes[0].Downtime = time.Hour
+	require.Equal(t, 3, s.converge())
+	require.Len(t, s.listShardsOn(spare.ID), 3)
+}
+
 func TestSpareTakesALostNodesWholePlace(t *testing.T) {
 	s := newLargeSimulation(t, threeZones, 12)
 	s.addNodes(3, threeZones)
