@@ -106,3 +106,20 @@ So a window that would break the bound gains 13%. By a profile on 8 shared cores
 The next step is the turn's serial parts. The profile is otherwise flat: under `churn`, graph inserts take 26%, delete repair 13%, and apply 11%.
 
 Waiting 20 or 50 ms between turns instead of 4 did not lower the CPU time at 6,000 changes/s: 456-474 and 456-501 µs against 392-498, in two noisy runs each.
+
+## The queue alone released writes in bursts
+
+In closed-loop `churn` at 64 dimensions, the search p99 had risen from 21-22 to 33-39 ms. Key reads had slowed as much, so both were waiting for apply.
+Wrong guess, above: that the queue replaces the pacing by the window. A report frees the window for a whole turn of the builder, which is thousands of changes.
+The queue then logged all waiting writes at once, and every read barrier waited behind them.
+
+So the second half of the window is paced again, in proportion to its free part. Unlike in 0.5.0, a paced write waits in the queue instead of being refused, and the pace follows the drain rate,
+so it does not depend on the lag bound or on the size of a work window. One node on 5 busy cores, 200,000 x 64, 32 writers of 250, alternating runs:
+
+| | search p50, ms | search p99, ms |
+|---|---|---|
+| 0.5.0, two runs of 8 s | 6.7, 6.0 | 76, 48 |
+| the queue alone | 16.9, 16.2 | 128, 91 |
+| the queue, and the free part over 300 ms | 7.2, 8.3 | 79, 107 |
+| 0.5.0, two runs of 15 s | 8.1, 12.7 | 72, 122 |
+| **the queue, and the pace of the drain rate** | 7.8, 8.4 | 74, 90 |

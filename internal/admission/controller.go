@@ -152,7 +152,7 @@ func (c *Controller) findObstacle(
 	case effectiveWeight >= policy.Limit, needsSharedWindow && c.sharedWindow.freeWeight.Load() <= 0:
 		return IndexLag, maxWait
 	}
-	rate, reason := c.getRateLimit(admittedWeight)
+	rate, reason := c.getPace(admittedWeight)
 	if delay := c.pacer.getDelay(now, rate); delay > 0 {
 		return reason, delay
 	}

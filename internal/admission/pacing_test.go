@@ -20,6 +20,26 @@ func TestOverloadIsAdmittedEvenly(t *testing.T) {
 	}
 }
 
+func TestWindowThatOneReportFreesIsReleasedGradually(t *testing.T) {
+	const drainRate, window, turnWeight = 100_000, 150_000, 30_000
+	leader := LeaderState{AppliedWeight: window, ApplyRate: 1e9}
+	controller := newController(Report{
+		Serving: true, IndexedWeight: turnWeight, Window: window, DrainRate: drainRate, Memory: unlimitedMemory,
+	})
+	request, now := Request{Cost: Cost{Weight: testWeight}}, testStart
+	admitUntil := func(end time.Time) uint64 {
+		for !now.After(end) {
+			decision := controller.Decide(now, leader, request)
+			if now = now.Add(decision.Delay); decision.Action == Admit {
+				leader.AppliedWeight += request.Weight
+			}
+		}
+		return leader.AppliedWeight - window
+	}
+	require.Less(t, admitUntil(testStart), uint64(turnWeight/10))
+	require.Greater(t, admitUntil(testStart.Add(time.Second)), uint64(turnWeight*9/10))
+}
+
 func TestBulkDeletesAreDelayedOnlyBesideOtherRequests(t *testing.T) {
 	now := testStart
 	controller := newController(Report{Serving: true, Window: 1 << 30, DrainRate: 100_000})

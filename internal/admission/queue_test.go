@@ -21,6 +21,7 @@ func newQueuedRequest(isElastic bool) Request {
 }
 
 func (s *queuedShard) decide(number int, request Request) Decision {
+	s.controller.pacer = pacer{} // The time of these tests does not advance between requests.
 	decision := s.controller.Decide(s.now, s.leader, request)
 	switch decision.Action {
 	case Admit:
