@@ -26,6 +26,7 @@ var (
 	pid           = flag.String("pid", "", "the node's process ID")
 	corpusPath    = flag.String("corpus", "Translation-en", "Debian's English package descriptions")
 	recordCount   = flag.Int("records", 2_500_000, "number of listings")
+	writerCount   = flag.Int("writers", 5, "concurrent batches of the phases create, price and title")
 	phases        = flag.String("phases", "", "any of create, price, title, warmup, idle and writing, in order")
 	classPattern  = flag.String("classes", "", "regular expression that selects query classes")
 	classDuration = flag.Duration("duration", time.Second, "least time for the passes of one class")
@@ -121,7 +122,7 @@ func (d driver) sendBatch(kind string, first int) {
 
 func (d driver) measureWrites(kind string, count int) {
 	start, offset := sampleUsage(), rand.IntN(*recordCount)
-	runConcurrently(5, count/batchSize, func(index int) { d.sendBatch(kind, offset+index*batchSize) })
+	runConcurrently(*writerCount, count/batchSize, func(index int) { d.sendBatch(kind, offset+index*batchSize) })
 	rate := float64(count) / time.Since(start.time).Seconds()
 	d.waitUntilSettled()
 	printMeasurement(kind, start, count, 0, fmt.Sprintf("acknowledged_per_second=%.0f", rate))
@@ -178,6 +179,7 @@ func (d driver) measureQueriesUnderWrites(seed uint64) {
 	d.measureQueries("writing", seed)
 	cancel()
 	writers.Wait()
+	d.waitUntilSettled()
 }
 
 func main() {
@@ -196,7 +198,7 @@ func main() {
 			d.createIndex()
 			d.measureWrites(phase, *recordCount)
 		case "price", "title":
-			d.measureWrites(phase, editCount)
+			d.measureWrites(phase, min(editCount, *recordCount))
 		case "warmup":
 			d.measureQueries(phase, rand.Uint64())
 		case "idle":

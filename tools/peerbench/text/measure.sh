@@ -1,20 +1,25 @@
 #!/usr/bin/env bash
-# Starts one node of Lagbound or OpenSearch on the loopback interface, runs textbench against it, and removes it.
+# Starts one node of each system on the same cores and the loopback interface, runs each phase of textbench against them
+# in turn, and removes them.
 #
-#   tools/peerbench/text/measure.sh lagbound|opensearch PORT SERVER_CORES DRIVER_CORES [TEXTBENCH_FLAG...]
+#   tools/peerbench/text/measure.sh lagbound,opensearch PORT SERVER_CORES DRIVER_CORES PHASE,... [TEXTBENCH_FLAG...]
 #
-# The node uses PORT and the next two. PATH must have lagbound or conda-forge's opensearch, and textbench, which is
-# the output of `go -C tools/peerbench build -o DIRECTORY/textbench ./text`.
+# Each node uses three ports from PORT on. PATH must have lagbound, conda-forge's opensearch, and textbench, which is
+# the output of `go -C tools/peerbench build -o DIRECTORY/textbench ./text`. MEMORY_LIMIT is that of Lagbound.
 set -euo pipefail
-system=$1 port=$2 server_cores=$3 driver_cores=$4
-shift 4
-state=$(mktemp -d)
-pid=
-trap 'if [[ -n $pid ]]; then kill -9 "$pid"; wait "$pid" 2>/dev/null || true; fi; rm -rf "$state"' EXIT
+IFS=, read -ra systems <<< "$1"
+IFS=, read -ra phases <<< "$5"
+first_port=$2 server_cores=$3 driver_cores=$4
+shift 5
+root=$(mktemp -d)
+chmod 755 "$root"
+pids=()
+trap 'for pid in "${pids[@]}"; do kill -9 "$pid"; wait "$pid" || true; done 2>/dev/null; rm -rf "$root"' EXIT
 
 start_lagbound() {
   exec taskset -c "$server_cores" lagbound node --name n1 --data-dir "$state/data" --run-dir "$state/run" \
-    --memory-limit 2GiB --http-addr "127.0.0.1:$port" --grpc-addr "127.0.0.1:$((port + 1))" --peer-addr "127.0.0.1:$((port + 2))"
+    --memory-limit "${MEMORY_LIMIT:-2GiB}" --http-addr "127.0.0.1:$port" --grpc-addr "127.0.0.1:$((port + 1))" \
+    --peer-addr "127.0.0.1:$((port + 2))"
 }
 
 start_opensearch() {
@@ -43,10 +48,19 @@ YAML
   exec taskset -c "$server_cores" "${as_user[@]}" "$home/bin/opensearch"
 }
 
-"start_$system" > "$state/console.log" 2>&1 &
-pid=$!
-if ! curl --silent --output /dev/null --retry 90 --retry-delay 1 --retry-connrefused "http://127.0.0.1:$port/"; then
-  cat "$state/console.log" >&2
-  exit 1
-fi
-taskset -c "$driver_cores" textbench -system "$system" -http "127.0.0.1:$port" -pid "$pid" "$@"
+for index in "${!systems[@]}"; do
+  state=$root/${systems[index]} port=$((first_port + 3 * index))
+  mkdir "$state"
+  "start_${systems[index]}" > "$state/console.log" 2>&1 &
+  pids+=($!)
+  if ! curl --silent --output /dev/null --retry 90 --retry-delay 1 --retry-connrefused "http://127.0.0.1:$port/"; then
+    cat "$state/console.log" >&2
+    exit 1
+  fi
+done
+for phase in "${phases[@]}"; do
+  for index in "${!systems[@]}"; do
+    taskset -c "$driver_cores" textbench -system "${systems[index]}" -http "127.0.0.1:$((first_port + 3 * index))" \
+      -pid "${pids[index]}" -phases "$phase" "$@"
+  done
+done
