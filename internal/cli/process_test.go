@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -104,6 +107,7 @@ func TestDevSampleServesCommandsAndSurvivesNodeLoss(t *testing.T) {
 	require.NoError(t, json.NewDecoder(response.Body).Decode(&found))
 	require.Len(t, found.Records, 5)
 	require.Equal(t, "jackets", found.Records[4].Fields.Category)
+	checkFirstReadmeExample(t, strings.TrimSuffix(example[1], "/v1/search"))
 	checkTextCommands(t)
 
 	require.Contains(t, requireSuccess(t, `search --like-id m1 -k 1`), "shoes")
@@ -124,6 +128,25 @@ func TestDevSampleServesCommandsAndSurvivesNodeLoss(t *testing.T) {
 	entries, err := os.ReadDir(dev.temporaryDirectory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+}
+
+// checkFirstReadmeExample sends the README's first requests to the node of dev --sample at baseURL.
+func checkFirstReadmeExample(t *testing.T, baseURL string) {
+	readme, err := os.ReadFile("../../README.md")
+	require.NoError(t, err)
+	pattern := regexp.MustCompile(`(?m)^curl -s (?:-X (\w+) )?localhost:7400(\S+)(?: -d '(.*)')?$`)
+	expectedParts := []string{`"applied":true`, `{"records":[{"id":"m0",`, `"found":true`, `{"records":[],`}
+	commands := pattern.FindAllStringSubmatch(string(readme), len(expectedParts))
+	require.Len(t, commands, len(expectedParts))
+	for i, command := range commands {
+		request, err := http.NewRequest(cmp.Or(command[1], "POST"), baseURL+command[2], strings.NewReader(command[3]))
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Contains(t, string(body), expectedParts[i], command[0])
+	}
 }
 
 // checkTextCommands needs the cluster of dev --sample.

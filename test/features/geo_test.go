@@ -277,3 +277,27 @@ func TestTextSearchesUseCirclesDistanceOrdersAndDecay(t *testing.T) {
 	require.Equal(t, "b a",
 		c.listMatches("/v1/search", `"text": "coat", "filter": `+formatCircle(-16.8, 179.99, 15_000)+`, `+formatBoosts(-0.9)))
 }
+
+// A read without strong consistency may meet an index that still has the old location.
+func TestMovedLocationNeverMatchesItsOldCircleAlsoAfterRestarts(t *testing.T) {
+	t.Parallel()
+	c := startGeoCluster(t, 1)
+	circles := []string{formatCircle(52.52, 13.405, 10_000), formatCircle(48.137, 11.575, 10_000)}
+	for _, step := range []struct {
+		commandLine string
+		expected    []string
+	}{
+		{"put m -f location=52.52,13.405", []string{"m", ""}},
+		{"patch m -f price=2", []string{"m", ""}},
+		{"patch m -f location=48.137,11.575", []string{"", "m"}},
+		{`patch m {"fields":{"location":null}}`, []string{"", ""}},
+	} {
+		c.requireSuccess(step.commandLine)
+		oldCircle := circles[slices.Index(step.expected, "")]
+		require.Contains(t, c.requireHTTP("POST", "/v1/query", `{"filter": `+oldCircle+`}`), `{"records":[]`)
+		require.NoError(t, c.Stop(t.Context()))
+		require.NoError(t, c.StartNodes())
+		require.NoError(t, c.WaitUntilReady(t.Context()))
+		require.Equal(t, step.expected, []string{c.listSortedMatches(circles[0]), c.listSortedMatches(circles[1])})
+	}
+}

@@ -17,6 +17,7 @@ func TestHybridSearch(t *testing.T) {
 	for i := range 200 {
 		fields := object{
 			"category": "parkas", "description": "parka" + strings.Repeat(" x", 2*(200-i)), "seller": fmt.Sprint("s", i%20),
+			"price": i,
 		}
 		operations = append(operations, newPut(fmt.Sprint("p", i), fields, float64(i), 0))
 	}
@@ -82,6 +83,12 @@ func checkFusedPages(c *searchCluster) {
 	expected := c.collectPages("/v1/search", body, nil).listIDs()
 	require.Len(c.t, slices.Compact(slices.Sorted(slices.Values(expected))), 200)
 	require.Equal(c.t, expected, c.collectPages("/v1/search", body, nil).listIDs())
+
+	body["boosts"] = []object{newDecay("price", 100, 20, 1)}
+	boosted := c.collectPages("/v1/search", body, nil).listIDs()
+	require.ElementsMatch(c.t, expected, boosted)
+	require.NotEqual(c.t, expected, boosted)
+	delete(body, "boosts")
 
 	body["group_by"] = object{"field": "seller", "limit": 3}
 	grouped := c.collectPages("/v1/search", body, nil).Records
