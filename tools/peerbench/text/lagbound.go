@@ -46,7 +46,7 @@ func (lagbound) sendChanges(changes []change) {
 			}
 		}
 		if changes = refused; len(changes) > 0 {
-			time.Sleep(50 * time.Millisecond)
+			time.Sleep(retryDelay)
 		}
 	}
 }

@@ -20,6 +20,11 @@ import (
 
 const batchSize, editCount, changesPerSecond, queriesPerPass = 1000, 500_000, 6000, 400
 
+const retryDelay = 50 * time.Millisecond
+
+// OpenSearch refreshes every 3 s, so the cost of its writes is steady only over whole periods.
+const writingDurationFactor = 3
+
 var (
 	systemName    = flag.String("system", "lagbound", "lagbound or opensearch")
 	address       = flag.String("http", "", "the node's HTTP address")
@@ -74,6 +79,10 @@ func sendRequest(method, path, body string) []byte {
 	data, err := io.ReadAll(response.Body)
 	checkError(err)
 	checkError(response.Body.Close())
+	if response.StatusCode == http.StatusTooManyRequests && path == "/v1/write" {
+		time.Sleep(retryDelay)
+		return sendRequest(method, path, body)
+	}
 	if response.StatusCode != http.StatusOK {
 		log.Fatalf("%s %s returned %d: %.600s", method, path, response.StatusCode, data)
 	}
@@ -138,13 +147,14 @@ func (d driver) measureQueries(phase string, seed uint64) {
 		for i := range bodies {
 			paths[i], bodies[i] = d.buildRequest(d.drawQuery(rand.New(rand.NewPCG(seed, uint64(i))), class))
 		}
-		var backgroundCores float64
+		backgroundCores, duration := 0.0, *classDuration
 		if phase == "writing" {
-			backgroundCores = measureCores(*classDuration)
+			duration *= writingDurationFactor
+			backgroundCores = measureCores(duration)
 		}
 		var latencies []time.Duration
 		start := sampleUsage()
-		for time.Since(start.time) < *classDuration {
+		for time.Since(start.time) < duration {
 			pass := make([]time.Duration, queriesPerPass)
 			runConcurrently(3, queriesPerPass, func(i int) {
 				sentAt := time.Now()
