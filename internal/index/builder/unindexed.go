@@ -168,7 +168,7 @@ func (c *UnindexedCache) loadLocked(feed *Feed, from position, sequence uint64) 
 				chunk.after = replaced.after
 				c.buffer, c.entries = append(c.buffer, replaced.data...), append(c.entries, replaced.entries...)
 			}
-			last, err := view.ScanChanges(from.state, after, func(change *store.Change) bool {
+			last, err := view.ScanChangeFields(from.state, after, func(change *store.Change) bool {
 				if !change.Deleted {
 					c.appendChangeLocked(change)
 				}

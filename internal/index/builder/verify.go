@@ -250,7 +250,7 @@ func (r *run) removePendingKeys(from position, keys map[record.Key]bool) error {
 		if state == nil || state.Range != from.state.Range {
 			return ErrNotReady
 		}
-		_, err = view.ScanChanges(state, from.watermark, func(change *store.Change) bool {
+		_, err = view.ScanChangeFields(state, from.watermark, func(change *store.Change) bool {
 			delete(keys, change.Key)
 			return len(keys) > 0
 		})

@@ -236,6 +236,29 @@ func TestChangeLogReadsSharedBlobsWithoutTheRaftLog(t *testing.T) {
 	require.Equal(t, listValues(r.reference), listValues(r.store))
 }
 
+func TestScanOfChangeFieldsOmitsOnlyTheParts(t *testing.T) {
+	r := newSharingReplica(t, 1, nil)
+	r.commitEntries(10, r.generateOperations)
+	state, view := machinetest.LoadState(t, r.store), r.store.NewView()
+	defer view.Close()
+	listChanges := func(scan func(*store.ShardState, uint64, func(*store.Change) bool) (uint64, error)) (
+		fields []string, partBytes int,
+	) {
+		_, err := scan(state, 0, func(change *store.Change) bool {
+			fields = append(fields, string(change.Key[:]), string(change.Fields))
+			partBytes += len(change.Embedding) + len(change.Parts)
+			return true
+		})
+		require.NoError(t, err)
+		return fields, partBytes
+	}
+	expectedFields, partBytes := listChanges(view.ScanChanges)
+	require.Positive(t, partBytes)
+	fields, partBytes := listChanges(view.ScanChangeFields)
+	require.Equal(t, expectedFields, fields)
+	require.Zero(t, partBytes)
+}
+
 func TestCleanerRemovesSharedFilesOnlyAfterTheRaftLog(t *testing.T) {
 	r := newSharingReplica(t, 1, nil)
 	r.commitEntries(100, r.generateOperations)

@@ -146,7 +146,18 @@ func (s *Store) readChunks(buffer *[]byte, chunks [][]byte, run chunkRun, first 
 // ScanChanges visits, in order, the changes to keys in the shard's range with
 // sequences above after and up to state.Sequence, until visit returns false. A
 // change is valid only during its visit. It returns the last sequence examined.
-func (v *View) ScanChanges(state *ShardState, after uint64, visit func(*Change) bool) (_ uint64, err error) {
+func (v *View) ScanChanges(state *ShardState, after uint64, visit func(*Change) bool) (uint64, error) {
+	return v.scanChanges(state, after, true, visit)
+}
+
+// ScanChangeFields is ScanChanges without the Embedding and Parts of the changes, so it reads no blob.
+func (v *View) ScanChangeFields(state *ShardState, after uint64, visit func(*Change) bool) (uint64, error) {
+	return v.scanChanges(state, after, false, visit)
+}
+
+func (v *View) scanChanges(
+	state *ShardState, after uint64, loadsParts bool, visit func(*Change) bool,
+) (_ uint64, err error) {
 	buffer := chunkBufferPool.Get().(*[]byte)
 	defer chunkBufferPool.Put(buffer)
 	var chunks [][]byte
@@ -170,7 +181,7 @@ func (v *View) ScanChanges(state *ShardState, after uint64, visit func(*Change) 
 					continue
 				}
 				isInRange := state.Range.Contains(reader.change.Key.Hash())
-				if isInRange {
+				if isInRange && loadsParts {
 					if err := reader.loadParts(v.store); err != nil {
 						return after, err
 					}
