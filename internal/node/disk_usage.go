@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"syscall"
 
 	"github.com/lagbound/lagbound/internal/base/diskspace"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
@@ -28,7 +29,8 @@ func (n *node) maintainReserve(ctx context.Context) {
 }
 
 // measureLogAndCheckpoint returns their size in bytes. It skips the files that
-// cannot be read, since they are deleted and replaced meanwhile.
+// cannot be read, since they are deleted and replaced meanwhile. It also skips
+// the segments of the Raft log that the store has linked, because the store counts them.
 func (d *dataDirectory) measureLogAndCheckpoint() (byteCount uint64) {
 	paths := []string{d.getPath(checkpointName), d.getPath(spareCheckpointName)}
 	for _, directory := range []string{d.getPath(raftName), d.getPath(segmentsName), d.getPath(importName)} {
@@ -38,7 +40,12 @@ func (d *dataDirectory) measureLogAndCheckpoint() (byteCount uint64) {
 		}
 	}
 	for _, path := range paths {
-		if info, err := d.fs.Stat(path); err == nil {
+		info, err := d.fs.Stat(path)
+		if err != nil {
+			continue
+		}
+		status, hasStatus := info.Sys().(*syscall.Stat_t)
+		if isShared := hasStatus && status.Nlink > 1 && d.fs.PathDir(path) == d.getPath(raftName); !isShared {
 			byteCount += uint64(info.Size())
 		}
 	}
