@@ -23,10 +23,7 @@ func (t *CodeTable) MapQuery(embedding, values []float32) {
 		return
 	}
 	if norm := computeNorm(embedding); norm > 0 {
-		multiplier := 1 / norm
-		for i, value := range embedding {
-			values[i] = float32(float64(value) * multiplier)
-		}
+		ScaleValues(values[:len(embedding)], embedding, 1/norm)
 	}
 }
 
