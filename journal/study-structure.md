@@ -10,7 +10,7 @@ No function exceeded 71 lines, and repeated text was nearly all generated code a
 | finding | the option that lost | decision |
 |---|---|---|
 | `cluster.Manager` had grown from 103 to 156 methods. It inferred the operator's intent from addresses and silence, in one place with 23 boolean operators. | Keep the inference, as one pure function with a table test. Each earlier fix of it had exposed another case. | [The operator declares it](declared-identity.md). |
-| The import had 24 regular expressions that guessed headers, widths and list dialects. A wrong guess had overwritten records. | Refuse all but one dialect. Ordinary files that imported before would have failed. | [Only guesses that can misread a file were removed](import.md). |
+| The import had 24 regular expressions that guessed headers, widths and list dialects. A wrong guess had overwritten records. | Refuse all but one dialect. Ordinary files that imported before would have failed. | Only the guesses that can misread a file were removed, in commit 69290fc1. |
 | Nine functions decided whether something fits in memory, and six where a write is divided. | | [One owner for each](builder-scheduler.md) |
 | The index named its one graph in 19 files. | An interface with a call per slot, at 52-452 ns per distance instead of 7-104 | [Components](index-components.md) |
 | A record had one embedding by construction. | | [A list of parts](record-format.md) |
