@@ -8,7 +8,6 @@ import java.util.concurrent.*;
 import org.apache.lucene.codecs.KnnVectorsFormat;
 import org.apache.lucene.codecs.lucene102.*;
 import org.apache.lucene.codecs.lucene103.Lucene103Codec;
-import org.apache.lucene.codecs.lucene99.Lucene99HnswScalarQuantizedVectorsFormat;
 import org.apache.lucene.document.*;
 import org.apache.lucene.index.*;
 import org.apache.lucene.search.*;
@@ -18,16 +17,15 @@ import org.apache.lucene.util.*;
 import org.apache.lucene.util.hnsw.NeighborQueue;
 
 /**
- * Answers peerbench's searches with two Lucene indexes of one segment each, of 7-bit and of 1-bit codes. ../README.md
- * has the protocol. A method's effort is its number of candidates, which are rescored with their floats.
+ * Answers peerbench's searches with a Lucene index of one segment, with 1-bit codes. ../README.md has the protocol.
+ * A method's effort is its number of candidates, which are rescored with their floats.
  */
 public class Lucene {
   static final int RESULT_COUNT = 10, MAX_CONNECTIONS = 16, BEAM_WIDTH = 100, WARMUP_SEARCH_COUNT = 3000;
   static final String EMBEDDING = "embedding";
-  static final List<String> METHODS =
-      List.of("int7-graph", "int7-acorn", "binary-graph", "binary-acorn", "binary-scan", "int7-scan");
+  static final List<String> METHODS = List.of("acorn", "graph", "scan");
 
-  final Map<String, IndexSearcher> searchers = new ConcurrentHashMap<>();
+  final IndexSearcher searcher;
   final List<String[]> filters;
   final float[][] queries;
 
@@ -40,9 +38,7 @@ public class Lucene {
     }
     int workerCount = Runtime.getRuntime().availableProcessors();
     try (var source = readListings(directory, dimensions); var workers = Executors.newFixedThreadPool(workerCount)) {
-      mergeIndex(source, directory, "int7", new Lucene99HnswScalarQuantizedVectorsFormat(
-          MAX_CONNECTIONS, BEAM_WIDTH, workerCount, 7, false, null, workers));
-      mergeIndex(source, directory, "binary",
+      searcher = mergeIndex(source, directory.resolve("lucene"),
           new Lucene102HnswBinaryQuantizedVectorsFormat(MAX_CONNECTIONS, BEAM_WIDTH, workerCount, workers));
     }
   }
@@ -88,8 +84,8 @@ public class Lucene {
   }
 
   /** Builds one segment, which is the fastest form of an index for searches. */
-  void mergeIndex(DirectoryReader source, Path directory, String name, KnnVectorsFormat format) throws IOException {
-    var files = new MMapDirectory(directory.resolve("lucene-" + name));
+  static IndexSearcher mergeIndex(DirectoryReader source, Path path, KnnVectorsFormat format) throws IOException {
+    var files = new MMapDirectory(path);
     var config = createConfig(format).setMergeScheduler(new SerialMergeScheduler());
     config.getMergePolicy().setNoCFSRatio(0);
     try (var writer = new IndexWriter(files, config)) {
@@ -97,7 +93,7 @@ public class Lucene {
     }
     var searcher = new IndexSearcher(DirectoryReader.open(files));
     searcher.setQueryCache(null);
-    searchers.put(name, searcher);
+    return searcher;
   }
 
   /** Returns null for a search without a filter. */
@@ -117,7 +113,7 @@ public class Lucene {
     return query.clauses().isEmpty() ? null : query;
   }
 
-  static int[] scanMatches(IndexSearcher searcher, float[] query, Query filter, int candidateCount) throws IOException {
+  int[] scanMatches(float[] query, Query filter, int candidateCount) throws IOException {
     var leaf = searcher.getIndexReader().leaves().getFirst();
     var matches = searcher.rewrite(filter == null ? new MatchAllDocsQuery() : filter);
     var scorer = searcher.createWeight(matches, ScoreMode.COMPLETE_NO_SCORES, 1).scorer(leaf);
@@ -133,15 +129,14 @@ public class Lucene {
   }
 
   int[] searchNearest(String method, int candidateCount, int queryIndex) throws IOException {
-    var searcher = searchers.get(method.substring(0, method.indexOf('-')));
     float[] query = queries[queryIndex];
     Query filter = buildFilter(filters.get(queryIndex));
     int[] candidates;
-    if (method.endsWith("scan")) {
-      candidates = scanMatches(searcher, query, filter, candidateCount);
+    if (method.equals("scan")) {
+      candidates = scanMatches(query, filter, candidateCount);
     } else {
       // ACORN applies to filters that match less than this percentage.
-      var strategy = new KnnSearchStrategy.Hnsw(method.endsWith("acorn") ? 60 : 0);
+      var strategy = new KnnSearchStrategy.Hnsw(method.equals("acorn") ? 60 : 0);
       var hits = searcher.search(new KnnFloatVectorQuery(EMBEDDING, query, candidateCount, filter, strategy), candidateCount);
       candidates = Arrays.stream(hits.scoreDocs).mapToInt(hit -> hit.doc).toArray();
     }
@@ -156,7 +151,7 @@ public class Lucene {
     var random = new Random(1);
     for (int i = 0; i < WARMUP_SEARCH_COUNT; i++) {
       String method = METHODS.get(i % METHODS.size());
-      int first = method.endsWith("scan") ? queries.length / 2 : 0;
+      int first = method.equals("scan") ? queries.length / 2 : 0;
       searchNearest(method, 2 * RESULT_COUNT, random.nextInt(first, queries.length));
     }
   }
