@@ -157,6 +157,8 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Checking every answer of a benchmark](benchmark-model.md)
 - [Peer comparison](peer-comparison.md)
 - [0.4.0 against earlier releases](release-timing.md)
+- [Redis, pgvector, faiss and Lucene](peer-servers.md)
+- [Figures of 0.4.0](figures-of-0.4.0.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [Testing the promises under faults](fault-testing.md)
 - [Checking a cluster whose faults come from outside](external-faults.md)

@@ -2,7 +2,7 @@
 
 A results page filters by sizes, colors and countries, which need several keywords per record, and by `$or`, `$id` and `exists`.
 The targets: a search costs at most twice a plain filtered one, queries and counts do not scan the node, lists stay within the
-memory limit, and schemas without lists pay nothing. [performance.md](../docs/reference/performance.md#lists-and-disjunctions) has the final figures.
+memory limit, and schemas without lists pay nothing. [performance.md](figures-of-0.4.0.md#lists-and-disjunctions) has the final figures.
 Unless stated, those below are CPU times from `BenchmarkListFilters` at 1,000,000 x 768, on a busy AMD EPYC machine where equal runs differ by up to 1.9x.
 
 ## Storage
