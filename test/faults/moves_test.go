@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -53,7 +54,11 @@ func (m move) begin(coordinator *testNode, hasReachedStep func() bool) {
 
 // pauseDestination holds the destination between the receipt of the snapshot and its installation.
 func (m move) pauseDestination() (hasPaused func() bool) {
-	m.destination.inject(faultinject.Faults{PausedFailpoint: "snapshot/before-ingest"})
+	return m.pauseDestinationAt("snapshot/before-ingest")
+}
+
+func (m move) pauseDestinationAt(failpoint string) (hasPaused func() bool) {
+	m.destination.inject(faultinject.Faults{PausedFailpoint: failpoint})
 	return func() bool { return faultinject.HasPaused(m.destination.controlDirectory) }
 }
 
@@ -78,15 +83,21 @@ func (m move) crashDuring(victim *testNode, hasReachedStep func() bool) {
 // TestMoveSurvivesCrashOfDestination requires that each failpoint is reached.
 func TestMoveSurvivesCrashOfDestination(t *testing.T) {
 	t.Parallel()
+	const reconcileFailpoint, renameFailpoint = "builder/after-reconcile", "shipping/before-rename"
 	for i, failpoint := range []string{
 		"snapshot/after-ingest", "host/after-stage", "host/before-install", "snapshot/before-ingest", "snapshot/before-sort",
-		"snapshot/before-results", "host/after-install", "builder/after-reconcile",
+		"snapshot/before-results", "host/after-install", reconcileFailpoint, renameFailpoint,
 	} {
 		t.Run(failpoint, func(t *testing.T) {
 			if i > 0 {
 				testtier.RequireLong(t)
 			}
 			m := prepareMove(t, uint64(5000+i))
+			if failpoint == reconcileFailpoint {
+				// The destination builds its own index only if it cannot install a peer's.
+				m.begin(m.sender, m.pauseDestinationAt(renameFailpoint))
+				require.NoError(t, os.RemoveAll(m.destination.getPath("checkpoint-import")))
+			}
 			m.crashDuring(m.destination, m.destination.arm(faultinject.Trigger{Failpoint: failpoint}))
 		})
 	}
