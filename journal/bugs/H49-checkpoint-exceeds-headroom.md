@@ -1,6 +1,6 @@
 # H49: small records filled a disk so that deletes stopped for good
 
-**Found by** a model developer, from the lead that puts exhaust the reserve on disks of 400 MiB.
+**Found by** a model developer, from the suspicion that puts exhaust the reserve on disks of 400 MiB.
 
 **How it showed.** 2,041,000 records with payloads of 20 bytes filled a disk of 400 MiB. The puts left as little as 10 MiB available. After
 704,000 deletes the node refused all further ones with `UNAVAILABLE`, and 194 checkpoints had failed. The disk was still full when the run ended.
@@ -18,4 +18,4 @@ second file of 16 bytes per record: 31 MiB, of a headroom of 40 MiB that the del
 **Other sizes.** Before this fix, with payloads of 500 bytes, 16 KB and 60 KB, and with 64 dimensions, puts left at least 25 MiB on such disks, and every
 record could then be deleted or purged. With 64 dimensions, the index checkpoint after the deletes took a node below half of its reserve for a moment.
 
-The lead about `editDirectoryAndPause` was already fixed with [R5](R5-pause-suspends-sweep.md).
+The suspected fault in `editDirectoryAndPause` was already fixed with [R5](R5-pause-suspends-sweep.md).

@@ -20,12 +20,8 @@ const (
 	longTier
 )
 
-const (
-	// IsIntegration reports whether the integration tier runs.
-	IsIntegration = selectedTier > defaultTier
-	// IsLong reports whether the long tier runs.
-	IsLong = selectedTier == longTier
-)
+// IsLong reports whether the long tier runs.
+const IsLong = selectedTier == longTier
 
 // RequireIntegration skips the test in the default tier. It is for tests that take seconds of CPU time.
 func RequireIntegration(t testing.TB) {

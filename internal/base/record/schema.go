@@ -135,16 +135,6 @@ func (s *Schema) AddField(name, typeName string) error {
 	return nil
 }
 
-// CountListFields returns the number of KeywordList fields, with or without an index.
-func (s *Schema) CountListFields() (count int) {
-	for _, field := range s.Fields {
-		if field.Type == KeywordList {
-			count++
-		}
-	}
-	return count
-}
-
 // FindField returns the field called name.
 func (s *Schema) FindField(name string) (Field, bool) {
 	for _, field := range s.Fields {

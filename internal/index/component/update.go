@@ -80,9 +80,6 @@ type Batch struct {
 	IsFollowed bool
 }
 
-// GetChange returns the last change of write, which has its key and all its fields.
-func (b *Batch) GetChange(write *Write) *Change { return &b.Changes[write.LastChange] }
-
 // IsPartChanged reports whether write sets or removes the part.
 func (b *Batch) IsPartChanged(write *Write) bool { return b.PartChanges[write.Number] >= 0 }
 
