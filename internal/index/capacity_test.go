@@ -36,6 +36,7 @@ func TestRestoreHasTheCapacityOfRelease030(t *testing.T) {
 
 func TestMeanRecordSizePredictsTheFinalCapacity(t *testing.T) {
 	testtier.RequireIntegration(t)
+	testtier.SkipUnderRaceDetector(t)
 	t.Parallel()
 	x, c := newIndex(t, newConfig(t, 16, 28<<20)), newCatalog(1000, 16)
 	expectedCount := 0

@@ -82,6 +82,7 @@ func scaleVector(values []float32, factor float64) {
 
 func TestCellsKeepRecallForEachMetricAndScale(t *testing.T) {
 	testtier.RequireIntegration(t)
+	testtier.SkipUnderRaceDetector(t)
 	for name, test := range map[string]struct {
 		metric    vector.Metric
 		transform func(random *rand.Rand, values []float32)
@@ -120,6 +121,7 @@ func TestCellsKeepRecallForEachMetricAndScale(t *testing.T) {
 
 func TestCellsFollowAChangeOfModel(t *testing.T) {
 	testtier.RequireIntegration(t)
+	testtier.SkipUnderRaceDetector(t)
 	t.Parallel()
 	x, c := newIndex(t, newConfig(t, 64, 64<<20)), newCatalog(20_000, 64)
 	c.fillIndex(t, x, true)

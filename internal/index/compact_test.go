@@ -97,6 +97,7 @@ func TestRandomReadsAndChecksAreExactDuringCompaction(t *testing.T) {
 
 func TestCompactedIndexIsAsSmallAsANewOne(t *testing.T) {
 	testtier.RequireIntegration(t)
+	testtier.SkipUnderRaceDetector(t)
 	t.Parallel()
 	const rowCount = 30000
 	config, newIndexConfig, c := newConfig(t, 16, 32<<20), newConfig(t, 16, 32<<20), newCatalog(rowCount, 16)
@@ -150,6 +151,7 @@ func newFragmentedFixture(t *testing.T) editFixture {
 
 func TestRowsMovedBetweenSlicesAreReturnedOnce(t *testing.T) {
 	testtier.RequireIntegration(t)
+	testtier.SkipUnderRaceDetector(t)
 	t.Parallel()
 	for _, sliceCount := range []int{1, 3, 11} {
 		f, hasMoreWork := newFragmentedFixture(t), true
@@ -181,6 +183,7 @@ func (f editFixture) beginReadWithEdit(t *testing.T, scope Scope, edit func()) *
 
 func TestWalkDoesNotCountMovedRowsTwice(t *testing.T) {
 	testtier.RequireIntegration(t)
+	testtier.SkipUnderRaceDetector(t)
 	t.Parallel()
 	f := newFragmentedFixture(t)
 	r := f.beginReadWithEdit(t, newScope(newRangeCondition(expiresField, 0, stableCount/2)), func() {
@@ -208,6 +211,7 @@ func TestCellSearchFindsRowsWhoseKeywordMoves(t *testing.T) {
 
 func TestScanFollowsRowsThatMoveBehindIt(t *testing.T) {
 	testtier.RequireIntegration(t)
+	testtier.SkipUnderRaceDetector(t)
 	t.Parallel()
 	f := newFragmentedFixture(t)
 	r := f.beginReadWithEdit(t, fullScope, func() { compactAndReclaim(t, f.index) })

@@ -103,6 +103,7 @@ func TestFullIndexConvertsBesideSearchesOnceTheGateOpens(t *testing.T) {
 
 func TestIndexConvertsOnlyOnceItNeedsTheMemory(t *testing.T) {
 	testtier.RequireIntegration(t)
+	testtier.SkipUnderRaceDetector(t)
 	t.Parallel()
 	x := newIndex(t, newConfig(t, conversionDimensions, 24<<20))
 	expectedCapacity := x.GetStats().RecordCapacity

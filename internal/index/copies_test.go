@@ -97,6 +97,7 @@ func countCopies(candidates []Candidate) int {
 
 func TestSearchAmongCopiesDoesTheWorkOfAPlainOne(t *testing.T) {
 	testtier.RequireIntegration(t)
+	testtier.SkipUnderRaceDetector(t)
 	t.Parallel()
 	const rowCount, searchCount = 40_000, 20
 	copyCount := 60_000

@@ -92,6 +92,7 @@ func newTaggedIndex(t *testing.T, rowCount int) *Index {
 
 func TestSelectiveFiltersReadFewRows(t *testing.T) {
 	testtier.RequireIntegration(t)
+	testtier.SkipUnderRaceDetector(t)
 	t.Parallel()
 	const rowCount = 200_000
 	x, key, otherKey := newTaggedIndex(t, rowCount), getKey(160), getKey(rowCount-1)

@@ -37,6 +37,7 @@ func TestCellsKeepRecallOfDeepPages(t *testing.T) {
 
 func TestCellsKeepRecallOfDistantQueries(t *testing.T) {
 	testtier.RequireIntegration(t)
+	testtier.SkipUnderRaceDetector(t)
 	t.Parallel()
 	c, origin := newCatalog(60_000, 64), [][]float32{make([]float32, 64)}
 	embeddings := c.generateAround(origin, 1, c.rowCount)
@@ -69,6 +70,7 @@ func measureSearchRecall(t *testing.T, x *Index, queries [][]float32) float64 {
 
 func TestSearchFindsLongEmbeddings(t *testing.T) {
 	testtier.RequireIntegration(t)
+	testtier.SkipUnderRaceDetector(t)
 	for name, test := range map[string]struct {
 		metric     vector.Metric
 		dimensions int
@@ -109,6 +111,7 @@ func TestDotSearchFindsSlightlyLongerEmbeddings(t *testing.T) {
 
 func TestSearchKeepsRecallBetweenClusters(t *testing.T) {
 	testtier.RequireIntegration(t)
+	testtier.SkipUnderRaceDetector(t)
 	for _, metric := range []vector.Metric{vector.L2, vector.Cosine, vector.Dot} {
 		t.Run(metric.String(), func(t *testing.T) {
 			t.Parallel()

@@ -50,6 +50,7 @@ func TestAuditsLowerTheEffortOnEasyData(t *testing.T) {
 // The int8 codes of these embeddings lose much of what the queries depend on, and so do the bounds of the cells.
 func TestAuditsReportALowRecallAndRaiseTheEffort(t *testing.T) {
 	testtier.RequireIntegration(t)
+	testtier.SkipUnderRaceDetector(t)
 	t.Parallel()
 	const dimensions = 384
 	c, origin := newCatalog(40_000, dimensions), [][]float32{make([]float32, dimensions)}

@@ -106,6 +106,7 @@ func (c *catalog) generateInSubspace(centers [][]float32, deviation float64, cou
 
 func TestNearAndDistantQueriesKeepRecall(t *testing.T) {
 	testtier.RequireIntegration(t)
+	testtier.SkipUnderRaceDetector(t)
 	t.Parallel()
 	const queryCount, limitedEf = 100, 20
 	for _, metric := range []vector.Metric{vector.Cosine, vector.L2} {
@@ -169,6 +170,7 @@ func TestHighIntrinsicDimensionKeepsRecall(t *testing.T) {
 // Most clusters of this dataset are too small to be found by one traversal.
 func TestSearchFindsEachInsertedEmbedding(t *testing.T) {
 	testtier.RequireIntegration(t)
+	testtier.SkipUnderRaceDetector(t)
 	t.Parallel()
 	source := workload.NewGenerator(workload.Config{Seed: 1, Dataset: workload.NewClusteredDataset(1, 256), PartitionCount: 1})
 	embeddings := make([][]float32, 30_000)

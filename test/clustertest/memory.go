@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"os"
 	"regexp"
-	"runtime/debug"
-	"slices"
 	"strconv"
 	"testing"
 
@@ -14,6 +12,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 var peakMemoryPattern = regexp.MustCompile(`VmHWM:\s+(\d+) kB`)
@@ -36,14 +35,9 @@ func RequireMemoryWithinLimit(t *testing.T, cluster *localcluster.Cluster) {
 			peak <<= 10
 		}
 		t.Logf("peak RSS of %s: %d of %d MiB", node.Name, peak>>20, node.MemoryLimit>>20)
-		if !isRaceBuild() {
+		// The RSS of a race build includes the detector's shadow memory.
+		if !testtier.IsRaceBuild() {
 			require.LessOrEqual(t, peak, node.MemoryLimit, "peak RSS of %s", node.Name)
 		}
 	}
-}
-
-// isRaceBuild reports whether the nodes' RSS includes the race detector's shadow memory.
-func isRaceBuild() bool {
-	info, _ := debug.ReadBuildInfo()
-	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }

@@ -71,7 +71,7 @@ func TestExtremeEmbeddingsStayReachable(t *testing.T) {
 func TestCopiesShareOneSlot(t *testing.T) {
 	testtier.RequireIntegration(t)
 	otherCount := 50_000
-	if isRaceEnabled {
+	if testtier.IsRaceBuild() {
 		otherCount = 5000
 	}
 	f := newFixture(t, newConfig(vector.Cosine, 16))

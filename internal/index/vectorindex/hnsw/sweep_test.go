@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func TestSweepKeepsRecallAndReusesSlots(t *testing.T) {
@@ -191,7 +192,7 @@ func TestRandomOperationsKeepInvariants(t *testing.T) {
 }
 
 func TestSteadyStateDoesNotAllocatePerSlot(t *testing.T) {
-	if isRaceEnabled {
+	if testtier.IsRaceBuild() {
 		t.Skip("sync.Pool discards items at random under the race detector")
 	}
 	config := newConfig(vector.Cosine, 16)
