@@ -98,6 +98,10 @@ Xeon, but their speed with Elias-Fano lists is not measured. `PDEP` is slow befo
 The AVX-512 source was later rewritten with macros. Its assembled instructions differ from the emulated ones only in the order in which they load their arguments,
 and in `XORL` for `XORQ` to clear a register. Lookups in Elias-Fano lists now use the AVX2 kernels on both kinds of processors.
 
+Before the release, the kernel tests of all six packages with AVX-512 code ran under Bochs again, with the same bypass, and passed: `postings` with its evaluator, `vector`, `shortcode`, `cells`, `hnsw` and `fieldindex`.
+The guest was Debian's cloud kernel with the test binaries in its initramfs. They were built with `GOEXPERIMENT=nogreenteagc`. Otherwise the garbage collector, which scans with AVX-512 too,
+failed with "found pointer to free object", also with all our kernels switched off. The Go runtime's own test of that scan fails under this emulator as well.
+
 ## Not built
 
 The prototype also indexed a category as a term. That took a search within an unrelated category from a mean of 4.9 ms and a p99 of

@@ -103,5 +103,23 @@ comparison with OpenSearch.
 That comparison ran three pairs at once on a machine that slowed down halfway, as a bulk load beside them grew. Two pairs had Lagbound first, so medians over the pairs showed 3x in 16 of 17 classes.
 Runs of the same period show it in 12, and those are the published ratios. The load was to give the cost of a page at 20,000,000 listings, but had not reached 10,000,000 after 10 minutes. We do not know why.
 
+A later comparison starts both servers on the same cores, and alternates them phase by phase.
+
 The classes that miss are the cheapest. A search without a match takes 206 µs, of which the index has 6%. For one word, the index has about a fifth, and the rest is
 20 reads of records and their texts, two writes to the socket, encoding and allocation, none above 15%. A create would need to fall from 52 to 21 µs, and the text index is only a third of it.
+
+A last profile of each missed class, through a node with 2,500,000 listings, found no large item. These are the candidates, with their share of the request:
+
+| request | candidate | share | result |
+|---|---|---|---|
+| One word | Allocations for the returned records, 16 of a request's 44 KB | 4% | Three allocations fewer for each record and two for each text. The gain is below the noise. |
+| One word | The second write to the socket, because `net/http` buffers only 4 KB | 3.5% | Not built. It needs a buffer in the socket, or a flush before the request's metrics are recorded. |
+| One word | The second read of each record, for its text | 5% | Not built. A text inside the record would be written again by each price edit. |
+| One word | Analyzing the hits again | 6% | Not built. Trusting an equal version would leave a damaged index unnoticed. |
+| One word | Reading the records on another goroutine | about 5% | Kept, because a hung disk must not hold a request. |
+| No match | `net/http`, its two system calls and the scheduler | 50% | The target would leave 35 µs for everything else. |
+| Title edit | Two builds of the term statistics | 19% | [One of them is gone](term-statistics.md#when). |
+| Title edit | Reading the stored text to estimate the edit's cost | 4% | Not built. Its size alone would charge a replaced description twice. |
+| Create | Analysis 16%, field indexes 16%, apply 12%, JSON 12%, building segments 8%, merges 6%, checkpoints 5% | | A fifth of OpenSearch's time needs each of them 2.5 times faster. |
+
+All five items for one word together would give 1.3x, where the target needs 1.5x.
