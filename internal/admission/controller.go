@@ -168,7 +168,11 @@ func (c *Controller) delayOrRefuse(
 		reason = ElasticYield
 	}
 	rate, _ := c.getRateLimit(leader.getAdmittedWeight())
-	if request.Waited < maxWait && convertToDuration(request.precedingWeight, min(rate, c.policy.DrainRate)) < maxWait {
+	queueDelay := convertToDuration(request.precedingWeight, min(rate, c.policy.DrainRate))
+	if queueDelay >= maxWait/2 && !request.Elastic {
+		c.readDelay.longQueueAt = now
+	}
+	if request.Waited < maxWait && queueDelay < maxWait {
 		return Decision{Action: Wait, Reason: reason, Delay: min(delay, maxWait-request.Waited)}
 	}
 	if !request.Elastic {

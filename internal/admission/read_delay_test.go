@@ -52,6 +52,25 @@ func TestRefusalsEndAfterABurstAlthoughReadsStillWait(t *testing.T) {
 	}
 }
 
+func TestReadDelayAtMostDoublesTheRefusalsOfASlightOverload(t *testing.T) {
+	s := newContendedSimulation(1_000)
+	s.offer(40_000, time.Minute, false)
+	s.offer(300_000, 2*time.Second, false)
+	s.offer(110_000, 5*time.Second, false)
+	require.Greater(t, s.offer(110_000, time.Minute, false), 88_000.0)
+}
+
+func TestStallsCauseNoRefusalsWithinTheDrainRate(t *testing.T) {
+	s := newContendedSimulation(1_000)
+	s.offer(30_000, time.Minute, false)
+	for range 60 {
+		s.controller.RecordOverload(s.now)
+		s.offer(90_000, 500*time.Millisecond, false)
+	}
+	require.Zero(t, s.foregroundRefusalCount)
+	require.Greater(t, s.offer(90_000, 10*time.Second, false), 89_999.0)
+}
+
 func TestReadDelayDoesNotBlockWrites(t *testing.T) {
 	require.Greater(t, newContendedSimulation(1_000).offer(300_000, time.Minute, false), 50_000.0)
 }
