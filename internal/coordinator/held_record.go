@@ -32,8 +32,8 @@ func (h heldRecord) measure() int {
 	return recordOverheadBytes + int(h.listBytes+h.fieldBytes) + len(h.stored.GetRecord()) + len(h.stored.GetEmbedding())
 }
 
-// holdRecord charges stored, which decodes to base, to the request. A record that cannot be
-// spilled stays in memory, so a full disk fails only the responses that exceed the budget.
+// holdRecord charges stored, which decodes to base, to the request. A record that cannot be spilled
+// stays in memory. Beyond half of the request's limit, it is read again when the response is sent.
 func (s *session) holdRecord(ctx context.Context, base record.Record, stored *peerpb.StoredRecord) (heldRecord, error) {
 	if s.projection != nil {
 		base = s.projection.ProjectRecord(base)
@@ -55,7 +55,12 @@ func (s *session) holdRecord(ctx context.Context, base record.Record, stored *pe
 				return held, err
 			}
 			s.projection.MarkMessage(message)
-			if held.placeholder, spillError = file.Store(message); spillError == nil {
+			held.placeholder, spillError = file.Store(message)
+			if spillError != nil && s.memory.usedBytes > s.memory.getLimit()/2 {
+				withEmbedding := len(stored.Embedding) > 0 || len(message.Embeddings) > 0
+				held.placeholder, spillError = file.Defer(message, s.newRereader(record.NewKey(message.Id), withEmbedding))
+			}
+			if spillError == nil {
 				held.stored, held.listBytes, held.fieldBytes = nil, 0, 0
 			}
 		}
@@ -66,6 +71,27 @@ func (s *session) holdRecord(ctx context.Context, base record.Record, stored *pe
 		return held, cmp.Or(spillError, err)
 	}
 	return held, nil
+}
+
+// newRereader returns a reader of the message of key, which works after the session has ended.
+func (s *session) newRereader(key record.Key, withEmbedding bool) spill.Reader {
+	return func(ctx context.Context) (message *lagboundv1.Record, err error) {
+		reader, err := s.coordinator.startSession()
+		if err != nil {
+			return nil, err
+		}
+		defer reader.memory.release()
+		reader.projection = s.projection
+		read := baseRead{keys: []record.Key{key}, withEmbedding: withEmbedding}
+		err = reader.readRecords(ctx, read, func(_ int, base record.Record, stored *peerpb.StoredRecord) error {
+			held, err := reader.holdRecord(ctx, base, stored)
+			if err == nil {
+				message, err = reader.convertRecord(held, request.NewRecordMessage)
+			}
+			return err
+		})
+		return message, err
+	}
 }
 
 // releaseRecord reverses the charge of holdRecord.

@@ -2,15 +2,19 @@ package faults
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/faultinject"
+	"github.com/lagbound/lagbound/test/clustertest"
 	"github.com/lagbound/lagbound/test/driver"
 )
 
@@ -72,4 +76,40 @@ func TestKeyReadsContinueWhileTheOnlyFollowerIsFullAndBehind(t *testing.T) {
 	full.heal()
 	failed.start()
 	c.Converge()
+}
+
+// K48
+func TestResponseAboveTheRequestMemoryNeedsNoDiskSpace(t *testing.T) {
+	const recordCount = 400
+	c, nodes := startScenario(t, clusterConfig{seed: 7302, nodeCount: 1, replicaCount: 1, memoryLimit: 128 << 20})
+	send := func(path, body string) (response string) {
+		c.WaitUntil("a request to "+path+" succeeds", func(ctx context.Context) (err error) {
+			var status int
+			status, response, err = clustertest.SendHTTP(ctx, c.processes, http.MethodPost, nodes[0].GetURL(path), "", body)
+			if err == nil && (status != http.StatusOK || strings.Contains(response, `"error"`)) {
+				return fmt.Errorf("HTTP %d: %.300s", status, response)
+			}
+			return err
+		})
+		return response
+	}
+	formatPayload := func(index int) string { return fmt.Sprint(index, strings.Repeat("x", 60_000)) }
+	var ids []string
+	for index := range recordCount {
+		ids = append(ids, fmt.Sprintf(`"r%d"`, index))
+		send("/v1/write", fmt.Sprintf(`{"operations": [{"op": "put", "id": %s, "fields": {"price": %d}, "payload": %q}]}`,
+			ids[index], index, formatPayload(index)))
+	}
+	nodes[0].inject(faultinject.Faults{IsDiskReportedFull: true})
+	for path, body := range map[string]string{
+		"/v1/read":  `{"ids": [` + strings.Join(ids, ",") + `]}`,
+		"/v1/query": `{"order_by": {"field": "price"}, "limit": 1000, "consistency": "strong", "timeout_ms": 60000}`,
+	} {
+		var response struct{ Records []struct{ Payload string } }
+		require.NoError(t, json.Unmarshal([]byte(send(path, body)), &response))
+		require.Len(t, response.Records, recordCount, path)
+		for index, actual := range response.Records {
+			require.True(t, actual.Payload == formatPayload(index), "%s has a wrong payload at index %d", path, index)
+		}
+	}
 }

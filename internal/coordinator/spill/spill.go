@@ -4,6 +4,7 @@ package spill
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -63,14 +64,26 @@ type extent struct {
 	checksum uint32
 }
 
+// Reader reads one record again, and returns nil if it is absent. ctx is that of NewFile.
+type Reader func(ctx context.Context) (*lagboundv1.Record, error)
+
+// source describes a record whose encoding had checksum.
+type source struct {
+	read     Reader
+	checksum [sha256.Size]byte
+}
+
 // File holds the records of one response. It touches the disk only from the first
 // Store on, and is not safe for concurrent use.
 type File struct {
+	ctx  context.Context
 	area *Area
 	file vfs.File
 	size int64
 	// extents locates the record of each placeholder.
 	extents map[*lagboundv1.Record]extent
+	// sources has the placeholders of Defer.
+	sources map[*lagboundv1.Record]source
 	// storeError is the first failure of Store, which every later call returns.
 	storeError error
 	// uncheckedBytes counts the records since the last check of the heap.
@@ -81,7 +94,7 @@ type contextKey struct{}
 
 // NewFile returns an empty file, and a context that offers it to the service.
 func (a *Area) NewFile(ctx context.Context) (context.Context, *File) {
-	file := &File{area: a}
+	file := &File{ctx: ctx, area: a}
 	return context.WithValue(ctx, contextKey{}, file), file
 }
 
@@ -134,6 +147,27 @@ func (f *File) appendRecord(record *lagboundv1.Record) (extent, error) {
 	return location, err
 }
 
+// Defer is Store for a full disk: it keeps only a checksum of record, and Load gets the record from read.
+// Load fails if the record has changed meanwhile, because the response was validated with this version.
+func (f *File) Defer(record *lagboundv1.Record, read Reader) (*lagboundv1.Record, error) {
+	checksum, err := f.computeChecksum(record)
+	if err != nil {
+		return nil, err
+	}
+	if f.sources == nil {
+		f.sources = map[*lagboundv1.Record]source{}
+	}
+	placeholder := &lagboundv1.Record{}
+	f.sources[placeholder] = source{read, checksum}
+	return placeholder, nil
+}
+
+func (f *File) computeChecksum(record *lagboundv1.Record) ([sha256.Size]byte, error) {
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(record)
+	f.limitGarbage(len(encoded))
+	return sha256.Sum256(encoded), err
+}
+
 // limitGarbage is called for each record of size bytes. Its copies become garbage
 // without any reservation, which is what otherwise waits for a collector that is behind.
 func (f *File) limitGarbage(size int) {
@@ -144,15 +178,25 @@ func (f *File) limitGarbage(size int) {
 }
 
 // IsEmpty reports whether the file has no record.
-func (f *File) IsEmpty() bool { return len(f.extents) == 0 }
+func (f *File) IsEmpty() bool { return len(f.extents)+len(f.sources) == 0 }
 
 // Load returns the record of a placeholder, with the placeholder's distance and score. It
 // returns any other record unchanged.
-func (f *File) Load(placeholder *lagboundv1.Record) (*lagboundv1.Record, error) {
-	location, isStored := f.extents[placeholder]
-	if !isStored {
+func (f *File) Load(placeholder *lagboundv1.Record) (record *lagboundv1.Record, err error) {
+	if location, isStored := f.extents[placeholder]; isStored {
+		record, err = f.readExtent(location)
+	} else if deferred, isDeferred := f.sources[placeholder]; isDeferred {
+		record, err = f.readSource(deferred)
+	} else {
 		return placeholder, nil
 	}
+	if err == nil {
+		record.Distance, record.Score = placeholder.Distance, placeholder.Score
+	}
+	return record, err
+}
+
+func (f *File) readExtent(location extent) (*lagboundv1.Record, error) {
 	f.limitGarbage(location.size)
 	encoded, record := make([]byte, location.size), &lagboundv1.Record{}
 	if _, err := f.file.ReadAt(encoded, location.offset); err != nil {
@@ -161,9 +205,18 @@ func (f *File) Load(placeholder *lagboundv1.Record) (*lagboundv1.Record, error) 
 	if crc32.ChecksumIEEE(encoded) != location.checksum {
 		return nil, fmt.Errorf("the spilled record at offset %d has a wrong checksum", location.offset)
 	}
-	err := proto.Unmarshal(encoded, record)
-	record.Distance, record.Score = placeholder.Distance, placeholder.Score
-	return record, err
+	return record, proto.Unmarshal(encoded, record)
+}
+
+func (f *File) readSource(deferred source) (*lagboundv1.Record, error) {
+	record, err := deferred.read(f.ctx)
+	if err != nil {
+		return nil, err
+	}
+	if checksum, err := f.computeChecksum(record); err != nil || checksum != deferred.checksum {
+		return nil, errors.Join(errors.New("a record changed while its response was sent"), err)
+	}
+	return record, nil
 }
 
 // Close frees the file's disk space.

@@ -1,6 +1,7 @@
 package spill
 
 import (
+	"context"
 	"runtime"
 	"runtime/debug"
 	"strings"
@@ -60,6 +61,23 @@ func TestFullDiskIsUnavailable(t *testing.T) {
 	require.Equal(t, apierror.Unavailable, apierror.From(err, 0).Code)
 	require.True(t, file.IsEmpty())
 	require.NoError(t, file.Close())
+}
+
+func TestDeferredRecordIsLoadedOnlyIfUnchanged(t *testing.T) {
+	_, file := newTestArea(true).NewFile(t.Context())
+	current := newTestRecord("a")
+	placeholder, err := file.Defer(newTestRecord("a"), func(context.Context) (*lagboundv1.Record, error) { return current, nil })
+	require.NoError(t, err)
+	require.False(t, file.IsEmpty())
+	actual, err := file.Load(placeholder)
+	require.NoError(t, err)
+	require.Same(t, current, actual)
+
+	current.Version++
+	for _, current = range []*lagboundv1.Record{current, nil} {
+		_, err = file.Load(placeholder)
+		require.ErrorContains(t, err, "changed")
+	}
 }
 
 func TestLoadDetectsCorruption(t *testing.T) {
