@@ -479,7 +479,7 @@
 - [K44: a batch of existing keywords was refused as if they were new](K44-existing-keywords-refused-as-new.md)
 - [K45: the backup of a full 0.3.0 cluster did not fit in the same memory](K45-backup-of-a-full-older-cluster.md)
 - [K46: a replica without a leader deferred all sweeps of a restarted node](K46-catch-up-never-ends.md)
-- [K48: three promises end at a limit of the disk (open)](K48-disk-limits.md)
+- [K48: three promises end at a limit of the disk](K48-disk-limits.md)
 - [K48: documents contradicted each other](K48-documents-disagree.md)
 - [K48: a JSON Lines export lost a payload's line breaks](K48-export-loses-line-breaks.md)
 - [K48: a facet above the scan budget was refused](K48-facet-above-scan-budget.md)

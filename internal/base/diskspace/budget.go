@@ -3,7 +3,8 @@
 //
 // Each Class of consumer must leave a minimum of available bytes, so the classes stop in a
 // fixed order as the disk fills. The last bytes are held in preallocated files, which no
-// other program can take. A write that fails with ENOSPC deletes one of them and is retried.
+// other program can take. A write that fails with ENOSPC deletes one of them and is retried,
+// and the rest of that file returns to the reserve at once.
 package diskspace
 
 import (
@@ -11,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -67,8 +69,8 @@ type Budget struct {
 	root    string
 	logger  *slog.Logger
 	reserve reserve
-	// removals wakes MaintainReserve.
-	removals chan struct{}
+	// fillMutex keeps two calls of fillReserve from counting on the same free bytes.
+	fillMutex sync.Mutex
 
 	// usedBytes is the last argument of adjustReserve.
 	usedBytes    atomic.Int64
@@ -88,7 +90,6 @@ type Budget struct {
 // caller must have locked. It needs no free space.
 func Open(fs vfs.FS, root string, logger *slog.Logger) *Budget {
 	b := &Budget{fs: fs, root: root, logger: logger, reserve: reserve{fs: fs, directory: fs.PathJoin(root, reserveName)}}
-	b.removals = make(chan struct{}, 1)
 	b.reserve.adoptFiles()
 	return b
 }
@@ -209,42 +210,51 @@ func (b *Budget) GetExhaustedDuration() time.Duration {
 	return 0
 }
 
-// MaintainReserve adjusts the reserve until ctx ends: every second, and after each removal of a
-// file, before another program takes the space. getUsedBytes returns the size of the base store.
+// MaintainReserve adjusts the reserve every second until ctx ends. getUsedBytes returns the size of the base store.
 func (b *Budget) MaintainReserve(ctx context.Context, getUsedBytes func() int64) {
-	for hasFailed := false; ctx.Err() == nil; {
+	for hasFailed := false; ctx.Err() == nil; concurrent.WaitForTick(ctx, time.Second) {
 		err := b.adjustReserve(getUsedBytes())
 		// A file system that cannot preallocate fails every time.
 		if err != nil && !hasFailed {
 			b.logger.Warn("could not reserve disk space", "error", err)
 		}
 		hasFailed = err != nil
-		select {
-		case <-b.removals:
-		case <-time.After(concurrent.GetTickDelay(time.Second)):
-		case <-ctx.Done():
-		}
 	}
 }
 
 // adjustReserve creates or deletes reserve files. A lack of space is not an error.
 func (b *Budget) adjustReserve(usedBytes int64) error {
 	b.usedBytes.Store(usedBytes)
+	for b.reserve.heldBytes.Load() > b.getHeldTarget(b.measureUsage())+maxReserveFileBytes {
+		b.reserve.releaseFile()
+	}
+	return b.fillReserve()
+}
+
+// fillReserve moves free space into the reserve, up to its target. While that is not reached,
+// it leaves no free block, which another program could take.
+func (b *Budget) fillReserve() error {
+	b.fillMutex.Lock()
+	defer b.fillMutex.Unlock()
 	for {
 		current, heldBytes := b.measureUsage(), b.reserve.heldBytes.Load()
-		freeBytes := current.availableBytes + current.checkpointBytes - heldBytes
-		switch target := b.getHeldTarget(current); {
-		case heldBytes > target+reserveFileBytes:
-			b.reserve.releaseFile()
-		// The space of one file stays free, or the next write would delete the new file.
-		case heldBytes+reserveFileBytes <= target && freeBytes >= 2*reserveFileBytes:
-			if err := b.reserve.addFile(); safefile.IsOutOfSpace(err) {
-				return nil
-			} else if err != nil {
-				return fmt.Errorf("preallocate a file in %s: %w", b.reserve.directory, err)
-			}
-		default:
+		target := b.getHeldTarget(current)
+		fileBytes := chooseFileBytes(target)
+		byteCount := min(fileBytes, current.availableBytes+current.checkpointBytes-heldBytes) &^ (blockBytes - 1)
+		if heldBytes+fileBytes > target || byteCount <= 0 {
 			return nil
 		}
+		if err := b.reserve.addFile(byteCount); safefile.IsOutOfSpace(err) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("preallocate a file in %s: %w", b.reserve.directory, err)
+		}
+	}
+}
+
+// keepFreedSpace follows an operation that may have freed space, before another program takes it.
+func (b *Budget) keepFreedSpace() {
+	if b.IsLow() {
+		_ = b.fillReserve() // MaintainReserve reports the error.
 	}
 }

@@ -132,7 +132,7 @@ func TestRefusedSnapshotReclaimsSpaceTemporarily(t *testing.T) {
 
 func TestReserveFollowsUsedBytes(t *testing.T) {
 	budget, disk := openTestBudget(t)
-	for _, step := range []struct{ used, expected int64 }{{0, 16}, {16, 36}, {64, 48}, {800, 48}, {0, 20}} {
+	for _, step := range []struct{ used, expected int64 }{{0, 16}, {16, 36}, {64, 50}, {800, 50}, {0, 20}} {
 		require.NoError(t, budget.adjustReserve(step.used*mebibyte))
 		require.Equal(t, step.expected*mebibyte, testDiskBytes-disk.freeBytes.Load())
 	}
@@ -198,9 +198,9 @@ func TestSpaceForDeletesRaisesNoThreshold(t *testing.T) {
 func TestCopiedReserveFilesDoNotCountWithoutBlocks(t *testing.T) {
 	_, disk := openTestBudget(t)
 	disk.preallocated.Clear()
-	disk.freeBytes.Store(reserveFileBytes)
+	disk.freeBytes.Store(minReserveFileBytes)
 	budget := Open(disk, "", slog.New(slog.DiscardHandler))
-	require.EqualValues(t, reserveFileBytes-100*mebibyte, budget.GetSpareBytes(ClientWrites))
+	require.EqualValues(t, minReserveFileBytes-100*mebibyte, budget.GetSpareBytes(ClientWrites))
 }
 
 func TestShortWritesContinueAsSpaceReturns(t *testing.T) {
@@ -258,4 +258,24 @@ func TestOnlyMaintenanceUsesTheSpaceOfTheNextCheckpoint(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, checkpointBytes, budget.GetSpareBytes(Maintenance))
 	require.True(t, budget.IsCriticalAfter(0))
+}
+
+// K48
+func TestProgramThatTakesEveryFreedByteGetsNoneOfTheReserve(t *testing.T) {
+	budget, disk := openTestBudget(t)
+	fs := budget.NewFailingFS()
+	require.NoError(t, openTestFile(t, fs).Preallocate(0, mebibyte/2))
+	log, err := fs.OpenReadWrite("log", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	const writeCount = 300
+	for range writeCount {
+		disk.freeBytes.Store(0)
+		_, err := log.Write(make([]byte, blockBytes))
+		require.NoError(t, err)
+	}
+	require.NoError(t, fs.Remove("file"))
+	disk.freeBytes.Store(0)
+	require.EqualValues(t, minReserveBytes-writeCount*blockBytes+mebibyte/2, budget.GetSpareBytes(Maintenance))
+	restarted := Open(disk, "", slog.New(slog.DiscardHandler))
+	require.Equal(t, budget.GetSpareBytes(Maintenance), restarted.GetSpareBytes(Maintenance))
 }

@@ -29,9 +29,12 @@ func (b *Budget) NewWaitingFS(ctx context.Context) vfs.FS {
 }
 
 func (b *Budget) retryWithReserve(operation func() error) error {
-	for {
+	for hasReleased := false; ; hasReleased = true {
 		err := operation()
 		if !safefile.IsOutOfSpace(err) {
+			if hasReleased {
+				b.keepFreedSpace()
+			}
 			return err
 		}
 		isReleased := b.reserve.releaseFile()
@@ -98,11 +101,12 @@ func (f *budgetFS) ReuseForWrite(oldName, newName string, category vfs.DiskWrite
 }
 
 func (f *budgetFS) Rename(oldName, newName string) error {
+	defer f.budget.keepFreedSpace()
 	return f.retry(func() error { return f.FS.Rename(oldName, newName) })
 }
 
 func (f *budgetFS) Remove(name string) error {
-	defer concurrent.Signal(f.budget.removals)
+	defer f.budget.keepFreedSpace()
 	return f.FS.Remove(name)
 }
 

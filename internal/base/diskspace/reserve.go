@@ -1,9 +1,14 @@
 package diskspace
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -14,19 +19,33 @@ import (
 
 const (
 	reserveName = "reserve"
-	// reserveFileBytes bounds what another program can take after one release.
-	reserveFileBytes = 4 << 20
+	// One release exposes one file to other programs, so a file has at most 1/reserveFileDivisor of the reserve, within these bounds.
+	reserveFileDivisor                       = 64
+	minReserveFileBytes, maxReserveFileBytes = 256 << 10, 4 << 20
+	blockBytes                               = 4 << 10
 )
 
-// reserve is a directory of empty files with preallocated blocks. Nothing in it is
-// written or synced, and any subset of its files is valid.
+// reserve is a directory of empty files with preallocated blocks. Nothing in it is written or synced, and any
+// subset of its files is valid. A name ends with a hyphen and the file's size, unless that is maxReserveFileBytes.
 type reserve struct {
 	fs        vfs.FS
 	directory string
 	heldBytes atomic.Int64
 
 	mutex sync.Mutex
-	paths []string
+	// files is sorted by size.
+	files []reserveFile
+}
+
+type reserveFile struct {
+	path      string
+	byteCount int64
+}
+
+// chooseFileBytes returns the size of a file for a reserve of targetBytes, which is a power of 2.
+func chooseFileBytes(targetBytes int64) int64 {
+	shareBytes := min(max(targetBytes/reserveFileDivisor, minReserveFileBytes), maxReserveFileBytes)
+	return 1 << (bits.Len64(uint64(shareBytes)) - 1)
 }
 
 // adoptFiles preallocates the existing files again, because a copy of one has no blocks.
@@ -34,43 +53,55 @@ func (r *reserve) adoptFiles() {
 	// adjustReserve replaces the files that are missing after an error.
 	names, _ := r.fs.List(r.directory)
 	for _, name := range names {
-		_ = r.allocateFile(name)
+		_, suffix, _ := strings.Cut(name, "-")
+		byteCount, err := strconv.ParseInt(suffix, 10, 64)
+		if err != nil {
+			byteCount = maxReserveFileBytes
+		}
+		_ = r.allocateFile(name, byteCount)
 	}
 }
 
-func (r *reserve) addFile() error {
+func (r *reserve) addFile(byteCount int64) error {
 	if err := r.fs.MkdirAll(r.directory, 0o700); err != nil {
 		return err
 	}
-	return r.allocateFile(fmt.Sprintf("%016x", rand.Uint64()))
+	name := fmt.Sprintf("%016x", rand.Uint64())
+	if byteCount != maxReserveFileBytes {
+		name = fmt.Sprintf("%s-%d", name, byteCount)
+	}
+	return r.allocateFile(name, byteCount)
 }
 
-func (r *reserve) allocateFile(name string) error {
+func (r *reserve) allocateFile(name string, byteCount int64) error {
 	path := r.fs.PathJoin(r.directory, name)
 	file, err := r.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	failpoint.Reach("reserve/before-preallocate")
-	if err := errors.Join(file.Preallocate(0, reserveFileBytes), file.Close()); err != nil {
+	if err := errors.Join(file.Preallocate(0, byteCount), file.Close()); err != nil {
 		return errors.Join(err, r.fs.Remove(path))
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.paths = append(r.paths, path)
-	r.heldBytes.Add(reserveFileBytes)
+	index, _ := slices.BinarySearchFunc(r.files, byteCount, func(file reserveFile, size int64) int {
+		return cmp.Compare(file.byteCount, size)
+	})
+	r.files = slices.Insert(r.files, index, reserveFile{path, byteCount})
+	r.heldBytes.Add(byteCount)
 	return nil
 }
 
-// releaseFile deletes one file, and returns false if there is none.
+// releaseFile deletes the smallest file, and returns false if there is none.
 func (r *reserve) releaseFile() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.paths) == 0 {
+	if len(r.files) == 0 {
 		return false
 	}
-	_ = r.fs.Remove(r.paths[0]) // The next Open adopts a file that remains.
-	r.paths = r.paths[1:]
-	r.heldBytes.Add(-reserveFileBytes)
+	_ = r.fs.Remove(r.files[0].path) // The next Open adopts a file that remains.
+	r.heldBytes.Add(-r.files[0].byteCount)
+	r.files = r.files[1:]
 	return true
 }

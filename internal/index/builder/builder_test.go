@@ -14,8 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/safefile/crashtest"
+	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 	"github.com/lagbound/lagbound/internal/shard/statemachine/machinetest"
@@ -150,6 +152,32 @@ func TestCheckpointOlderThanAnInstalledSnapshot(t *testing.T) {
 	defer follower.close()
 	follower.apply(entries)
 	follower.requireConsistent()
+}
+
+// K48
+func TestChangesAreFreedSoonWhileTheDiskUsesItsReserve(t *testing.T) {
+	testtier.RequireIntegration(t)
+	isShort := func() bool { return true }
+	// Without the shortage, the next checkpoint would follow after six intervals.
+	node := startNodeWithConfig(t, builder.Config{
+		FS: vfs.NewMem(), Logger: newErrorLogger(t),
+		Index:              index.Config{Schema: machinetest.Schema, Budget: memory.NewBudget("index", 64<<20), Workers: 2},
+		Retention:          builder.Retention{Duration: time.Hour, IsDiskLow: isShort, IsUsingReserve: isShort},
+		CheckpointInterval: waitTimeout / 4,
+	})
+	defer node.close()
+	entries := machinetest.GenerateLog(t, 4, 50, 300)
+	node.apply(entries[:len(entries)/2])
+	node.waitUntilIndexed()
+	require.NoError(t, node.builder.SaveCheckpoint(t.Context()))
+	savedSequence := node.state.Sequence
+	node.apply(entries[len(entries)/2:])
+	require.Eventually(t, func() bool {
+		return errors.Is(node.store.WithView(func(view *store.View) error {
+			_, err := view.ScanChanges(node.state, savedSequence, func(*store.Change) bool { return false })
+			return err
+		}), store.ErrChangesMissing)
+	}, waitTimeout, 10*time.Millisecond)
 }
 
 func TestRetentionEndsBySizeOrLowDiskAfterARestart(t *testing.T) {

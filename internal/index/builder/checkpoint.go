@@ -24,6 +24,8 @@ const (
 	sliceTimeout = 3 * time.Millisecond
 	// After maxCheckpointFailures consecutive failures, the change logs are no longer kept for the durable checkpoint.
 	maxCheckpointFailures = 3
+	// shortageIntervalDivisor shortens the interval during Retention.IsUsingReserve.
+	shortageIntervalDivisor = 10
 )
 
 var errCheckpointInvalidated = errors.New("a replica was reset during the checkpoint")
@@ -40,7 +42,9 @@ func (r *run) saveCheckpoints() error {
 		elapsed := time.Since(previous)
 		isRefreshDue := elapsed >= config.CheckpointInterval && r.needsRefresh()
 		isFirstDue := elapsed >= checkInterval && r.lacksCheckpoint.Load()
-		if before.Unsaved == 0 && !before.HasUnsavedComponents() && !isRefreshDue && !isFirstDue &&
+		isSpaceDue := busyTime > 0 && elapsed >= config.CheckpointInterval/shortageIntervalDivisor &&
+			config.Retention.IsUsingReserve != nil && config.Retention.IsUsingReserve()
+		if before.Unsaved == 0 && !before.HasUnsavedComponents() && !isRefreshDue && !isFirstDue && !isSpaceDue &&
 			!scheduler.IsCheckpointDue(config.CheckpointInterval, config.Retention.Duration, elapsed, busyTime, isCatchingUp) {
 			continue
 		}

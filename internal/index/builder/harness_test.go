@@ -1,6 +1,7 @@
 package builder_test
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"slices"
@@ -62,7 +63,8 @@ func startNodeWithIndex(t *testing.T, fs vfs.FS, retention builder.Retention, co
 func startNodeWithConfig(t *testing.T, config builder.Config) *testNode {
 	n := &testNode{t: t, store: machinetest.OpenStore(t, config.FS)}
 	n.state = machinetest.LoadState(t, n.store)
-	config.CheckpointPath, config.Store, config.CheckpointInterval = checkpointPath, n.store, time.Hour
+	config.CheckpointPath, config.Store = checkpointPath, n.store
+	config.CheckpointInterval = cmp.Or(config.CheckpointInterval, time.Hour)
 	n.builder = builder.New(config)
 	n.feeds = []*builder.Feed{n.builder.Attach(n.state)}
 	n.machine = machinetest.NewMachine(n.store, n.state, func(commit statemachine.Commit) {

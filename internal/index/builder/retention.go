@@ -26,6 +26,8 @@ type Retention struct {
 	MaxBytes int64
 	// IsDiskLow, if set, suspends retention while it returns true.
 	IsDiskLow func() bool
+	// IsUsingReserve, if set, makes checkpoints frequent while it returns true, because deletes free no space before one.
+	IsUsingReserve func() bool
 }
 
 // logSample is the end of every change log at one time.
