@@ -127,12 +127,23 @@ func (b *shardBatch) encodeChunk(idempotencyKey []byte, maxBytes int) *peerpb.Sh
 	return write
 }
 
-// sendBatches sends the first chunk of each batch to their common leader, and
+// splitBatches returns the batches whose first operations fit in one call of maxBytes, which are at least one, and the others.
+func splitBatches(batches []shardBatch, maxBytes int) (fitting, postponed []shardBatch) {
+	for i, batch := range batches {
+		if maxBytes -= len(batch.operations[0].encoded); maxBytes < 0 && i > 0 {
+			return batches[:i], batches[i:]
+		}
+	}
+	return batches, nil
+}
+
+// sendBatches sends the first chunk of each batch that fits in the call to their common leader, and
 // dispatches what is then left.
 func (d *dispatcher) sendBatches(ctx context.Context, batches []shardBatch, current attempt) {
+	batches, postponed := splitBatches(batches, d.callSize.getBytes())
 	start := time.Now()
 	response, callError := d.callLeader(ctx, batches)
-	d.recordCallSize(batches, response, callError, time.Since(start))
+	d.recordCallSize(batches, len(postponed) > 0, response, callError, time.Since(start))
 	var remaining []*operation
 	hasRetry, mustWait := false, false
 	for i := range batches {
@@ -159,6 +170,13 @@ func (d *dispatcher) sendBatches(ctx context.Context, batches []shardBatch, curr
 		}
 		remaining = append(remaining, batch.operations...)
 		hasRetry, mustWait = true, mustWait || !routeChanged
+	}
+	for _, batch := range postponed {
+		if callError != nil && !hasRetry {
+			batch.fail(routing.NewShardError(batch.shard.ID, routing.AddIsolationCause(ctx, callError)))
+		} else {
+			remaining = append(remaining, batch.operations...)
+		}
 	}
 	if len(remaining) == 0 {
 		return
@@ -202,9 +220,9 @@ func (d *dispatcher) callLeader(ctx context.Context, batches []shardBatch) (*pee
 
 // recordCallSize passes the outcome of callLeader to d.callSize.
 func (d *dispatcher) recordCallSize(
-	batches []shardBatch, response *peerpb.WriteResponse, cause *apierror.Error, duration time.Duration,
+	batches []shardBatch, isShortened bool, response *peerpb.WriteResponse, cause *apierror.Error, duration time.Duration,
 ) {
-	byteCount, isShortened, hasResults := 0, false, cause == nil
+	byteCount, hasResults := 0, cause == nil
 	for i, batch := range batches {
 		byteCount, isShortened = byteCount+batch.chunkBytes, isShortened || batch.chunkSize < len(batch.operations)
 		if hasResults && response.Results[i].Refusal != nil && (cause == nil || cause.Code != apierror.OutcomeUnknown) {

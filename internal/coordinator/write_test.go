@@ -187,6 +187,38 @@ func TestRetryAfterASlowUnknownOutcomeHasSmallerChunks(t *testing.T) {
 	})
 }
 
+// K35
+func TestLimitedCallOmitsTheShardsWhoseRecordsDoNotFit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.change(func(data *fakeData) {
+			for _, shard := range data.shards {
+				shard.electLeader(3)
+			}
+		})
+		var puts []*lagboundv1.Operation
+		for i := range 30 {
+			puts = append(puts, newPut(strconv.Itoa(i), 1))
+			puts[i].Payload = strconv.Quote(strings.Repeat("x", smallChunkBytes))
+		}
+		expected := slices.Repeat([]apierror.Code{noError}, len(puts))
+		require.Equal(t, expected, listCodes(f.writeBatch("first", puts...)))
+		takeCalls[*peerpb.WriteRequest](f)
+		require.Equal(t, expected, listCodes(f.writeBatch("unlimited", puts...)))
+		require.Greater(t, len(takeCalls[*peerpb.WriteRequest](f)[3][0].Writes), 1)
+
+		// Each fast call doubles the limit, which then still has room for only one record.
+		limitCalls := func() { f.callSize.current.Store(&timedLimit{smallChunkBytes, time.Now()}) }
+		f.change(func(data *fakeData) { data.beforeCall = func(fakeCall) { limitCalls() } })
+		limitCalls()
+		require.Equal(t, expected, listCodes(f.writeBatch("limited", puts...)))
+		for _, call := range takeCalls[*peerpb.WriteRequest](f)[3] {
+			require.Len(t, call.Writes, 1)
+		}
+	})
+}
+
 func TestInvalidOperationFailsOnlyItsID(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

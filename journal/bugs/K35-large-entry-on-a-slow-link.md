@@ -43,6 +43,9 @@ Each row is one run of four batches of 60 KB records, sent to n0, n1, n2 and n0,
 | 8 Mbit/s, 3 MB, 1 | 0 of 4 | 4 | 4.4, 5.8, 7.2, 3.2 |
 | 2 Mbit/s, 3 MB, 12 | 0 of 4, with 4 of 200 records | 2, with 174 of 200 records | 23 to 29 |
 
-**What remains.** Each node learns the limit from one failure, which causes elections. A call has at least one operation for each of its shards, which explains the last row.
+**Second fix.** A call had at least one operation for each of its shards, which explains the last row. The shards whose first operations do not fit now wait for the next call.
+In one run of that row on a busy machine, 28 of 200 records succeeded before, with 718 elections. Afterwards all did, with 190 elections, of which 6 were in the fourth batch. A batch took 13 to 31 s.
 
-**Tests.** `TestRetryAfterASlowUnknownOutcomeHasSmallerChunks` and `TestWriteCommitsOverLinksThatItsWholeBatchWouldBlock`.
+**What remains.** Each node learns the limit from one failure, which causes elections. Starting with a low limit would avoid it, but a cluster whose commits take over 100 ms would then never raise the limit.
+
+**Tests.** `TestRetryAfterASlowUnknownOutcomeHasSmallerChunks`, `TestLimitedCallOmitsTheShardsWhoseRecordsDoNotFit` and `TestWriteCommitsOverLinksThatItsWholeBatchWouldBlock`.
